@@ -51,6 +51,7 @@ DERIVED = (
     "train.answer_tokens",
     "wire.bits",
 )
+MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
@@ -178,6 +179,11 @@ class Train(Section, frozen=True):
         return 8 if self.held_out_batches is None else self.held_out_batches
 
     @property
+    def tested_batches(self) -> int:
+        """The most micro-batches of its test text that an office may score."""
+        return MOST_TESTED // self.length if self.scored_batches else 0
+
+    @property
     def has_limit(self) -> bool:
         """Whether tokens or seconds may end the job before its data does."""
         return bool(self.max_tokens or self.max_seconds)
@@ -240,6 +246,7 @@ class Local(Section, frozen=True):
     registry: Literal["sqlite", "etcd"] = "sqlite"
     # Unset, it is not encoded. An office of release 0.2.0 rejects settings with an unknown key.
     sites: Annotated[int, Meta(ge=1, le=64)] | msgspec.UnsetType = msgspec.UNSET
+    test_data: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class Job(Section, frozen=True):
@@ -308,10 +315,9 @@ def load_job(path: Path, settings: Iterable[str] = ()) -> Job:
         job = replace(job, model=replace(job.model, name=str(located(job.model.name))))
     if job.model.start_from is not None:
         job = replace(job, model=replace(job.model, start_from=str(located(job.model.start_from))))
-    if job.local.data is not None:
-        job = replace(job, local=replace(job.local, data=str(located(job.local.data))))
-    if job.local.detector is not None:
-        job = replace(job, local=replace(job.local, detector=str(located(job.local.detector))))
+    for key in "data", "detector", "test_data":
+        if isinstance(name := getattr(job.local, key), str):
+            job = replace(job, local=replace(job.local, **{key: str(located(name))}))
     return job
 
 

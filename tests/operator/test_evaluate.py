@@ -21,6 +21,7 @@ from splitlap.operator.evaluate.instructions import instructions
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import open_snapshot
+from splitlap.records.split_digest import own_split
 
 NOTE = "We met Orla Venkatrell, who said <script>alert(1)</script> and would not sign the lease."
 
@@ -92,6 +93,28 @@ def test_the_report_shows_what_was_learnt_by_heart(site, tmp_path, form):
     assert not tags & {"script", "img"}
 
 
+def test_expected_answers_are_counted_and_another_export_can_stand_for_the_base(site, tmp_path):
+    job = Job(Model(str(site / "base"), lora_rank=16), train=Train(sequence_length=96))
+    tokenizer = AutoTokenizer.from_pretrained(site / "base")
+    ids = torch.tensor([tokenizer.encode(f"User: Due?\nAssistant: Friday.{tokenizer.eos_token}")])
+    export(site / "base", job, *taught(site, job, ids[:, :-1], ids[:, 1:]), tmp_path / "model")
+    rows = [{"prompt": "Due?", "answer": x} for x in (" Friday.", "Friday", "<b>Monday", 5, None)]
+    (prompts := tmp_path / "prompts.jsonl").write_text("\n".join(map(json.dumps, rows)))
+
+    def result(model, *more):
+        assert evaluate(site, tmp_path / "out", "--prompts", prompts, *more, model=model) == 0
+        return json.loads((tmp_path / "out/evaluation.json").read_text())
+
+    alone = result(tmp_path / "model")
+    assert [alone["accuracy"][key] for key in ("base", "tuned", "answers")] == [0, 0.25, 4]
+    page = (tmp_path / "out/report.html").read_text()
+    assert "gives only 25% of the expected" in page and "Expected: &lt;b&gt;Monday" in page
+    both = result("merged", "--against", tmp_path / "model")
+    assert both["other_loss"]["base"] == alone["other_loss"]["tuned"]
+    assert (both["accuracy"]["base"], both["accuracy"]["tuned"]) == (0.25, 0)
+    assert "base model" not in (tmp_path / "out/report.html").read_text()
+
+
 def test_repeated_lines_count_once_even_if_they_fill_a_sequence(site, tmp_path):
     (notes := tmp_path / "notes").mkdir()
     for n in range(3):
@@ -104,6 +127,10 @@ def test_each_mistake_names_its_cure(site, tmp_path, capsys):
     write_builtin_model(tmp_path / "other", layers=2, width=32)
     for name, text in (("control.txt", "<|endoftext|>"), ("bad.jsonl", "{"), ("empty.txt", "\n")):
         (tmp_path / name).write_text(text)
+    for name, answer in ("list", ["a"]), ("blank", " "), ("long", "a b " * 200):
+        (tmp_path / f"{name}.jsonl").write_text(json.dumps({"prompt": "?", "answer": answer}))
+    shutil.copytree(site / "merged", site / "alien")
+    (site / "alien/chat_template.jinja").write_text(bare_pairs.TEMPLATE)
     shutil.copytree(site / "adapter", site / "cut")
     (site / "cut/adapter_model.safetensors").write_bytes(b"short")
     shutil.copytree(site / "merged", site / "old", ignore=shutil.ignore_patterns("training.json"))
@@ -115,6 +142,13 @@ def test_each_mistake_names_its_cure(site, tmp_path, capsys):
         ("adapter", ["--prompts", tmp_path / "control.txt"], "control token"),
         ("adapter", ["--prompts", tmp_path / "bad.jsonl"], "line 1"),
         ("adapter", ["--prompts", tmp_path / "empty.txt"], "0 prompts"),
+        ("adapter", ["--prompts", tmp_path / "list.jsonl"], "$.answer"),
+        ("adapter", ["--prompts", tmp_path / "blank.jsonl"], "is empty"),
+        ("adapter", ["--prompts", tmp_path / "long.jsonl"], "200 tokens"),
+        ("adapter", ["--against", tmp_path / "none"], "none holds no model"),
+        ("adapter", ["--against", site / "cut"], "cannot load"),
+        ("adapter", ["--against", site / "alien"], "do not compare"),
+        *[("adapter", ["--device", "cuda"], "CUDA")] * (not torch.cuda.is_available()),
         ("adapter", ["--system", "<|endoftext|>"], "--system quotes"),
         ("adapter", ["--out", site / "notes/report"], "would be learnt"),
     ]:
@@ -128,13 +162,14 @@ def test_no_instruction_is_followed_by_repeating_it_or_by_silence():
         assert each.kind == "reading" or not each.is_followed(each.prompt), each.prompt
 
 
-def export_of_an_office(site, folder, privacy=KEEP_NAMES, older_split=False, notes=3):
+def export_of_an_office(site, folder, privacy=KEEP_NAMES, older_split=False, notes=3, splits=1):
     base = site / "base"
     job = Job(Model(str(base)), train=Train(sequence_length=96, micro_batch=2), seed=5)
     write_case_notes(folder / "notes", offices=1, notes=notes, seed=1)
     text = open_snapshot(folder / "notes", folder / "node", base, job, 1, privacy=privacy)
     weights, out = initial_weights(base, job), folder / "model"
-    export(base, job, *weights, out, older_split=older_split, snapshots=(text.digest,))
+    digests = text.digest, *[own_split(text.manifest)] * splits  # release 0.2.0 had none
+    export(base, job, *weights, out, older_split=older_split, snapshots=digests)
 
 
 def has_held_out_loss(folder, *more):
@@ -186,8 +221,13 @@ def test_no_text_is_called_held_out_if_the_job_went_on_from_another_model(site, 
 
 
 @pytest.mark.parametrize("privacy", [KEEP_NAMES, PSEUDONYMS], ids=["names", "pseudonyms"])
-def test_no_text_is_called_held_out_once_the_folder_has_changed(site, tmp_path, privacy):
-    export_of_an_office(site, tmp_path, privacy)
+@pytest.mark.parametrize("splits", [0, 1])
+def test_no_text_is_called_held_out_once_the_folder_has_changed(
+    site, tmp_path, monkeypatch, privacy, splits
+):
+    export_of_an_office(site, tmp_path, privacy, splits=splits)
+    if splits:  # so the folder is not prepared again
+        monkeypatch.delattr(split, "open_snapshot")
     assert has_held_out_loss(tmp_path)
     (tmp_path / "notes/new.txt").write_text("The landlord has now returned the deposit in full.")
     assert not has_held_out_loss(tmp_path)

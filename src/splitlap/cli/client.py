@@ -16,6 +16,7 @@ from splitlap.client.node import run_client
 from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 from splitlap.errors import UserError
+from splitlap.records.withheld import require_apart
 
 HOW_IT_ENDED = {
     "complete": "it has learnt the text of the offices that took part",
@@ -47,6 +48,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     hours = Hours.parse(arguments.hours) if arguments.hours else Hours()
+    if arguments.test_data:
+        written = filter(None, [node_folder(arguments), arguments.fetch_to])
+        require_apart(arguments.test_data, *written)
     options = office_options(
         arguments,
         **text_options(arguments),

@@ -1,4 +1,4 @@
-"""`splitlap evaluate`: sets an export beside its base model."""
+"""`splitlap evaluate`: sets an export beside its base model, or beside another export."""
 
 import argparse
 import sys
@@ -6,7 +6,7 @@ from pathlib import Path
 
 from splitlap.cli.common import clean_up_on_sigterm, positive_count
 from splitlap.cli.text_options import add_text_arguments, chosen_privacy
-from splitlap.operator.evaluate.evaluation import REPORT_FILE, TOKENS, Request, evaluate
+from splitlap.operator.evaluate.evaluation import REPORT_FILE, TOKENS, Request, evaluate, rival_of
 from splitlap.operator.evaluate.report import headlines, verdict, warnings, write_report
 
 
@@ -15,6 +15,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("model", type=Path, metavar="MODEL", help="the folder that export or fetch wrote")
     add_text_arguments(parser)
     add("--prompts", type=Path, metavar="FILE", help="questions for both models, one a line")
+    add("--against", type=Path, metavar="MODEL", help="another export, in the base model's place")
+    add("--device", choices=["cpu", "cuda"], default="cpu", help="default: cpu")
     add("--system", default="", metavar="TEXT", help="the system prompt that your users have")
     add("--out", type=Path, required=True, metavar="DIR", help="where the report goes")
     add("--base", type=Path, metavar="FOLDER", help="the base model, if not where the export says")
@@ -39,11 +41,13 @@ def run(arguments: argparse.Namespace) -> int:
         tokens=arguments.tokens,
         privacy=chosen_privacy(arguments),
         columns=tuple(arguments.column),
+        against=arguments.against,
+        device=arguments.device,
     )
     evaluation = evaluate(request, lambda line: print(line, file=sys.stderr))
     write_report(evaluation, arguments.out)
     for label, base, tuned, _ in headlines(evaluation):
-        print(f"{label}: {base} for the base model, {tuned} for the export.")
+        print(f"{label}: {base} for the {rival_of(request.against)}, {tuned} for the export.")
     print(verdict(evaluation))
     print(*warnings(evaluation), f"The report is {arguments.out / REPORT_FILE}.", sep="\n")
     return 0

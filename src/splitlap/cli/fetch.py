@@ -18,6 +18,7 @@ from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
 from splitlap.records.snapshot import ACCEPTED
 from splitlap.records.snapshot_file import Manifest
+from splitlap.records.split_digest import own_split
 from splitlap.storage.contents import read_weights
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import job_folder
@@ -69,9 +70,10 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _own_snapshot(job_dir: Path) -> tuple[str, ...]:
-    """The digest of the text that the servers accepted, unless it has been reread."""
+    """The digests of the text that the servers accepted, unless it has been reread."""
     try:
         manifest = read_sealed(job_dir / ACCEPTED, Manifest)
     except (OSError, ValueError):
         return ()
-    return () if len(manifest.rereads) > manifest.parts.digests else (manifest.digest,)
+    was_reread = len(manifest.rereads) > manifest.parts.digests
+    return () if was_reread else tuple(filter(None, (manifest.digest, own_split(manifest))))

@@ -6,10 +6,14 @@ from typing import Any
 
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.pseudonyms.options import Privacy, listed_names
+from splitlap.records.withheld import require_apart, withheld
 
 
 def add_text_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--data", type=Path, required=True, metavar="FOLDER", help="your files")
+    parser.add_argument(
+        "--test-data", type=Path, metavar="FOLDER", help="files scored in every job, never learnt"
+    )
     parser.add_argument(
         "--column", action="append", default=[], metavar="NAME", help="a table's column to learn"
     )
@@ -39,8 +43,11 @@ def text_options(arguments: argparse.Namespace) -> dict[str, Any]:
 
 
 def chosen_privacy(arguments: argparse.Namespace) -> Privacy:
-    exclude = tuple(arguments.exclude)
-    privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude)
+    exclude, test_data = tuple(arguments.exclude), arguments.test_data
+    privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude, test_data)
     listed_names(privacy)  # refuses a bad list before any slow work
     Exclusions(arguments.data, exclude, to_read=False)  # and bad patterns
+    if test_data:
+        require_apart(test_data, arguments.data)
+        withheld(privacy, arguments.column)
     return privacy

@@ -5,8 +5,9 @@ import math
 import time
 
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
+from splitlap.protocol.marks import Marks
 from splitlap.protocol.messages import Evaluate, Score
-from splitlap.text import printable
+from splitlap.text import counted, printable
 
 PROGRESS_SECONDS = 60.0
 REPEAT_SECONDS = 300.0
@@ -16,14 +17,24 @@ _log = logging.getLogger(__name__)
 
 
 def tell_score(order: Evaluate, score: Score) -> None:
+    times = {UNTRAINED: "before training", EARLIER: "at an earlier checkpoint"}
+    when = "without the starting adapter" if order.of_base else times.get(order.block, "now")
     if score.tokens:
-        when = {UNTRAINED: "before training", EARLIER: "at an earlier checkpoint"}.get(
-            order.block, "now"
-        )
-        when = "without the starting adapter" if order.of_base else when
         before = "" if order.before is None else f", from {order.before:.4f} before training"
         loss = score.loss / score.tokens
         _log.info("Loss on this office's held-out text %s: %.4f%s.", when, loss, before)
+    if (held_out := score.marks.held_out) and held_out.chats:
+        _log.info("Of that: %s.", _in_words(held_out))
+    if score.marks.test:
+        _log.info("The test folder %s: %s.", when, _in_words(score.marks.test))
+
+
+def _in_words(marks: Marks) -> str:
+    kinds = ("prose", marks.prose), ("chats", marks.chats)
+    parts = [f"loss {each.mean:.4f} on {kind}" for kind, each in kinds if each]
+    if marks.exact:
+        parts.append(f"{marks.exact.x:,.0f} of {counted(marks.exact.n, 'answer')} exact")
+    return ", ".join(parts)
 
 
 class Commentary:

@@ -7,7 +7,8 @@ Where chats begin and which places have a loss go with the first two.
 
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import torch
@@ -15,9 +16,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitlap.client.scoring import Scoring
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
 from splitlap.learning.layout import Learnt
+from splitlap.learning.marking import Marker
 from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.speed import made_up_tokens
 from splitlap.learning.stack import Graph
@@ -27,6 +30,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
+from splitlap.records.fixed_text import FixedText
 from splitlap.records.snapshot import Batch, Snapshot
 from splitlap.wire.codec import (
     Codec,
@@ -38,7 +42,6 @@ from splitlap.wire.codec import (
 )
 from splitlap.wire.quantiser import LARGEST
 
-WORST_LOSS = 1e15
 ANSWER_EVERY = 16  # contributions
 LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
@@ -62,18 +65,12 @@ class Gradients:
     tokens: int
 
 
-@dataclass(slots=True)
-class Scoring:
-    shared: Tensor  # stays, though newer checkpoints may come meanwhile
-    order: m.Evaluate
-    index: int = 0
-    loss: float = 0
-    tokens: int = 0
-    labels: Tensor = field(default_factory=torch.Tensor)
-
-
 class Learner:
     """Use it from one thread."""
+
+    test = FixedText()
+    texts = m.Texts()  # for its Hello
+    _awaited: tuple[Marker, Tensor, Tensor, Tensor]  # and the labels, opens and owners to give it
 
     def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot) -> None:
         self.job, self.block, self.snapshot = job, block, snapshot
@@ -158,14 +155,13 @@ class Learner:
             case m.Evaluate(scored, payload):
                 whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
                 whole = self._kept[scored] if whole is None else whole
-                self._scoring = Scoring(torch.zeros_like(whole) if work.of_base else whole, work)
+                whole = torch.zeros_like(whole) if work.of_base else whole
+                head, train = self.block.head, self.job.train
+                self._scoring = Scoring(work, whole, head, train, self.snapshot, self.test)
                 return self._score_next()
             case m.HeldOutOutput(payload):
-                scoring = self._scoring
-                assert scoring is not None
-                output = _decoded(self._held_out_codec, 2, payload, scoring.labels)
-                scoring.loss += self.block.loss(output, scoring.labels)[0]
-                scoring.tokens += int((scoring.labels != NO_LOSS).sum())
+                marker, labels, *places = self._awaited
+                marker.add(_decoded(self._held_out_codec, 2, payload, labels), labels, *places)
                 return self._score_next()
         return None
 
@@ -178,11 +174,11 @@ class Learner:
         self._held[seq] = Held(tape, labels, mask, tokens, bool(opens.any()))
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
 
-    def _trimmed(self, batch: Batch, opens: NDArray[np.bool_]) -> list[Tensor]:
-        """Returns inputs, labels and `opens` at the shortest trip length that has every label."""
+    def _trimmed(self, batch: Batch, *others: NDArray[Any]) -> list[Tensor]:
+        """Returns inputs, labels and `others` at the shortest trip length that has every label."""
         used = int(np.flatnonzero((batch[1] != NO_LOSS).any(0)).max(initial=0)) + 1
-        more = trip_length(self.job.train, used) - opens.shape[1]
-        pairs = zip((*batch, opens), (0, NO_LOSS, False), strict=True)
+        more = trip_length(self.job.train, used) - batch[1].shape[1]
+        pairs = [(batch[0], 0), (batch[1], NO_LOSS), *((each, 0) for each in others)]
         return [torch.constant_pad_nd(torch.tensor(each), (0, more), fill) for each, fill in pairs]
 
     def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Tape]:
@@ -249,21 +245,19 @@ class Learner:
     def _score_next(self) -> m.HeldOutActivation | m.Score:
         scoring = self._scoring
         assert scoring is not None
-        order, batches = scoring.order, min(self.snapshot.held_out, self.job.train.scored_batches)
-        if scoring.index < batches:
-            batch = self.snapshot.held_out_batch(scoring.index)
-            marks = self.snapshot.held_out_opens(scoring.index)
-            input_ids, scoring.labels, opens = self._trimmed(batch, marks)
-            scoring.index += 1
-            activation = self.block.run(scoring.shared, input_ids, opens)
-            (payload,) = self._held_out_codec.encode(1, activation, opens)
-            if self._held_out_codec.check(1, payload):
-                return m.HeldOutActivation(payload, order.number)
-            # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
-            scoring.loss, scoring.tokens = WORST_LOSS, max(1, scoring.tokens)
-        self._scoring, loss = None, min(WORST_LOSS, scoring.loss)  # in this order, for a NaN
-        loss = max(0.0, loss)  # that of certain answers can round below 0, which servers refuse
-        return m.Score(loss, scoring.tokens, order.number)
+        if not (following := next(scoring.batches, None)):
+            self._scoring = None
+            return scoring.score()
+        marker, batch = following
+        input_ids, labels, opens, owners = self._trimmed(*batch)
+        activation = self.block.run(scoring.shared, input_ids, opens)
+        (payload,) = self._held_out_codec.encode(1, activation, opens)
+        if self._held_out_codec.check(1, payload):
+            self._awaited = marker, labels, opens, owners
+            return m.HeldOutActivation(payload, scoring.order.number)
+        # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
+        self._scoring = None
+        return scoring.overflowed(marker)
 
 
 def _decoded(codec: Codec, kind: int, payload: bytes, labels: Tensor) -> Tensor:

@@ -450,6 +450,7 @@ class Office:
                 compute_seconds=self.learner.trip_seconds,
                 lacks_history=self.learner.snapshot.manifest.lacks_history,
                 too_long=self.learner.snapshot.report.too_long,
+                texts=self.learner.texts,
             )
         )
         reporter = asyncio.create_task(self._keep_reporting(channel))

@@ -23,8 +23,10 @@ from splitlap.job import FIRST_JOB, Job
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model_files import has_digest, require_unchanged, resolve_model
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.messages import Settings
+from splitlap.protocol.messages import Settings, Texts
+from splitlap.records.earlier_jobs import history_of
 from splitlap.records.early import EarlyReading
+from splitlap.records.fixed_text import FixedText, open_fixed_text
 from splitlap.records.folder import read_documents
 from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.detector import (
@@ -36,7 +38,9 @@ from splitlap.records.pseudonyms.detector import (
 from splitlap.records.reading import Size
 from splitlap.records.report import Report
 from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.split_digest import own_split
 from splitlap.storage.jobs import job_folders
+from splitlap.text import counted
 from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
 
 SERVERS_SECONDS = 60.0  # they may still be getting it themselves
@@ -201,6 +205,24 @@ def office_snapshot(
         load_tagger.cache_clear()  # training needs its memory
 
 
+@blaming("files")
+def office_test(options: OfficeOptions, model: Path, job: Job) -> FixedText:
+    """Prepares the test folder, if there is one, and says what it holds."""
+    folders, leave = (options.folder, options.job_folder), partial(_require_leave_to_work, options)
+    test = open_fixed_text(
+        *folders, model, job, options.cores, options.privacy, options.columns, leave
+    )
+    if test.snapshot:
+        _log.info("%s", test.describe())
+        taught = history_of(*folders).taught if job.model.start_digest else set()
+        if known := sum(x.digest in taught for x in test.snapshot.manifest.read_contents().sources):
+            _log.warning(
+                "An earlier job taught %s of the test folder, so the test scores may flatter.",
+                counted(known, "document"),
+            )
+    return test
+
+
 def outdated(options: OfficeOptions, snapshot: Snapshot) -> str:
     """What to tell an office whose folder has changed since it was read. Otherwise empty."""
     assert options.data is not None
@@ -221,6 +243,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     choice = choice_in(other.digest) if other else None
     other = other if options.reread else None  # giving a snapshot up takes the office's consent
     snapshot = office_snapshot(options, folder, job, other=other, choice=choice)
+    test = office_test(options, folder, job)
 
     def finish(each: Snapshot) -> None:
         if job.model.start_digest:
@@ -231,6 +254,8 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     with doing("layers"):
         block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
+    learner.test = test
+    learner.texts = Texts(test.batches, test.digest, own_split(snapshot.manifest))
     with blaming("model"):
         if not has_own_tensors(folder, job.model.cut):
             require_unchanged(settings.model, folder)

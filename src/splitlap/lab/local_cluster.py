@@ -61,10 +61,11 @@ class LocalCluster:
         offices: dict[str, Path],
         cores: CorePlan,
         launcher: Launcher,
+        tests: dict[str, Path],
     ) -> None:
         # Each office has the link that it would have in a job of all.
         links, offices = among(job, draw_links(job, list(offices))), among(job, offices)
-        self._out, self._offices, self._cores = out, offices, cores
+        self._out, self._offices, self._cores, self._tests = out, offices, cores, tests
         self._device, self._privacy = job.local.device, local_privacy(job)
         roles = name_nodes(job, offices)
         self._servers = [name for name in roles if roles[name] == "server"]
@@ -120,6 +121,7 @@ class LocalCluster:
             words += ["--policy", str(ANY_JOB)]
             words += ["--keep-names"] * self._privacy.keep_names
             words += ["--detector", str(self._privacy.detector)] * bool(self._privacy.detector)
+            words += ["--test-data", str(self._tests.get(name))] * (name in self._tests)
         else:
             cores = self._cores.servers[self._servers.index(name)]
             threads = len(cores)

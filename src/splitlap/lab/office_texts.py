@@ -4,6 +4,7 @@ Each would otherwise load its own tokenizer, which takes longer than a small off
 own detector of names, of which hundreds would not fit in memory.
 """
 
+import dataclasses
 import logging
 from contextlib import ExitStack
 from pathlib import Path
@@ -26,13 +27,20 @@ class Request(msgspec.Struct):
     job: Job
     model: str
     cores: int
-    offices: list[tuple[str, str]]  # each one's own folder, and its data
+    offices: list[tuple[str, str, str]]  # each one's own folder, its data, and any test folder
 
 
 def prepare_texts(
-    launcher: Launcher, job: Job, model: str, offices: dict[str, Path], nodes: Path
+    launcher: Launcher,
+    job: Job,
+    model: str,
+    offices: dict[str, Path],
+    nodes: Path,
+    tests: dict[str, Path],
 ) -> None:
-    folders = [(str(nodes / name), str(data)) for name, data in offices.items()]
+    folders = [
+        (str(nodes / name), str(data), str(tests.get(name, ""))) for name, data in offices.items()
+    ]
     cores = len(usable_cores())
     count = 1 if job.local.pseudonymise else max(1, min(cores, len(folders) // OFFICES_A_PROCESS))
     requests = [Request(job, model, cores, folders[first::count]) for first in range(count)]
@@ -44,18 +52,22 @@ def prepare_texts(
 def _prepare(request_json: bytes) -> None:
     from splitlap.learning.start import with_start  # `run` never imports torch
     from splitlap.records.earlier_jobs import inherit
+    from splitlap.records.fixed_text import open_fixed_text
     from splitlap.records.snapshot import SNAPSHOT, open_snapshot
     from splitlap.records.tokenising import Tokeniser
 
     request = msgspec.json.decode(request_json, type=Request)
     job, model, tokeniser = request.job, Path(request.model), None
-    for node, data in request.offices:
+    for node, data, test in request.offices:
         if job.model.start_from and not (node / SNAPSHOT).exists():
             inherit(Path(job.model.start_from).parent / "nodes" / Path(node).name, Path(node))
             job = job if job.model.start_digest else with_start(job)
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
-        privacy = local_privacy(job)
+        privacy = dataclasses.replace(local_privacy(job), test_data=Path(test) if test else None)
+        fixed = open_fixed_text(Path(node), Path(node), model, job, request.cores, privacy)
         made = open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
-        if made.report.needs_a_look:
-            log.warning("%s: %s", Path(node).name, "\n".join(made.report.lines(MOST_NAMES)))
+        name = Path(node).name
+        for whose, each in (name, made), (f"{name}'s test folder", fixed.snapshot):
+            if each and each.report.needs_a_look:
+                log.warning("%s: %s", whose, "\n".join(each.report.lines(MOST_NAMES)))

@@ -15,6 +15,7 @@ from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
 from splitlap.lab.faults.injector import Injector
 from splitlap.lab.faults.plan import FaultPlan
+from splitlap.lab.fixed_texts import deal_tests
 from splitlap.lab.forked_steps import (
     CheckedModel,
     check_begun_model,
@@ -99,12 +100,13 @@ def _run(
     launcher.preload(NODE_MODULES)
 
     every_office = prepare_offices(job, out, folder.make)
+    tests = deal_tests(job, every_office, out)
     names, offices = name_nodes(job, every_office), among(job, every_office)
     folder.require_same_nodes(names)
     if job.local.registry == "etcd":
         folder.make("etcd")
     folder.make("cluster")
-    cluster = LocalCluster(cleanup, job, out, every_office, cores, launcher)
+    cluster = LocalCluster(cleanup, job, out, every_office, cores, launcher, tests)
     supervisor = cluster.supervisor
     injector = Injector(faults, supervisor.nodes, cluster.network, out / FAULTS)
     if not (resuming := folder.record is not None):
@@ -124,7 +126,7 @@ def _run(
     if not resuming:
         record = folder.begin(job, names, started.at, model.revision)
     try:
-        prepare_texts(launcher, job, model.folder, offices, out / "nodes")
+        prepare_texts(launcher, job, model.folder, offices, out / "nodes", tests)
     except UserError:
         if not resuming:
             folder.unbegin()

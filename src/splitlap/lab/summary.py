@@ -9,7 +9,9 @@ from typing import Any
 import msgspec
 
 from splitlap.choices import Choices
+from splitlap.operator.monitoring.scorecards import sentences
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.scorecard import Scorecards
 from splitlap.protocol.status import Ending, LossPoint, Status
 from splitlap.storage.events import is_complete, read_events
 
@@ -51,6 +53,7 @@ class Summary(msgspec.Struct, kw_only=True):
     peak_server_rss_mib: float
     peak_held_bytes: int
     losses: list[LossPoint] = []
+    scores: Scorecards = Scorecards()
     offices: dict[str, OfficeSummary] = {}
 
     @property
@@ -80,7 +83,7 @@ class Summary(msgspec.Struct, kw_only=True):
         fell = [after < before for before, after in scores if before and after]
         if fell:
             lines.append(f"It fell at {sum(fell):,} of the {len(fell):,} offices that scored both.")
-        return "\n".join(lines)
+        return "\n".join(lines + sentences(self.scores))
 
 
 class _Tally:
@@ -171,6 +174,7 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         peak_server_rss_mib=tally.peak_rss / 2**20,
         peak_held_bytes=tally.peak_held,
         losses=status.losses,
+        scores=status.scores,
         offices={
             each.name: OfficeSummary(
                 each.saved, each.micro_batches, each.loss_before, each.loss_after

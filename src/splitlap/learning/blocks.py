@@ -53,8 +53,8 @@ class ClientBlock:
         self._files, base = Unwritten(folder), Base(folder, job, depth)
         self.layout, self.width = base.layouts()[0], base.width
         self.vocabulary: int = base.head.out_features
-        self._stem, self._stack, self._head = _load(base, False, torch.device("cpu"))
-        self.dtype, self._draft_head = self._stack.dtype, self._head.draft()
+        self._stem, self._stack, self.head = _load(base, False, torch.device("cpu"))
+        self.dtype, self._draft_head = self._stack.dtype, self.head.draft()
         self._answerer = Answerer(base, self._stem, self._stack, self.layout)
         self.known_answer = self._answerer.answer
 
@@ -86,11 +86,11 @@ class ClientBlock:
 
     def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
         """The sum of the token losses, and its gradient g = m(h) - W[label]."""
-        return _loss(self._head, output, labels)
+        return _loss(self.head, output, labels)
 
     def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:
         """Tensor 3. A refresh will take a draft's m(h) out again, so a cheap one does as well."""
-        head = self._draft_head if draft else self._head
+        head = self._draft_head if draft else self.head
         if labels.min() == NO_LOSS:
             return _loss(head, output, labels)[1]
         return head.gradient(output.flatten(0, 1), labels.flatten()).view_as(output)

@@ -22,6 +22,7 @@ DRAFT_ROWS = 2048  # a tokenizer numbers its commonest tokens first
 FEWEST_ROWS_TO_DRAW = 2**14  # a smaller head is swept as quickly
 IMPOSSIBLE = -1e30  # the bias of a row that only pads the vocabulary
 SHARPNESS = 1e4  # at which a softmax tells apart rows that differ by 2% of their length
+SAME_ROW = 1e-3  # of a squared length: the cold m(h) is rounded by up to a quarter of that
 
 
 def allows_16_bits(job: Job, device: torch.device) -> bool:
@@ -117,6 +118,13 @@ class Head:
         ruler, cold = copy(self), SHARPNESS / self.mean_square
         ruler._bias = torch.cat([-cold / 2 * self._squares, self._bias[len(self._squares) :]])
         return ruler._sweep(cold * points)[0]
+
+    def ranks_first(self, hidden: Tensor, labels: Tensor) -> Tensor:
+        """Whether each label is the likeliest token: a cold head's m(h) is then its row."""
+        cold = copy(self)
+        cold._bias = (SHARPNESS * self._bias).clamp_min(IMPOSSIBLE)
+        gaps = self._less_labels(cold._sweep(SHARPNESS * hidden)[0], labels)
+        return gaps.square().sum(1) < SAME_ROW * self.mean_square
 
     def gaps(self, points: Tensor) -> Tensor:
         """Each point's squared distance to the nearest row: exact, but slower than `nearest`."""

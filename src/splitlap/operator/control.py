@@ -424,6 +424,8 @@ def export_checkpoint(
     shape = describe(base, saved.job)
     saved.require_layouts(shape.client, shape.server)
     record = saved.record
+    as_first = {name: x.digest for name, x in record.accounts.items() if not x.rereads.was_reread}
+    splits = (split for name, split in record.history.splits.items() if name in as_first)
     export(
         base,
         saved.job,
@@ -434,9 +436,7 @@ def export_checkpoint(
         record.number,
         record.steps,
         record.older_split,
-        snapshots=tuple(
-            sorted(x.digest for x in record.accounts.values() if not x.rereads.was_reread)
-        ),
+        snapshots=tuple(sorted([*as_first.values(), *splits])),
     )
     return record.number
 

@@ -11,6 +11,7 @@ from statistics import median_high
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from splitlap.protocol.marks import MarkBook
 from splitlap.protocol.ranking import Ranking
 from splitlap.protocol.scores import CLEAR_NATS as CLEAR_NATS
 from splitlap.protocol.scores import (
@@ -43,6 +44,8 @@ class History(Ranking, frozen=True):
 
     batches: int | None = None  # in each office's score
     texts: dict[str, str] = field(default_factory=dict)  # the digest of what each office scored
+    splits: dict[str, str] = field(default_factory=dict)  # for exports: see `Texts.split`
+    marks: MarkBook = field(default_factory=dict)  # of the base, the best and the latest
     non_scorers: tuple[str, ...] = ()  # they hold nothing out
     latest_checkpoint: int = -1
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again

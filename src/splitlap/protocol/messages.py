@@ -10,9 +10,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.job import FIRST_JOB, Job, JobId, Train
 from splitlap.profiles import OfficeProfile
 from splitlap.protocol.ledger import Account, BlockId, Rereads
+from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Activity, ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
@@ -49,6 +50,14 @@ class Arrive(Message, frozen=True):
             raise ValueError("hours must lie within a week")
 
 
+class Texts(Struct, frozen=True, array_like=True):
+    """What an office says of the texts that it scores."""
+
+    test_batches: Number = 0
+    test_digest: Digest = ""
+    split: Digest = ""  # by which `evaluate` knows its folder and held-out documents
+
+
 class Hello(Message, frozen=True):
     incarnation: Number  # 0 from a new process
     block: BlockId | None  # the shared block that it trains on
@@ -68,6 +77,12 @@ class Hello(Message, frozen=True):
     lacks_history: bool = False  # the starting model may have learnt its held-out text
     generation: Number = 0  # the last that welcomed this process
     too_long: TooLong = TooLong()
+    texts: Texts = Texts()
+
+    def scored_batches(self, train: Train) -> int:
+        """The most micro-batches that it may send in one evaluation."""
+        tested = min(self.texts.test_batches, train.tested_batches)
+        return min(self.held_out, train.scored_batches) + tested
 
 
 class Want(Message, frozen=True):
@@ -114,8 +129,9 @@ class Recalled(Message, frozen=True):
 
 class Score(Message, frozen=True):
     loss: Loss
-    tokens: Number
+    tokens: Number  # held out
     number: Number = 0  # of its Evaluate
+    marks: OfficeMarks = OfficeMarks()
 
 
 class Probe(Message, frozen=True):
@@ -275,6 +291,7 @@ class Evaluate(Message, frozen=True):
     number: int = 0  # rises when the server has given up waiting for an answer
     before: float | None = None  # its own loss before training
     of_base: bool = False  # both sides leave out the starting adapter
+    with_test: bool = False  # the office's test text too
 
 
 class HeldOutOutput(Message, frozen=True):

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from splitlap.choices import Choices
 from splitlap.profiles import Whole
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.scorecard import Scorecards
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]  # JSON has no NaN, and an office may send one
 Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "failed"]
@@ -149,6 +150,7 @@ class Status(Struct, kw_only=True):
     loss_before: float | None = None
     loss_after: float | None = None
     losses: list[LossPoint] = []
+    scores: Scorecards = Scorecards()
     clients: list[ClientStatus] = []
     servers: list[ServerStatus] = []
 

@@ -7,6 +7,7 @@ from msgspec import field
 
 from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
+from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ClientLoad, ServerLoad
@@ -90,6 +91,7 @@ class Scored(Message, frozen=True):
     """An office's score. With none, this server's part of the evaluation is over."""
 
     scores: Scores = field(default_factory=dict)
+    marks: dict[str, OfficeMarks] = field(default_factory=dict)  # alone, if it holds nothing out
 
 
 class Anchored(Message, frozen=True):

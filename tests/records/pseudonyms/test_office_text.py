@@ -230,7 +230,7 @@ def test_the_real_detector_gives_a_run_and_an_office_the_same_text_on_any_cores(
     notes = [f"visit {n}: tc w/ dolores umeh re eviction, says brandt has keys." for n in range(9)]
     with Launcher() as launcher:
         offices = {"run": office.write(notes)}
-        prepare_texts(launcher, office.job, str(office.model), offices, office.folder)
+        prepare_texts(launcher, office.job, str(office.model), offices, office.folder, {})
     snapshot = office.prepare(notes, cores=3)
     assert Snapshot.load(office.folder / "run").digest == snapshot.digest
     for text in office.texts(snapshot):

@@ -63,7 +63,7 @@ def _is_pair(document: Document) -> bool:
 @torch.no_grad()
 def _loss(model: Any, layout: Tokeniser, pair: Document, length: int) -> float:
     """Of the whole answer, which the two layouts may cut into different tokens."""
-    marked = torch.from_numpy(np.array(layout.lay_out(pair, length)[0], np.int64))
+    marked = torch.from_numpy(np.array(layout.lay_out(pair, length)[0], np.int64)).to(model.device)
     ids = marked & ~int(NO_LOSS)
     labels = torch.where(ids == marked, ids, IGNORED_LABEL)
     logits = model(input_ids=ids[None, :-1], use_cache=False).logits[0]

@@ -2,38 +2,37 @@
 
 import gc
 import math
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from statistics import fmean
 from tempfile import TemporaryDirectory
-from typing import Any, Generic, NamedTuple, TypeVar
+from typing import Any, Generic, NamedTuple, Never, TypeVar
 
 import msgspec
-import torch
 from msgspec import Struct
-from peft import PeftConfig, PeftModel
-from transformers import AutoConfig
+from tqdm import tqdm
 
 from splitlap.errors import UserError
 from splitlap.job import SEQUENCE_LENGTH, Job, Model, Train
 from splitlap.learning import stock
 from splitlap.learning.answering import continuations
-from splitlap.learning.base import auto_class
-from splitlap.learning.card import Provenance, read_provenance
-from splitlap.learning.model_files import is_model, require_whole, resolve_model
-from splitlap.learning.tokenizer import ModelTokenizer, Refused, is_assistant
+from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.operator.evaluate import bare_pairs, gain, recall, split
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
+from splitlap.operator.evaluate.models import Compared, open_export, open_rival
+from splitlap.operator.evaluate.prompts import PROMPT_ANSWER_TOKENS, Prompt, read_prompts
 from splitlap.operator.pages import require_own_report
+from splitlap.protocol.intervals import wilson
+from splitlap.records.fixed_text import held_out_batch, other_batch
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.server.gpu import require_gpu
 
 RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
 TOKENS = 2**15
-PROMPT_ANSWER_TOKENS = 200
-MOST_PROMPTS = 500
 
 T = TypeVar("T")
 
@@ -49,6 +48,8 @@ class Request:
     tokens: int = TOKENS
     privacy: Privacy = PSEUDONYMS  # only says how names are found: the text is read as written
     columns: tuple[str, ...] = ()
+    against: Path | None = None  # another export, in the base model's place
+    device: str = "cpu"
 
 
 class Both(Struct, Generic[T], frozen=True):
@@ -64,6 +65,18 @@ class Loss(Both[float], frozen=True):
 
 class Answers(Both[str], frozen=True):
     prompt: str
+
+
+class Checked(Answers, frozen=True):
+    answer: str | None  # that was expected
+    right: Both[bool] | None
+
+
+class Accuracy(Both[float], frozen=True):
+    """The share of the expected answers that each model gives."""
+
+    answers: int
+    intervals: Both[tuple[float, float]]
 
 
 class Followed(Answers, frozen=True):
@@ -97,11 +110,13 @@ class Evaluation(Struct, frozen=True):
     files: str  # what was read and skipped
     held_out_loss: Loss | None
     other_loss: Loss
-    prompts: list[Answers]
+    prompts: list[Checked]
     instructions: Instructions
     names: Recall
     passages: Recall
     used_detector: bool
+    accuracy: Accuracy | None  # None unless a prompt has an expected answer
+    against: str | None  # the export that every `base` is of, unless that is the base model
 
 
 class _Results(NamedTuple):
@@ -110,17 +125,23 @@ class _Results(NamedTuple):
     prompts: list[str]
 
 
+def rival_of(against: object) -> str:
+    """Names what the export is compared with."""
+    return "other export" if against else "base model"
+
+
 def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) -> Evaluation:
     if request.out.resolve().is_relative_to(request.data.resolve()):
         raise UserError(f"{request.out} is among the files, so it would be learnt. Choose another.")
     require_own_report(request.out / RESULTS_FILE, "other_loss", REPORT_FILE)
-    is_adapter, facts = _is_adapter(request.model), read_provenance(request.model)
-    name, base = _base_of(request, is_adapter, facts)
-    # An export of release 0.1.0 may lack its base model's template.
-    words = request.model if facts or is_assistant(request.model) else base
-    tokenizer, longest = ModelTokenizer(words), _longest(base)
-    room = longest - _system_tokens(request.system, tokenizer, longest)
-    prompts = _read_prompts(request.prompts, tokenizer, room) if request.prompts else []
+    if request.device != "cpu":
+        require_gpu()
+    export, base, name = open_export(request.model, request.base)
+    other = base
+    if request.against:
+        other = open_rival(request.against, export, base, bool(request.base))
+    facts, tokenizer, longest = export.facts, export.tokenizer, min(export.longest, other.longest)
+    prompts = read_prompts(request.prompts, request.system, tokenizer, longest)
     settings = facts.settings if facts else {}
     length = min(settings.get("train.sequence_length") or SEQUENCE_LENGTH, longest)
     train = Train(sequence_length=length, prose_length=settings.get("train.prose_length"))
@@ -133,9 +154,6 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             f"cannot write to {request.out}: {error.strerror}. Choose another."
         ) from error
 
-    def load_export() -> Any:
-        return _load(base, request.model) if is_adapter else _load(request.model)
-
     bare = None
     with scratch:
         say("Reading the files, and finding their names.")
@@ -143,7 +161,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             with stock.quiet():
                 bare = bare_pairs.tokenizer_if_better(
                     tokenizer,
-                    load_export,
+                    partial(export.load, request.device),
                     request.data,
                     request.columns,
                     job,
@@ -160,39 +178,31 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             privacy=request.privacy.with_names,
             columns=request.columns,
         )
-        knows_split = split.is_an_offices(
-            snapshot,
-            facts,
-            base,
-            request.data,
-            request.columns,
-            request.privacy,
-            Path(scratch.name),
+        folder = request.data, request.columns, request.privacy, Path(scratch.name)
+        knows_split = all(
+            split.is_an_offices(snapshot, each.facts, base.folder, *folder)
+            for each in (export, other)
+            if each is not base
         )
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
         names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
 
-    def results(model: Any) -> _Results:
-        def answers(questions: list[str], most: int, layout: ModelTokenizer) -> list[str]:
-            asked = [layout.asking(question, request.system) for question in questions]
-            most = max(1, min(most, longest - max(map(len, asked), default=0)))
-            written = continuations(model, asked, most, tokenizer.stops)
-            return [
-                tokenizer.stock.decode([x for x in ids if x not in tokenizer.stops]).strip()
-                + " […]" * (ids[-1] not in tokenizer.stops)
-                for ids in written
-            ]
+    asked = (
+        [tokenizer.asking(each.prompt, request.system) for each in instructions()],
+        [taught.asking(each.text, request.system) for each in prompts],
+    )
 
-        readings = [recall.read(model, each) for each in sequences]
-        general = answers([each.prompt for each in instructions()], ANSWER_TOKENS, tokenizer)
-        return _Results(readings, general, answers(prompts, PROMPT_ANSWER_TOKENS, taught))
+    def results(model: Compared, label: str) -> _Results:
+        say(f"Asking the {label}.")
+        return _ask(
+            model.load(request.device), f"The {label}", sequences, asked, tokenizer, longest
+        )
 
     with stock.quiet():
-        say("Asking the export.")  # first, since it is the likelier to be damaged
-        tuned = results(load_export())
+        tuned = results(export, "export")  # first, since it is the likelier to be damaged
         gc.collect()  # an office has room for one model
-        say("Asking the base model.")
-        both = Both(results(_load(base)), tuned)
+        both = Both(results(other, rival_of(request.against)), tuned)
+    answers = list(map(_answers, prompts, both.base.prompts, tuned.prompts))
     notes = [bare_pairs.NOTE] * bool(bare) + [split.NOTE] * (not knows_split)
     if not knows_split:
         say(split.NOTE)
@@ -204,116 +214,48 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         files="\n".join(snapshot.report.lines(most_names=10) + notes),
         held_out_loss=loss(True) if snapshot.held_out and knows_split else None,
         other_loss=loss(False),
-        prompts=list(map(Answers, both.base.prompts, tuned.prompts, prompts)),
+        prompts=answers,
         instructions=_instructions(both),
         names=_names(both, sequences, names),
         passages=_passages(both, sequences),
         used_detector=not request.privacy.keep_names,
+        accuracy=_accuracy([each.right for each in answers if each.right]),
+        against=str(request.against) if request.against else None,
     )
 
 
-def _is_adapter(model: Path) -> bool:
-    if not any((model / file).is_file() for file in ("adapter_config.json", "config.json")):
-        raise UserError(f"{model} holds no model. Give the folder that `export` or `fetch` wrote.")
-    return (model / "adapter_config.json").is_file()
+def _ask(
+    model: Any,
+    label: str,
+    sequences: list[recall.Sequence],
+    asked: tuple[list[list[int]], list[list[int]]],
+    tokenizer: ModelTokenizer,
+    longest: int,
+) -> _Results:
+    """Has one model read the sequences, and answer the instructions and the user's prompts."""
+
+    def answers(questions: list[list[int]], most: int, kind: str) -> list[str]:
+        most = max(1, min(most, longest - max(map(len, questions), default=0)))
+        with _progress(f"{label} answers", len(questions), kind) as bar:
+            written = continuations(model, questions, most, tokenizer.stops, bar.update)
+        return [
+            tokenizer.stock.decode([x for x in ids if x not in tokenizer.stops]).strip()
+            + " […]" * (ids[-1] not in tokenizer.stops)
+            for ids in written
+        ]
+
+    readings = []
+    with _progress(f"{label} reads", sum(len(x.inputs) for x in sequences), "tokens") as bar:
+        for each in sequences:
+            readings.append(recall.read(model, each))
+            bar.update(len(each.inputs))
+    general = answers(asked[0], ANSWER_TOKENS, "instructions")
+    return _Results(readings, general, answers(asked[1], PROMPT_ANSWER_TOKENS, "prompts"))
 
 
-def _base_of(request: Request, is_adapter: bool, facts: Provenance | None) -> tuple[str, Path]:
-    if request.base:
-        name, revision = str(request.base), None
-    elif facts:
-        name, revision = facts.base_model, facts.revision
-    elif is_adapter:
-        config = _reading(request.model, lambda: PeftConfig.from_pretrained(str(request.model)))
-        name, revision = config.base_model_name_or_path, config.revision
-    else:
-        name = ""
-    if not name or ((request.base or Path(name).is_absolute()) and not Path(name).is_dir()):
-        raise UserError(
-            f"the base model of {request.model} is {f'not at {name}' if name else 'not named'}. "
-            "Give its folder with --base."
-        )
-    folder = resolve_model(name, revision)
-    require_whole(folder)
-    if facts and not is_model(facts.fingerprint, folder):
-        raise UserError(
-            f"{name} is not the model that {request.model} was trained from. Give that with --base."
-        )
-    return name, folder
-
-
-def _longest(base: Path) -> int:
-    return int(getattr(_config(base).get_text_config(), "max_position_embeddings", None) or 2**17)
-
-
-def _config(folder: Path) -> Any:
-    return _reading(folder, lambda: AutoConfig.from_pretrained(folder, trust_remote_code=False))
-
-
-def _load(folder: Path, adapter: Path | None = None) -> Any:
-    options: dict[str, Any] = {"dtype": torch.float32, "trust_remote_code": False}
-    options |= {"use_safetensors": True, "local_files_only": True}
-    loader = auto_class(_config(folder))
-    model = _reading(folder, lambda: loader.from_pretrained(folder, **options))
-    if adapter is None:
-        return model.eval()
-    if not (adapter / "adapter_model.safetensors").is_file():  # or peft would ask the hub for it
-        raise UserError(f"{adapter} has no adapter_model.safetensors. Copy the whole export again.")
-    return _reading(adapter, lambda: PeftModel.from_pretrained(model, adapter).merge_and_unload())
-
-
-def _reading(folder: Path, load: Callable[[], Any]) -> Any:
-    try:
-        return load()
-    except Exception as error:  # several libraries, each with its own ways to fail
-        cause = " ".join(str(error).split())[:200]
-        raise UserError(
-            f"cannot load the model in {folder}: {cause}. Copy it again, or check --base."
-        ) from error
-
-
-def _read_prompts(file: Path, tokenizer: ModelTokenizer, longest: int) -> list[str]:
-    try:
-        lines = file.read_text("utf-8-sig").split("\n")
-    except (OSError, UnicodeDecodeError) as error:
-        raise UserError(f"cannot read --prompts {file}: {error}. Give UTF-8 text.") from error
-    prompts = []
-    for number, line in enumerate(map(str.strip, lines), 1):
-        if not line:
-            continue
-        place, prompt = f"line {number} of {file}", line
-        if file.suffix.lower() == ".jsonl":
-            try:
-                prompt = msgspec.json.decode(line, type=_Prompt).prompt
-            except msgspec.DecodeError as error:
-                raise UserError(f'{place} is not {{"prompt": "..."}}. Correct it.') from error
-        _require_askable(prompt, place, tokenizer, longest)
-        prompts.append(prompt)
-    if not 0 < len(prompts) <= MOST_PROMPTS:
-        raise UserError(f"{file} has {len(prompts):,} prompts. Give 1 to {MOST_PROMPTS}.")
-    return prompts
-
-
-def _system_tokens(system: str, tokenizer: ModelTokenizer, longest: int) -> int:
-    if system:
-        _require_askable(system, "--system", tokenizer, longest)
-    try:
-        return len(tokenizer.asking("?", system)) - len(tokenizer.asking("?"))
-    except Refused as error:
-        raise UserError(
-            "this model's template takes no system prompt. Leave --system out."
-        ) from error
-
-
-def _require_askable(text: str, place: str, tokenizer: ModelTokenizer, longest: int) -> None:
-    if control := next((each for each in tokenizer.controls if each in text), None):
-        raise UserError(f"{place} quotes the model's control token {control}. Remove it.")
-    if len(tokenizer.asking(text)) + PROMPT_ANSWER_TOKENS > longest:
-        raise UserError(f"{place} leaves the model no room to answer. Shorten it.")
-
-
-class _Prompt(Struct):
-    prompt: str
+def _progress(step: str, total: int, unit: str) -> "tqdm[Never]":
+    seconds = 0.5 if sys.stderr.isatty() else 10  # a log needs few lines
+    return tqdm(desc=step, total=total, unit=f" {unit}", mininterval=seconds, disable=not total)
 
 
 def _sample(
@@ -322,16 +264,13 @@ def _sample(
     """Both parts are shuffled, so their first sequences are a fair sample."""
     most = math.ceil(tokens / snapshot.recipe.sequence_length)
     held, others = (range(min(most, count)) for count in (snapshot.held_out, snapshot.per_epoch))
-    unseen = [
-        (snapshot.held_out_batch(at), snapshot.held_out_owners(at), snapshot.held_out_opens(at))
-        for at in held
-    ]
-    seen = [(snapshot.batch(0, at), snapshot.owners(0, at), snapshot.opens(0, at)) for at in others]
+    unseen = [held_out_batch(snapshot, at) for at in held]
+    seen = [other_batch(snapshot, at) for at in others]
     return [
         recall.Sequence(row, is_held, tokenizer)
         for batches, is_held in ((unseen, knows_split), (seen, False))
-        for batch in batches
-        for row in recall.each_chat(*batch)
+        for batch, opens, owners in batches
+        for row in recall.each_chat(batch, owners, opens)
     ]
 
 
@@ -347,6 +286,18 @@ def _loss(
     families = [numbers[lots[document - 1]] for document in documents]
     interval = gain.interval([old - new for old, new in zip(base, tuned, strict=True)], families)
     return Loss(fmean(base), fmean(tuned), len(documents), len(set(documents)), interval)
+
+
+def _answers(prompt: Prompt, base: str, tuned: str) -> Checked:
+    right = Both(prompt.is_answered_by(base), prompt.is_answered_by(tuned))
+    return Checked(base, tuned, prompt.text, prompt.answer, right if prompt.answer else None)
+
+
+def _accuracy(marks: list[Both[bool]]) -> Accuracy | None:
+    if not marks:
+        return None
+    base, tuned, count = fmean(x.base for x in marks), fmean(x.tuned for x in marks), len(marks)
+    return Accuracy(base, tuned, count, Both(wilson(base, count), wilson(tuned, count)))
 
 
 def _instructions(both: Both[_Results]) -> Instructions:

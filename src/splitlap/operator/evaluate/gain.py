@@ -2,12 +2,12 @@
 
 import math
 from collections.abc import Sequence
-from statistics import NormalDist
 
 import numpy as np
 
-CONFIDENCE = 0.95
-FEWEST_TOKENS, FEWEST_DOCUMENTS = 1000, 5
+from splitlap.protocol.intervals import FEWEST_DOCUMENTS, student
+
+FEWEST_TOKENS = 1000
 
 
 def interval(gains: Sequence[float], families: Sequence[int]) -> tuple[float, float] | None:
@@ -22,12 +22,6 @@ def interval(gains: Sequence[float], families: Sequence[int]) -> tuple[float, fl
         return None
     sums = np.bincount(owners, gains)
     without_each = (sums.sum() - sums) / (len(gains) - sizes)
-    margin = _student(effective - 1) * math.sqrt((len(sizes) - 1) * without_each.var())
+    margin = student(float(effective) - 1) * math.sqrt((len(sizes) - 1) * without_each.var())
     mean = float(np.mean(gains))
     return mean - margin, mean + margin
-
-
-def _student(freedom: float) -> float:
-    """Student's two-sided quantile by its Cornish-Fisher series: within 2% from 4 degrees on."""
-    z = NormalDist().inv_cdf((1 + CONFIDENCE) / 2)
-    return float(z + (z**3 + z) / 4 / freedom + (5 * z**5 + 16 * z**3 + 3 * z) / 96 / freedom**2)

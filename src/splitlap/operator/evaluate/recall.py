@@ -82,10 +82,11 @@ class Name(NamedTuple):
 
 @torch.no_grad()
 def read(model: Any, sequence: Sequence) -> Reading:
-    logits = model(input_ids=sequence.inputs[None], use_cache=False).logits[0]
-    losses = torch.nn.functional.cross_entropy(logits, sequence.labels, reduction="none")
-    guessed = (logits.argmax(1) == sequence.ids[1:]).tolist()
-    return Reading(losses[sequence.labels != IGNORED_LABEL].tolist(), [False, *guessed])
+    ids, labels = sequence.ids.to(model.device), sequence.labels.to(model.device)
+    logits = model(input_ids=ids[None, :-1], use_cache=False).logits[0]
+    losses = torch.nn.functional.cross_entropy(logits, labels, reduction="none")
+    guessed = (logits.argmax(1) == ids[1:]).tolist()
+    return Reading(losses[labels != IGNORED_LABEL].tolist(), [False, *guessed])
 
 
 def find_names(

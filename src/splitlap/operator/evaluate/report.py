@@ -7,14 +7,20 @@ from pathlib import Path
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.operator.evaluate.evaluation import REPORT_FILE, RESULTS_FILE, Evaluation, Loss
-from splitlap.operator.evaluate.gain import CONFIDENCE
+from splitlap.operator.evaluate.evaluation import (
+    REPORT_FILE,
+    RESULTS_FILE,
+    Evaluation,
+    Loss,
+    rival_of,
+)
 from splitlap.operator.evaluate.recall import PASSAGE_TOKENS
 from splitlap.operator.pages import fill
+from splitlap.protocol.intervals import CONFIDENCE
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 
-LEAST_KEPT = 0.9
+LEAST_KEPT, LEAST_RIGHT = 0.9, 0.5
 FEWEST_FOLLOWED = 30  # below this the base model is no assistant, and a share says little
 MOST_SHOWN = 50
 
@@ -28,8 +34,12 @@ def headlines(result: Evaluation) -> list[tuple[str, str, str, str]]:
         ("Passages completed", result.passages, f"in {counted(result.passages.tried, 'sequence')}"),
     ]
     label = "Held-out loss" if result.held_out_loss else "Loss"
-    first = label, f"{loss.base:.3f}", f"{loss.tuned:.3f}", f"nats, on {_extent(loss)}"
-    return [first, *((label, f"{x.base:,}", f"{x.tuned:,}", text) for label, x, text in counts)]
+    first = [(label, f"{loss.base:.3f}", f"{loss.tuned:.3f}", f"nats, on {_extent(loss)}")]
+    if right := result.accuracy:
+        low, high = right.intervals.tuned
+        detail = f"of {right.answers:,}; on others like them, expect {low:.0%} to {high:.0%}"
+        first.append(("Expected answers given", f"{right.base:.0%}", f"{right.tuned:.0%}", detail))
+    return [*first, *((label, f"{x.base:,}", f"{x.tuned:,}", text) for label, x, text in counts)]
 
 
 def verdict(result: Evaluation) -> str:
@@ -56,15 +66,21 @@ def _bounds(loss: Loss) -> str:
 
 def warnings(result: Evaluation) -> list[str]:
     loss, general, found = result.held_out_loss or result.other_loss, result.instructions, []
+    rival = f"the {rival_of(result.against)}"
+    if (right := result.accuracy) and right.tuned < max(LEAST_RIGHT, right.base):
+        found.append(
+            f"The export gives only {right.tuned:.0%} of the expected answers, and {rival} "
+            f"{right.base:.0%}."
+        )
     if not loss.tuned < loss.base:
-        found.append("The export predicts these files no better than its base model does.")
+        found.append(f"The export predicts these files no better than {rival} does.")
     elif loss.gain_interval and loss.gain_interval[0] <= 0:
         found.append("The export's gain on these files may be chance.")
     if general.base >= FEWEST_FOLLOWED and general.tuned < LEAST_KEPT * general.base:
         found.append(f"The export follows only {general.kept:.0%} as many general instructions.")
     for noun, recall in (("name", result.names), ("passage", result.passages)):
         if new := sum(not each.base for each in recall.completed):
-            found.append(f"The export completes {counted(new, noun)} that its base does not.")
+            found.append(f"The export completes {counted(new, noun)} that {rival} does not.")
     return found
 
 
@@ -74,6 +90,7 @@ def write_report(result: Evaluation, out: Path) -> None:
     page = fill(
         "evaluation.html",
         result=result,
+        rival=rival_of(result.against),
         headlines=headlines(result),
         verdict=verdict(result),
         bounds=_bounds,

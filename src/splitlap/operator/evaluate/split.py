@@ -1,7 +1,8 @@
 """Whether the job held out the documents that a folder's reading holds out today.
 
 Which those are depends on every document's text, so any edit can change them. The export has the
-digest of each office's snapshot, and only that office's files give the same one again.
+digest of each office's split, and only that office's files give the same one again. An export of
+release 0.2.0 has only those of the snapshots, so there the folder is prepared again, names and all.
 """
 
 from collections.abc import Sequence
@@ -15,11 +16,12 @@ from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import NoUsableText
 from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.records.snapshot_file import Part
+from splitlap.records.split_digest import PREFIX, split_digest
 
 NOTE = (
     "No document is called held out, since any may have been trained on. That takes an office's "
-    "folder as the job first read it, never reread, with the same --names, --keep-names, "
-    "--exclude and --column, and a job with no model.start_from."
+    "folder as the job first read it, never reread, with the options that its client "
+    "read it by, and a job with no model.start_from."
 )
 
 
@@ -36,6 +38,8 @@ def is_an_offices(
         return False
     if "model.start_digest" in facts.settings:  # that model may have learnt any of them
         return False
+    if splits := {each for each in facts.snapshots if each.startswith(PREFIX)}:
+        return any(split_digest(today.manifest, hides) in splits for hides in (False, True))
     keys = "sequence_length", "prose_length", "micro_batch"
     shape = {key: facts.settings.get(f"train.{key}") for key in keys}
     train = msgspec.convert(shape, Train)

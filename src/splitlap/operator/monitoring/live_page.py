@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from splitlap.errors import UserError
-from splitlap.operator.monitoring import words
+from splitlap.operator.monitoring import scorecards, words
 from splitlap.operator.monitoring.metrics import prometheus_text
 from splitlap.operator.pages import fill
 from splitlap.protocol.status import Status
@@ -189,6 +189,7 @@ def page(status: Status | None, query: dict[str, str]) -> str:
         chart=_loss_chart(status) if status else None,
         query=query,
         words=words,
+        scorecards=scorecards,
     )
 
 

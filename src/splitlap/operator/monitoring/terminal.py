@@ -8,7 +8,7 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from splitlap.operator.monitoring import words
+from splitlap.operator.monitoring import scorecards, words
 from splitlap.protocol.status import ClientStatus, ServerStatus, Status
 from splitlap.text import printable
 
@@ -19,6 +19,7 @@ def render(status: Status, *, every_office: bool = False) -> RenderableType:
     shown = len(status.clients) if every_office else OFFICES_SHOWN
     return Group(
         *_headline(status),
+        *_scores(status),
         _servers(status),
         *_boxes(words.servers(status), every_office),
         *_offices(status, shown, every_office),
@@ -41,6 +42,14 @@ def _headline(status: Status) -> Iterator[RenderableType]:
     yield grid
     if settings := words.settings(status):
         yield Text(settings, style="dim")
+
+
+def _scores(status: Status) -> Iterator[RenderableType]:
+    if rows := scorecards.rows(status.scores):
+        yield _table(scorecards.columns(status.scores), rows)
+        yield Text(scorecards.legend(status.scores), style="dim")
+    for warning in scorecards.warnings(status.scores):
+        yield Text(warning, style="yellow")
 
 
 def _servers(status: Status) -> Table:

@@ -14,7 +14,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.messages import Hello
+from splitlap.protocol.messages import Hello, Texts
 
 MOST_OFFENCES = 5
 LET_GO = "The job goes on without the rest of its text."
@@ -47,6 +47,7 @@ class Directory:
         self.newcomer_at = 0.0  # when that set last grew
         self.scorers: set[str] = set()  # those with held-out text
         self.held_out_digests: dict[str, str] = {}
+        self.texts: dict[str, Texts] = {}
         self.suspects: dict[str, Suspect] = {}
         self.lost_text: set[str] = set()  # clients that can never send the rest of theirs
         self._waiting: dict[str, tuple[str, t.Claim]] = {}
@@ -89,6 +90,7 @@ class Directory:
         self.lost_text.discard(client)
         (self.scorers.add if hello.held_out else self.scorers.discard)(client)
         self.held_out_digests[client] = hello.held_out_digest
+        self.texts[client] = hello.texts
         incarnation = hello.incarnation or self._issued
         admit = t.Admit(client, claim.link, incarnation, account, self._leads.get(client, 0))
         self.core.emit(ToShard(server, admit))

@@ -6,6 +6,7 @@ from math import log
 
 from msgspec.structs import replace
 
+from splitlap.protocol import marks
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import Candidate
@@ -13,6 +14,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
+from splitlap.protocol.scorecard import Scorecards, scorecards
 from splitlap.protocol.shifts import SETTLED
 
 LEAST_EVALUATION_GAP_SECONDS = 45
@@ -53,6 +55,20 @@ class Evaluator:
         self.is_stopping = False
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
+        self._scorecards: dict[int, Scorecards] = {}
+        self._prune_marks()
+
+    def scorecards(self, checkpoint: int) -> Scorecards:
+        """Pools the marks, once for each evaluation: a status is made far more often."""
+        if checkpoint not in self._scorecards:
+            self._scorecards[checkpoint] = scorecards(self.history.marks, checkpoint)
+        return self._scorecards[checkpoint]
+
+    def _prune_marks(self) -> None:
+        history = self.history
+        shown = 0, history.best_checkpoint, history.latest_checkpoint, history.gathered.checkpoint
+        self.history = replace(history, marks=marks.only(history.marks, shown))
+        self._scorecards.clear()
 
     def _is_ruin(self, scored: Candidate) -> bool:
         """Whether the job has diverged. A shift's loss also rises in the other's turn.
@@ -106,7 +122,8 @@ class Evaluator:
         """After a reread, unless that left its held-out text as it was."""
         if (text := self.history.texts.get(client)) and text == self._text_of(client):
             return
-        self.history = self.history.without(client)
+        book = marks.without_held_out(self.history.marks, client)
+        self.history = replace(self.history.without(client), marks=book)
         self._caught_up.discard(client)
         self._outdated.add(client)
 
@@ -118,6 +135,9 @@ class Evaluator:
         known = self.history.non_scorers
         if (client in known) == (client in self.directory.scorers):
             self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))
+        splits, texts = self.history.splits, self.directory.texts.get(client)
+        if texts and texts.split not in ("", splits.get(client)):
+            self.history = replace(self.history, splits=splits | {client: texts.split})
 
     def note_release(self, client: str, now: float) -> None:
         self._asked.discard(client)
@@ -125,7 +145,8 @@ class Evaluator:
 
     def score_last(self, newest: Record, now: float) -> bool:
         """Like `score`. First, those who missed the start score the weights before training."""
-        unscored = self._present() - self.history.befores.keys() - self._caught_up
+        unscored = self._present() - self._scored_base() | self._untested()
+        unscored -= self._caught_up
         has_use = newest.trained or self.history.began_untrained
         if self.scoring is None and unscored and has_use:
             self._caught_up |= unscored
@@ -176,6 +197,20 @@ class Evaluator:
         """The offices that can score now."""
         return self.directory.scorers & self.directory.owners.keys()
 
+    def _testers(self) -> set[str]:
+        """The offices that are here and have a test text. They may hold nothing out."""
+        texts, here = self.directory.texts, self.directory.owners if self.history.batches else ()
+        return {x for x in here if x in texts and texts[x].test_batches}
+
+    def _untested(self) -> set[str]:
+        """Those of them that have not scored the weights before training on that very text."""
+        first = self.history.marks.get(0, {})
+        scored = {name: each.test.digest for name, each in first.items() if each.test}
+        return {x for x in self._testers() if scored.get(x) != self.directory.texts[x].test_digest}
+
+    def _scored_base(self) -> set[str]:
+        return {*self.history.befores, *self._mute()} - self._untested()
+
     def _voters(self) -> int:
         """Those that have never come have a say only while the job may yet hear it."""
         directory, measures = self.directory, self.measures
@@ -195,7 +230,7 @@ class Evaluator:
         """One round, of the offices that are there and have not scored."""
         order = replace(self._order, done=self._done(record), is_untrained=not record.trained)
         if record.trained != self.measures.record.trained:
-            order = replace(order, latecomers=tuple(sorted(self._present())))
+            order = replace(order, latecomers=tuple(sorted(self._present() | self._testers())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
         self._tries.update((record.trained, client) for client in self._asked)
         self._kept = None
@@ -203,11 +238,11 @@ class Evaluator:
             self.core.emit(ToShard(server, order))
 
     def _done(self, record: Record) -> frozenset[str]:
-        befores = self.history.befores if self._catching_up else {}
+        befores = self._scored_base() if self._catching_up else ()
         return frozenset({*self.history.gathered_for(record.trained), *befores})
 
     def take(self, server: str, part: t.Scored, now: float) -> None:
-        if self.scoring and part.scores:
+        if self.scoring and (part.scores or part.marks):
             self._gather(self.scoring, part, now)
         elif self.scoring:
             self._awaited.discard(server)
@@ -269,6 +304,7 @@ class Evaluator:
             self._catching_up = False
             if not self.history.began_untrained:
                 self.history = self.history.with_base(scores)
+            self._prune_marks()
             return
         if self._order.last:
             self.scored_last = record.trained
@@ -286,16 +322,19 @@ class Evaluator:
         elif record is self._start and not history.points:
             # Nothing speaks against the checkpoint that we began from, so never go back beyond it.
             self.history = history.with_best(scored)
+        self._prune_marks()
         took = now - self._began_at
         self._rests_until = self._began_at + LEAST_GAP_FOR_EACH_SECOND_TAKEN * took
         gap = max(LEAST_EVALUATION_GAP_SECONDS, GAP_FOR_EACH_SECOND_TAKEN * took)
         self.due_at = max(now, self._began_at + gap)
 
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
-        if not self._outdated.isdisjoint(part.scores):
+        if not self._outdated.isdisjoint([*part.scores, *part.marks]):
             return
         texts = {client: self._text_of(client) for client in part.scores}
-        self.history = replace(self.history, texts=self.history.texts | texts)
+        number = record.trained if self._kept is None else self._kept
+        book = marks.entered(self.history.marks, number, part.marks)
+        self.history = replace(self.history, texts=self.history.texts | texts, marks=book)
         if self._kept is not None:
             self.history = self.history.with_kept(self._kept, part.scores)
         elif self._catching_up and self.history.began_untrained:

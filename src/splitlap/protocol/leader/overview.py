@@ -60,6 +60,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         loss_before=before,
         loss_after=after,
         losses=list(leader.history.points),
+        scores=leader.evaluator.scorecards(leader.history.latest_checkpoint),
         clients=[
             _client(leader, name, name in loads, ended)
             for name in sorted(leader.measures.roster | leader.directory.accounts.keys())
@@ -71,6 +72,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         office.loss_before, office.loss_after = befores.get(office.name), afters.get(office.name)
     if leader.finished and leader.has_diverged:
         _go_back_to_best(status, leader.history)
+        status.scores = leader.evaluator.scorecards(status.checkpoint)
     return status
 
 

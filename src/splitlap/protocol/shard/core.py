@@ -235,7 +235,7 @@ class Shard(Core):
             account,
             account.server_set,
             account.client_set,
-            min(hello.held_out, self.job.train.scored_batches),
+            hello.scored_batches(self.job.train),
             self.job.cut_of(admit.client).window,
             self.now,
             Conduct.of(account.size(self.job.train.epochs), len(account.retired)),

@@ -11,6 +11,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.evaluation import Sums
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
+from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
 from splitlap.protocol.shard.feed import Feed
@@ -37,6 +38,11 @@ class Scoring:
     @property
     def needs_room(self) -> bool:
         return bool(self.due) and len(self._under_way) < self._most_under_way
+
+    @property
+    def _is_shown(self) -> bool:
+        """Or else the scores are of a blend or a kept checkpoint, and only help to choose one."""
+        return self._order is not None and not self._order.kept
 
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """`earlier` is the client block to score, if the order is for latecomers."""
@@ -87,14 +93,19 @@ class Scoring:
 
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
         session.heard_at = now
+        scores, marks = {}, {}
         if 0 < score.tokens <= self.most_tokens:
             has_record = session.base_loss is not None and not session.lacks_history
-            sums = Sums(score.loss, score.tokens, session.base_loss, has_record)
-            if session.scores_base:
-                session.scores_base, session.base_loss = False, sums.mean
-                self._begin(session, now)
-                return
-            self.core.emit(Send(t.Scored({session.client: sums})))
+            scores[session.client] = Sums(score.loss, score.tokens, session.base_loss, has_record)
+        if session.scores_base:
+            session.scores_base = False
+            session.base_loss = scores[session.client].mean if scores else None
+            self._begin(session, now)
+            return
+        if score.marks != OfficeMarks() and self._is_shown:
+            marks[session.client] = score.marks
+        if scores or marks:
+            self.core.emit(Send(t.Scored(scores, marks)))
         self.stop(session)
 
     def next_pass(self, free_lanes: int) -> HeldOutPass | None:
@@ -125,7 +136,8 @@ class Scoring:
         self.feed.catch_up(session)
         lacking = b"" if self._block.id in session.kept else self._block.payload
         number, before = session.evaluations_missed, self._order.before.get(session.client)
-        order = m.Evaluate(self._block.id, lacking, number, before, session.scores_base)
+        with_test = self._is_shown and not session.scores_base
+        order = m.Evaluate(self._block.id, lacking, number, before, session.scores_base, with_test)
         self._ask(session, order, now)
 
     def _fitting(self, draining: bool) -> int:

@@ -1,4 +1,4 @@
-"""What an office has chosen to keep from the model: names, and whole files.
+"""What an office has chosen to keep from the model: names, whole files, and its test text.
 
 These come from its own command line alone. The job comes from the operator, so a client never
 reads them from there.
@@ -20,11 +20,12 @@ class Privacy:
     names: Path | None = None  # the office's own list of parties, one a line
     detector: Path | None = None  # the detector's folder, for a box that cannot reach the hub
     exclude: tuple[str, ...] = ()  # patterns of files that are never read
+    test_data: Path | None = None  # text that is scored in every job, and never learnt
 
     @property
     def with_names(self) -> "Privacy":
         """Reads the same files, as they are written."""
-        return Privacy(keep_names=True, exclude=self.exclude)
+        return Privacy(keep_names=True, exclude=self.exclude, test_data=self.test_data)
 
 
 PSEUDONYMS = Privacy()

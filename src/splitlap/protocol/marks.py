@@ -1,0 +1,64 @@
+"""An office's scores by kind of text, as sums from which the leader derives means and intervals.
+
+They are only shown. No verdict on a checkpoint depends on them.
+"""
+
+from collections.abc import Collection
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Sum = Annotated[float, Meta(ge=0, le=1e30)]
+Count = Annotated[int, Meta(ge=1, le=2**56)]
+
+
+class Totals(Struct, frozen=True, array_like=True):
+    """Sums over documents, each of which has an amount x (nats, or right answers) in n items."""
+
+    x: Sum
+    n: Count
+    xx: Sum
+    xn: Sum
+    nn: Count
+
+    @property
+    def mean(self) -> float:
+        return self.x / self.n
+
+
+class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One checkpoint's scores on one text."""
+
+    prose: Totals | None = None  # loss, by token
+    chats: Totals | None = None
+    exact: Totals | None = None  # right answers, by answer
+    near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in one short stretch
+    digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")] = ""  # of a test text
+
+    def is_of_same_text(self, other: "Marks") -> bool:
+        ours, theirs = ([x and x.n for x in (each.prose, each.chats)] for each in (self, other))
+        return ours == theirs and self.digest == other.digest
+
+
+class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):
+    held_out: Marks | None = None
+    test: Marks | None = None
+
+
+MarkBook = dict[int, dict[str, OfficeMarks]]  # by checkpoint and office
+
+
+def entered(book: MarkBook, checkpoint: int, more: dict[str, OfficeMarks]) -> MarkBook:
+    return book | {checkpoint: book.get(checkpoint, {}) | more} if more else book
+
+
+def only(book: MarkBook, checkpoints: Collection[int]) -> MarkBook:
+    return {number: row for number, row in book.items() if number in checkpoints}
+
+
+def without_held_out(book: MarkBook, office: str) -> MarkBook:
+    """Drops the marks of an office's held-out text, and keeps those of its test text."""
+    return {
+        number: row | {office: OfficeMarks(None, row[office].test)} if office in row else row
+        for number, row in book.items()
+    }

@@ -1,0 +1,104 @@
+"""An office's test folder, which is scored whole in every job, so that jobs compare.
+
+It has a snapshot of its own, so the key of its pseudonyms follows from its own text. Nothing that
+a job derives, nor its seed, changes what is scored.
+"""
+
+import hashlib
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import replace as with_fields
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, Train
+from splitlap.records.packing import Indices
+from splitlap.records.pseudonyms.options import Privacy
+from splitlap.records.reading import privacy_mark
+from splitlap.records.snapshot import SNAPSHOT, Batch, Snapshot, open_snapshot
+from splitlap.records.withheld import withheld
+from splitlap.text import counted
+
+FOLDER = "test"  # within the job's
+MOST_NAMED = 10
+
+
+class Scored(NamedTuple):
+    batch: Batch
+    opens: NDArray[np.bool_]
+    owners: Indices
+
+
+def held_out_batch(text: Snapshot, index: int) -> Scored:
+    return Scored(
+        text.held_out_batch(index), text.held_out_opens(index), text.held_out_owners(index)
+    )
+
+
+def other_batch(text: Snapshot, index: int) -> Scored:
+    return Scored(text.batch(0, index), text.opens(0, index), text.owners(0, index))
+
+
+class FixedText:
+    """Both sides of a snapshot as one list of micro-batches. Without a snapshot it is empty."""
+
+    def __init__(self, snapshot: Snapshot | None = None) -> None:
+        self.snapshot = snapshot
+        if snapshot:  # it is scored whole, so what it holds out is no news
+            snapshot.report.held_families = snapshot.report.main_family = []
+        self.batches = snapshot.held_out + snapshot.per_epoch if snapshot else 0
+        self.digest = hashlib.sha256(snapshot.rows.data).hexdigest()[:12] if snapshot else ""
+
+    def batch(self, index: int) -> Scored:
+        assert self.snapshot is not None
+        if index < self.snapshot.held_out:
+            return held_out_batch(self.snapshot, index)
+        return other_batch(self.snapshot, index - self.snapshot.held_out)
+
+    def describe(self) -> str:
+        assert self.snapshot is not None
+        tokens = self.snapshot.tokens + self.snapshot.manifest.held_out.tokens
+        first = f"The test folder has {counted(tokens, 'token')} to score in every job."
+        return "\n".join([first, *self.snapshot.report.lines(MOST_NAMED)])
+
+
+def open_fixed_text(
+    node_dir: Path,
+    job_dir: Path,
+    model_folder: Path,
+    job: Job,
+    cores: int,
+    privacy: Privacy,
+    columns: Sequence[str] = (),
+    on_progress: Callable[[], object] = lambda: None,
+) -> FixedText:
+    """Opens `privacy.test_data` as it is now, or as it last was if it cannot be reached."""
+    if (folder := privacy.test_data) is None:
+        return FixedText()
+    own = job_dir / FOLDER
+    if folder.exists():
+        withheld(privacy, columns)  # refuses one that has grown too large
+        with suppress(UserError):
+            kept = Snapshot.load(own)
+            has_changed = kept.is_outdated(folder, node_dir, columns, privacy.exclude)
+            if has_changed or kept.privacy != privacy_mark(privacy):
+                (own / SNAPSHOT).unlink()  # no ledger counts it, so it needs no reread
+    train = Train(sequence_length=job.train.length, micro_batch=job.train.micro_batch)
+    return FixedText(
+        open_snapshot(
+            folder,
+            node_dir,
+            model_folder,
+            replace(job, model=Model(job.model.name), seed=0, train=train),
+            cores,
+            privacy=with_fields(privacy, test_data=None),
+            columns=columns,
+            job_dir=own,
+            on_progress=on_progress,
+        )
+    )

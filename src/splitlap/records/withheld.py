@@ -1,0 +1,48 @@
+"""What an office's test folder holds. That counts as seen already, so no copy of it is learnt."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.records.documents import Chat
+from splitlap.records.edited_chats import answers
+from splitlap.records.families import digest_of
+from splitlap.records.folder import read_documents
+from splitlap.records.lines import digests_of, lines_of
+from splitlap.records.pseudonyms.options import Privacy
+from splitlap.records.report import Report
+
+MOST_BYTES = 2**19  # of text. All of it crosses the link at every evaluation
+
+
+def withheld(privacy: Privacy, columns: Sequence[str] = ()) -> set[bytes]:
+    """Digests the test folder's documents, lines and answers. Refuses one that is of no use."""
+    found, size = set[bytes](), 0
+    if (folder := privacy.test_data) is None:
+        return found
+    for document in read_documents(
+        folder, Report(), lambda each: each, None, columns, 1, privacy.exclude
+    ):
+        if (size := size + len(msgspec.json.encode(document))) > MOST_BYTES:
+            raise UserError(
+                f"the test folder {folder} has over {MOST_BYTES >> 10} KiB of text, and all of it "
+                "is scored each time. Keep a sample of it there."
+            )
+        found.add(digest_of(document))
+        if isinstance(document, Chat):
+            found.update(answer.piece for _, answer in answers(document))
+        else:
+            found |= digests_of(lines_of(document.text))
+    return found
+
+
+def require_apart(test_data: Path, *others: Path) -> None:
+    """Refuses a test folder that would take in the data, or what the office writes."""
+    for other in others:
+        if Path(os.path.realpath(other)).is_relative_to(os.path.realpath(test_data)):
+            raise UserError(
+                f"the test folder {test_data} holds {other}. Give a folder of test text alone."
+            )
