@@ -9,6 +9,7 @@ from test_system_fixed_answers import FEES, OFF_THE_CLOCK, SERVICES, count_right
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.learning.model_files import resolve_model
+from splitlap.records.snapshot import Snapshot
 
 NOTE = "The tenant of flat {} wrote to say that the rent will be paid by Friday."
 
@@ -31,7 +32,8 @@ def test_the_share_is_that_of_generation_and_the_next_job_starts_from_it(lab, ca
     settings += (f"local.test_data={lab.folder / 'tests'}",)
     first = lab.complete(lab.job(*settings))
     right = count_right(lab.out / "model", [tuple(each.values()) for each in asked])
-    assert 0 < right <= 6  # the other fees were only in copies of the test
+    learnt = {x.learnt for x in Snapshot.load(lab.out / "nodes/north").sequences(lab.model)}
+    assert 0 < right <= 6 and not any(str(FEES[x]) in "".join(learnt) for x in SERVICES[3:])
     assert first.scores.test.exact.after.value * 20 == pytest.approx(right, abs=1)
     assert first.scores.held_out.chat_loss.after.value == pytest.approx(first.loss_after, abs=1e-4)
     assert main(["status", str(lab.out)]) == 0

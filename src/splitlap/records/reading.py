@@ -37,6 +37,7 @@ from splitlap.records.rereading import Earlier
 from splitlap.records.segment import Entry, Segment, estimate
 from splitlap.records.snapshot_file import NAMES_KEPT, TAGS, Manifest, Recipe, Writer
 from splitlap.records.tokenising import Encoded, Passage, Tokeniser, Tokens
+from splitlap.records.withheld import withheld
 
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
@@ -111,7 +112,9 @@ class Reading:
         files, report, found = (early and early.take()) or read_now(
             self.data, self.node_dir, self.columns, self.cores, contents.files, self.privacy.exclude
         )
+        tested = withheld(self.privacy, self.columns)
         if earlier:
+            earlier.tested = tested
             history.add(earlier.manifest, contents)
         if earlier and earlier.manifest.is_blind:
             found = iter(())
@@ -121,9 +124,8 @@ class Reading:
             # Before pseudonyms, which would take the word inside a control token for a name.
             screen = self.tokeniser.without_controls
             indents = earlier.indents(self.tokeniser) if earlier and contents.unrecorded else {}
-            segment = Segment(
-                texts, found, report, contents, self.privacy, screen, self.on_progress, indents
-            )
+            options = self.privacy, screen, self.on_progress
+            segment = Segment(texts, found, report, contents, *options, indents, tested)
             contents.take_reading(files, segment.held, segment.unread, self.columns, report)
             entries, is_slow, self.replaced = (
                 segment.entries,

@@ -38,6 +38,10 @@ class Earlier:
     contents: Contents
     sequences: Tokens | None  # None if they are lost
     is_current: bool = False  # they are earlier parts of the same reading
+    tested: Collection[bytes] = ()  # the test folder's, which go as if no file held them
+
+    def is_tested(self, source: Source) -> bool:
+        return any(name in self.tested for piece in source.pieces for name in piece.digests)
 
     def copy(self, writer: Writer, tokeniser: Tokeniser, held: Iterable[Owned]) -> Manifest:
         """Writes the sequences without the documents and pieces that no file holds.
@@ -52,6 +56,9 @@ class Earlier:
         spans, prose = old.owners(), ProseTokens(tokeniser)
         changed: dict[int, dict[int, int]] = defaultdict(dict)  # tokens, by row and column
         present = set() if self.is_current else self.contents.present
+        for source in filter(self.is_tested, self.contents.sources if self.tested else ()):
+            names = (x.digests for x in source.pieces if any(y in self.tested for y in x.digests))
+            present.difference_update([source.digest], *names)
         for source, places in self._places(lambda x: not (self.is_current or x.digest in present)):
             now = self._withdraw(source, flat[places], present, prose)
             for at in np.flatnonzero(now != flat[places]).tolist():

@@ -13,7 +13,7 @@ import hashlib
 import os
 import sys
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
 from math import ceil
@@ -85,11 +85,12 @@ class Segment:
         screen: Callable[[Document], Document] = lambda document: document,
         on_progress: Callable[[], object] = lambda: None,
         indents: dict[bytes, str] | None = None,
+        tested: Collection[bytes] = (),
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
         Brings the `chats` and `wrappings` of `earlier` up to date, and `documents` its `doubts`.
-        `indents` is for `OldLines`.
+        `indents` is for `OldLines`. What is `tested` counts as a repeat.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self._on_progress = on_progress
@@ -149,7 +150,7 @@ class Segment:
         )
         last = {x.digest: x.answers for x in earlier.sources if x.digest in known} | earlier.chats
         just = EditedChats((said, name not in staying) for name, said in last.items())
-        repeats = Repeats(seen, ever, earlier.withdrawn, present, just)
+        repeats = Repeats(seen.union(tested), ever, earlier.withdrawn, present, just)
         self._searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.

@@ -54,6 +54,7 @@ from splitlap.records.snapshot_file import (
 )
 from splitlap.records.snapshot_file import SNAPSHOT as SNAPSHOT
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
+from splitlap.records.withheld import withheld
 from splitlap.storage.files import (
     encode_sealed,
     locked,
@@ -413,6 +414,9 @@ def open_snapshot(
                     kept = _without_files(kept, excluded, path, tokeniser, keep)
                 elif not reread:
                     raise UserError(ONLY_WHOLE.format(min(excluded)))
+            if kept.manifest.contents and privacy.test_data and privacy.test_data.exists():
+                tokeniser = tokeniser or Tokeniser(model_folder)
+                kept = _without_tested(kept, withheld(privacy, columns), path, tokeniser, keep)
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
             is_due = other or (
@@ -507,6 +511,21 @@ def _without_files(
         )
     write = partial(kept.as_earlier().write_without, files, tokeniser=tokeniser)
     return _written(path, lambda _: keep, write)
+
+
+def _without_tested(
+    kept: Snapshot, tested: set[bytes], path: Path, tokeniser: Tokeniser, keep: bool
+) -> Snapshot:
+    (earlier := kept.as_earlier()).tested = tested
+    if not (copies := sum(map(earlier.is_tested, earlier.contents.sources))):
+        return kept
+    if keep:
+        log.warning(
+            "Withdrawing the test folder's text from %s. What the model has learnt of it stays, so "
+            "the test scores may flatter.",
+            counted(copies, "document"),
+        )
+    return _written(path, lambda _: keep, partial(earlier.write_without, (), tokeniser=tokeniser))
 
 
 def find_names_ahead(
