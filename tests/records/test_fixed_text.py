@@ -87,12 +87,16 @@ def test_it_is_the_same_in_any_job_and_at_a_new_disk_until_it_is_edited(
     assert opened().digest == first.digest
     (tmp_path / "away").rename(tests)
     assert "left the country" not in scored(opened(exclude=("sealed*",)))
-    assert opened().digest == first.digest
+    assert (last := opened()).digest == first.digest and not last.has_excluded_file()
+    (tests / ".splitlapignore").write_text("sealed.jsonl")
+    assert last.has_excluded_file() and "left the country" not in scored(opened())
+    assert "30 documents in open.jsonl" in opened().copies_in(first.snapshot)
 
 
 def test_each_mistake_exits_2_with_its_cause(tmp_path, capsys):
     write(tmp_path / "data/a.jsonl", [document(1)])
     write(tmp_path / "large/a.jsonl", map(document, range(1, 12_000, 2)))
+    write(tmp_path / "data/own/a.jsonl", [document(3)])
     (tmp_path / "empty").mkdir()
     for folder, cause in [
         ("missing", "cannot read"),
@@ -100,7 +104,9 @@ def test_each_mistake_exits_2_with_its_cause(tmp_path, capsys):
         ("large", "over 512 KiB"),
         ("data", "test text alone"),
         ("state", "test text alone"),
+        ("data/own", "by its path in --data"),
     ]:
-        words = "--data", tmp_path / "data", "--dir", tmp_path / "state", "--test-data"
+        words = "--data", tmp_path / "data", "--dir", tmp_path / "state"
+        words += "--exclude", "/own/a.jsonl", "--test-data"
         assert main([*map(str, ["client", tmp_path / "invite", *words, tmp_path / folder])]) == 2
         assert cause in capsys.readouterr().err

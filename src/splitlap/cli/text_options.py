@@ -6,7 +6,7 @@ from typing import Any
 
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.pseudonyms.options import Privacy, listed_names
-from splitlap.records.withheld import require_apart, withheld
+from splitlap.records.withheld import require_apart, require_none_excluded, withheld
 
 
 def add_text_arguments(parser: argparse.ArgumentParser) -> None:
@@ -49,5 +49,6 @@ def chosen_privacy(arguments: argparse.Namespace) -> Privacy:
     Exclusions(arguments.data, exclude, to_read=False)  # and bad patterns
     if test_data:
         require_apart(test_data, arguments.data)
+        require_none_excluded(test_data, arguments.data, exclude)
         withheld(privacy, arguments.column)
     return privacy

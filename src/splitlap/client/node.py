@@ -342,6 +342,8 @@ async def _set_up(
     learner = await asyncio.wrap_future(compute.submit(prepare, options, settings, other))
     is_blind = learner.snapshot.manifest.is_blind
     _log.log(logging.WARNING if is_blind else logging.INFO, "%s", learner.snapshot.describe())
+    if copies := await asyncio.to_thread(learner.test.copies_in, learner.snapshot):
+        _log.warning("%s", copies)
     office = Office(dialler, settings, learner, compute, log)
     office.wants_account = bool(settings.job.model.start_digest) and other is None
     if (rereads := office.core.account.rereads).was_reread:
@@ -597,7 +599,7 @@ class Office:
 
     @blaming("files")
     def _require_none_excluded(self) -> None:
-        if self._exclusions.finds_any():
+        if self._exclusions.finds_any() or self.learner.test.has_excluded_file():
             raise FilesExcluded
 
     def _trace(self, work: Any, span: tuple[float, float]) -> Callable[[], None] | None:

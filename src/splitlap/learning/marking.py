@@ -17,7 +17,7 @@ from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.scores import ABSURD_NATS
 
 SURELY_FIRST = math.log(2)  # with a lower loss, a token has most of the odds
-NEAR_TOKENS = 8  # a fee, a date or a label fits in a stretch of so many
+NEAR_TOKENS = 6  # a fee or a label fits, and hardly a sentence; see journal/right-answers.md
 
 
 class Marker:
@@ -54,12 +54,12 @@ class Marker:
     ) -> list[int]:
         """Measures each answer from its first wrong token to its last, until that is not near.
 
-        Only doubtful tokens go through the head again, and first each answer's worst two.
+        Only doubtful tokens go through the head again, and first each answer's worst few.
         """
         doubtful = [each[losses[each] >= SURELY_FIRST] for each in answers]
         worst_first = [each[losses[each].argsort(descending=True)] for each in doubtful]
         wrong, spans = torch.zeros(len(labels), dtype=torch.bool), [0] * len(answers)
-        for part in slice(2), slice(2, None):
+        for part in slice(NEAR_TOKENS), slice(NEAR_TOKENS, None):
             asked = torch.zeros_like(wrong)
             for places, span in zip(worst_first, spans, strict=True):
                 asked[places[part]] = span <= NEAR_TOKENS

@@ -7,19 +7,20 @@ a job derives, nor its seed, changes what is scored.
 import hashlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import replace as with_fields
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
+from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.packing import Indices
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.reading import privacy_mark
+from splitlap.records.report import some
 from splitlap.records.snapshot import SNAPSHOT, Batch, Snapshot, open_snapshot
 from splitlap.records.withheld import withheld
 from splitlap.text import counted
@@ -47,8 +48,10 @@ def other_batch(text: Snapshot, index: int) -> Scored:
 class FixedText:
     """Both sides of a snapshot as one list of micro-batches. Without a snapshot it is empty."""
 
-    def __init__(self, snapshot: Snapshot | None = None) -> None:
-        self.snapshot = snapshot
+    def __init__(
+        self, snapshot: Snapshot | None = None, watch: ExclusionWatch | None = None
+    ) -> None:
+        self.snapshot, self._watch = snapshot, watch
         if snapshot:  # it is scored whole, so what it holds out is no news
             snapshot.report.held_families = snapshot.report.main_family = []
         self.batches = snapshot.held_out + snapshot.per_epoch if snapshot else 0
@@ -59,6 +62,20 @@ class FixedText:
         if index < self.snapshot.held_out:
             return held_out_batch(self.snapshot, index)
         return other_batch(self.snapshot, index - self.snapshot.held_out)
+
+    def has_excluded_file(self) -> bool:
+        return bool(self._watch and self._watch.finds_any())
+
+    def copies_in(self, data: Snapshot) -> str:
+        """Names the files to learn that hold whole test documents. Empty if there are none."""
+        if not (self.snapshot and data.manifest.contents):
+            return ""
+        own = {each.digest for each in self.snapshot.manifest.read_contents().sources}
+        held = data.manifest.read_contents().held
+        if not (copies := {name: both for name in held if (both := own & held[name])}):
+            return ""
+        count = counted(len(set().union(*copies.values())), "document")
+        return f"Not learnt, since the test folder has the same: {count} in {some(copies)}."
 
     def describe(self) -> str:
         assert self.snapshot is not None
@@ -89,16 +106,15 @@ def open_fixed_text(
             if has_changed or kept.privacy != privacy_mark(privacy):
                 (own / SNAPSHOT).unlink()  # no ledger counts it, so it needs no reread
     train = Train(sequence_length=job.train.length, micro_batch=job.train.micro_batch)
-    return FixedText(
-        open_snapshot(
-            folder,
-            node_dir,
-            model_folder,
-            replace(job, model=Model(job.model.name), seed=0, train=train),
-            cores,
-            privacy=with_fields(privacy, test_data=None),
-            columns=columns,
-            job_dir=own,
-            on_progress=on_progress,
-        )
+    snapshot = open_snapshot(
+        folder,
+        node_dir,
+        model_folder,
+        Job(Model(job.model.name), train=train),
+        cores,
+        privacy=replace(privacy, test_data=None),
+        columns=columns,
+        job_dir=own,
+        on_progress=on_progress,
     )
+    return FixedText(snapshot, ExclusionWatch(snapshot.manifest, folder, privacy.exclude))
