@@ -25,6 +25,7 @@ from splitlap.learning.card import read_provenance
 from splitlap.operator.control import read_status, resume
 from splitlap.records import snapshot
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
+from splitlap.records.split_digest import own_split
 from splitlap.storage.commit import read_commit, swap_commit
 from splitlap.storage.folder import occupy
 from splitlap.wire.codec import Codec
@@ -142,7 +143,8 @@ def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
 
         assert main(site.words("fetch", "--out", str(out))) == 0
         assert read_provenance(out).steps == {"office": read_status(site.cluster.folder).saved}
-        assert read_provenance(out).snapshots == (Snapshot.load(site.options.folder).digest,)
+        text = Snapshot.load(site.options.folder)
+        assert read_provenance(out).snapshots == (text.digest, own_split(text.manifest))
         trained = dict(AutoPeftModelForCausalLM.from_pretrained(out).named_parameters())
         assert all(tensor.any() for name, tensor in trained.items() if "lora_B" in name)
 

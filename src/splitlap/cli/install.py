@@ -93,7 +93,8 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     user = pwd.getpwnam(os.environ.get("SUDO_USER") or pwd.getpwuid(os.geteuid()).pw_name)
     state, source = node_folder(given).absolute(), given.upgrade_from
     nearest = next(each for each in (state, *state.parents) if each.exists())
-    for test, path in ("-r", given.invite), ("-r", given.data), ("-w", nearest):
+    read = filter(None, [given.invite, given.data, given.test_data])
+    for test, path in *(("-r", each) for each in read), ("-w", nearest):
         if subprocess.call(["runuser", "-u", user.pw_name, "--", "test", test, path]):
             raise UserError(
                 f"the office runs as {user.pw_name}, who cannot "

@@ -19,6 +19,7 @@ from splitlap.operator.control import list_jobs, read_status, supply_servers
 from splitlap.operator.monitoring.curves import Curves
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.monitoring.live_page import Complete, parse_address, serve
+from splitlap.operator.monitoring.scorecards import in_brief
 from splitlap.operator.monitoring.terminal import render
 from splitlap.operator.monitoring.words import NO_STATUS, state
 from splitlap.protocol.status import Status
@@ -82,6 +83,7 @@ def _print_jobs(folder: Path) -> None:
             words.append(f"{final.ending} at checkpoint {final.checkpoint}")
         if final and final.loss_before and final.loss_after:
             words.append(f"held-out loss {final.loss_before:.3f} to {final.loss_after:.3f}")
+        words += in_brief(final.scores) if final else []
         print(", ".join(words) + " (current)" * (each is jobs[-1]))
 
 

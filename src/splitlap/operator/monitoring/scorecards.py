@@ -1,7 +1,7 @@
 """The starting model's scores beside the newest, in words for a status and for a run's summary."""
 
 from splitlap.protocol.intervals import CONFIDENCE
-from splitlap.protocol.scorecard import Estimate, Scorecard, Scorecards
+from splitlap.protocol.scorecard import Estimate, Measure, Scorecard, Scorecards
 from splitlap.text import counted
 
 LEGEND = f"In brackets: the {CONFIDENCE:.0%} interval, if there are enough documents for one."
@@ -22,13 +22,16 @@ def rows(scores: Scorecards) -> list[tuple[str, str, str, str]]:
             counted(measure.count, unit),
         )
         for text, card in _named(scores)
-        for label, measure, style, unit in (
-            ("answers exact", card.exact, ".0%", "answer"),
-            ("chats, loss", card.chat_loss, ".3f", "token"),
-            ("prose, loss", card.prose_loss, ".3f", "token"),
-        )
-        if measure
+        for label, measure, style, unit in _measures(card)
     ]
+
+
+def in_brief(scores: Scorecards) -> list[str]:
+    """Gives a job's last test scores, for a list of jobs."""
+    if not (test := scores.test):
+        return []
+    last = [f"{label} {x.after.value:{style}}" for label, x, style, _ in _measures(test) if x.after]
+    return [f"test {test.digest} ({'; '.join(last)})"] if last else []
 
 
 def legend(scores: Scorecards) -> str:
@@ -56,6 +59,16 @@ def sentences(scores: Scorecards) -> list[str]:
 def _named(scores: Scorecards) -> list[tuple[str, Scorecard]]:
     cards = ("Held-out", scores.held_out), ("Test", scores.test)
     return [(text, card) for text, card in cards if card]
+
+
+def _measures(card: Scorecard) -> list[tuple[str, Measure, str, str]]:
+    """Lists those that it has, each with its label, its format and what it counts."""
+    every = (
+        ("answers exact", card.exact, ".0%", "answer"),
+        ("chats, loss", card.chat_loss, ".3f", "token"),
+        ("prose, loss", card.prose_loss, ".3f", "token"),
+    )
+    return [(label, measure, style, unit) for label, measure, style, unit in every if measure]
 
 
 def _figure(estimate: Estimate | None, style: str) -> str:
