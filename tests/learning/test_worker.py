@@ -139,7 +139,7 @@ def office_that_is_scoring(tmp_path):
     job, batch = job_for(tmp_path), [each.numpy() for each in random_batch(0, 1)]
     text = SimpleNamespace(held_out=1, held_out_batch=lambda _: batch)
     text.held_out_opens = lambda _: np.zeros(batch[0].shape, bool)
-    text.held_out_owners = lambda _: np.ones(batch[0].shape, int)
+    text.manifest = SimpleNamespace(spans=b"")
     office = Learner(job, ClientBlock(tmp_path, job), text)
     office.carry_out(
         Adopt(Block((0, 0), office.codec.encode_block(office.shared), True, True), ((0, 0),))
@@ -151,8 +151,7 @@ def office_that_is_scoring(tmp_path):
 def test_a_held_out_loss_that_rounds_below_zero_is_sent_as_zero(tmp_path):
     office = office_that_is_scoring(tmp_path)
     office._awaited[0].loss, office._awaited[0].tokens = -1e-6, 3
-    score = office._score_next()
-    assert (score.loss, score.tokens) == (0, 3)
+    assert office._score_next() == Score(0, 3)
 
 
 def test_an_office_scores_a_ruined_block_as_the_worst_and_sends_no_tensor(tmp_path):

@@ -28,6 +28,7 @@ class Scoring:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
         self._held_out, self._test = Marker(head), Marker(head, test.digest)
+        self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
 
     def _batches(
@@ -42,7 +43,7 @@ class Scoring:
         held_out = self._held_out
         loss = min(WORST_LOSS, held_out.loss)  # in this order, for a NaN
         loss = max(0.0, loss)  # that of certain answers can round below 0, which servers refuse
-        marks = OfficeMarks(held_out.marks(), self._test.marks())
+        marks = OfficeMarks(held_out.marks() if self._knows_kinds else None, self._test.marks())
         return m.Score(loss, held_out.tokens, self.order.number, marks)
 
     def overflowed(self, marker: Marker) -> m.Score:

@@ -36,9 +36,9 @@ class Scored(NamedTuple):
 
 
 def held_out_batch(text: Snapshot, index: int) -> Scored:
-    return Scored(
-        text.held_out_batch(index), text.held_out_opens(index), text.held_out_owners(index)
-    )
+    opens = text.held_out_opens(index)
+    owners = text.held_out_owners(index) if text.manifest.spans else np.zeros_like(opens, int)
+    return Scored(text.held_out_batch(index), opens, owners)
 
 
 def other_batch(text: Snapshot, index: int) -> Scored:
