@@ -93,6 +93,7 @@ def test_an_office_notices_a_base_that_was_replaced_while_it_read(job, tmp_path,
     base = tmp_path / "base"
     settings = SimpleNamespace(job=job, model=fingerprint(base))
     monkeypatch.setattr(preparation, "office_snapshot", lambda *_, **__: replace_weights(base))
+    monkeypatch.setattr(preparation, "office_test", lambda *_: None)
     with pytest.raises(RunError, match="has changed since"):
         preparation.prepare(SimpleNamespace(model=base, folder=tmp_path, reread=""), settings)
 

@@ -254,12 +254,12 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     with doing("layers"):
         block = ClientBlock(folder, job)
     learner = Learner(job, block, snapshot)
-    learner.test = test
-    learner.texts = Texts(test.batches, test.digest, own_split(snapshot.manifest))
     with blaming("model"):
         if not has_own_tensors(folder, job.model.cut):
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
+    learner.test = test
+    learner.texts = Texts(test.batches, test.digest, own_split(snapshot.manifest))
     if options.parts and snapshot.manifest.pending:
         require_detector(options)
         options.parts.start(finish)
