@@ -110,3 +110,9 @@ No run lasted an hour. We could not see a cost in time: a trip of 128 tokens too
 
 The peak of 850 MiB is met. **The growth of 3% after minute 20 is missed, at 3.5%.** It was one step of 22 MiB in minute 22, and nothing moved in the 38 minutes and eight rollbacks after it.
 The evidence is still limited: such slow servers accept only a few seconds of work, so they held at most 27 MiB of their 70. The run was of the code just before held-out passes took turns, and before [merged weights](scale.md#the-guards-of-02).
+
+## Reusing the kernels' buffers
+
+Most of an integer layer's graph comes from our own kernels, so those tensors now take their buffers from lists by size (`kernels/buffers.py`), and leave no holes in the heap.
+Four lanes of phi-1_5 with five trips under way peaked at 4,233 MiB, against 5,843, of which 2,000 is the model (`lane_pace.py`, one run each).
+Layers in floats still get every tensor from torch, whose allocator can be replaced only from C++. So their rare steps remain.

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.kernels.builds import AVX512, HALVED
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import addresses, compiled
@@ -72,7 +73,7 @@ def _whole(size: int) -> int:
 
 def by_position(shape: torch.Size) -> Tensor:
     sequences, heads, length, width = shape
-    return torch.empty(sequences, length, heads, width).transpose(1, 2)
+    return empty(sequences, length, heads, width).transpose(1, 2)
 
 
 class Attend(torch.autograd.Function):
@@ -82,7 +83,7 @@ class Attend(torch.autograd.Function):
         y, kept, ctx.scale, ctx.halved = by_position(q.shape), [], scale, halved
         if halved and any(ctx.needs_input_grad):
             padded = [*map(_whole, q.shape[2:])]
-            kept = [torch.empty(*x.shape[:2], *padded, dtype=torch.bfloat16) for x in (q, k, v)]
+            kept = [empty(*x.shape[:2], *padded, dtype=torch.int16) for x in (q, k, v)]
         _run(ctx, [q, k, v, y], kept)
         ctx.save_for_backward(*(kept or (q, k, v)))
         return y.transpose(1, 2)

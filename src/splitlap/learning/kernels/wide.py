@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.kernels.builds import VNNI
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import addresses, compiled
@@ -101,7 +102,7 @@ class _Counts(NamedTuple):
         bands, width = math.ceil(x.shape[:-1].numel() / BAND), x.shape[-1]
         chunks = math.ceil(width / (DEEP[dtype] * DEEPEST))
         return cls(
-            torch.empty(bands, width, BAND, dtype=dtype), torch.empty(bands, chunks, 2, BAND)
+            empty(bands, width, BAND, dtype=dtype), torch.empty(bands, chunks, 2, BAND)
         )
 
 
@@ -146,7 +147,7 @@ def _multiply(
 def _room_for_slopes(counts: _Counts, has_factor: bool) -> list[Tensor]:
     in_bytes = counts.strips.dtype == torch.int8 and not has_factor
     dtype = torch.int8 if in_bytes else torch.float16
-    return [torch.empty_like(counts.strips, dtype=dtype) for _ in range(1 + has_factor)]
+    return [empty(*counts.strips.shape, dtype=dtype) for _ in range(1 + has_factor)]
 
 
 class WideProject(torch.autograd.Function):
@@ -168,7 +169,7 @@ class WideProject(torch.autograd.Function):
         ctx.frozen, ctx.reaches_x = frozen, any(ctx.needs_input_grad[:2])
         has_slopes = ctx.reaches_x and curve != NO_CURVE
         slopes = _room_for_slopes(counts, factor is not None) if has_slopes else []
-        y = torch.empty(*x.shape[:-1], frozen.outputs)
+        y = empty(*x.shape[:-1], frozen.outputs)
         operands = x, counts, y, frozen, down, up, slopes
         low = _multiply(*operands, bias=bias, curve=curve, factor=factor, is_counted=is_counted)
         known[key] = counts
@@ -181,8 +182,8 @@ class WideProject(torch.autograd.Function):
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
         (down, up, low, strips, scales, *slopes), frozen = ctx.saved_tensors, ctx.frozen
         shape, counts = (*d_y.shape[:-1], frozen.inputs), _Counts.room_for(d_y, frozen.dtype)
-        d_x = torch.empty(shape) if ctx.reaches_x else None
-        d_factor = torch.empty(shape) if len(slopes) == 2 else None
+        d_x = empty(*shape) if ctx.reaches_x else None
+        d_factor = empty(*shape) if len(slopes) == 2 else None
         d_down, d_up = None if strips is None else torch.empty_like(down), torch.empty_like(up)
         backward = d_factor, strips, scales, low, d_down, d_up
         _multiply(d_y, counts, d_x, frozen, down, up, slopes, backward=backward)
