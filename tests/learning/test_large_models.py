@@ -4,12 +4,13 @@ import pytest
 import torch
 from current_families import TEXT_ONLY, WITH_IMAGES, write_current
 from safetensors.torch import load_file, save_file
-from tiny_models import job_for, moved_weights, random_batch, write_model
+from tiny_models import job_for, moved_weights, random_batch, relative_error, write_model
 
 from splitlap.learning import large_models
 from splitlap.learning.export import export
 from splitlap.learning.model_files import weight_files
 from splitlap.learning.score import Scorer
+from splitlap.operator.evaluate.models import Compared
 
 
 @pytest.mark.parametrize("family", ["llama", "gpt2", "gpt_neox", *WITH_IMAGES, *TEXT_ONLY])
@@ -19,16 +20,20 @@ def test_a_large_model_has_the_loss_and_the_export_of_a_whole_one(family, tmp_pa
     for file in weight_files(folder):
         save_file({k: x.bfloat16() for k, x in load_file(file).items()}, file, {"format": "pt"})
     weights, (input_ids, labels) = moved_weights(folder, job), random_batch(0)
+    export(folder, job, *weights, adapter := tmp_path / "adapter")
 
     def loss_and_export(out):
         (scorer := Scorer(folder, job)).use(*weights)
         export(folder, job, *weights, out, merged=True)
         tensors = {k: x for file in weight_files(out) for k, x in load_file(file).items()}
-        return scorer.sums(input_ids, labels, input_ids < 0).float(), tensors
+        logits = Compared(adapter, folder, None, folder).load()(input_ids).logits
+        return scorer.sums(input_ids, labels, input_ids < 0).float(), tensors, logits
 
-    whole = loss_and_export(tmp_path / "whole")
+    *whole, true_logits = loss_and_export(tmp_path / "whole")
     monkeypatch.setattr(large_models, "LARGEST_WHOLE_BYTES", 0)
     monkeypatch.setattr(large_models, "SHARD_BYTES", 0)
     monkeypatch.delattr("splitlap.learning.stock._load")
-    torch.testing.assert_close(loss_and_export(tmp_path / "shards"), whole)
+    *in_shards, logits = loss_and_export(tmp_path / "shards")
+    torch.testing.assert_close(in_shards, whole)
+    assert relative_error(logits, true_logits) < 1e-4
     assert len(weight_files(tmp_path / "shards")) > 2

@@ -13,7 +13,7 @@ from transformers import GenerationConfig
 
 from splitlap.learning import stock
 from splitlap.learning.base import Base
-from splitlap.learning.model_files import INDEX, require_whole
+from splitlap.learning.model_files import INDEX, require_whole, weight_files
 
 LARGEST_WHOLE_BYTES = 8 * 2**30  # in fp32
 SHARD_BYTES = 2 * 2**30
@@ -22,6 +22,10 @@ SHARD_BYTES = 2 * 2**30
 def is_large(base: Base) -> bool:
     size: int = sum(each.nbytes for each in base.model.parameters())
     return base.job.model.adapter == "lora" and size > LARGEST_WHOLE_BYTES
+
+
+def has_large_files(folder: Path) -> bool:
+    return 2 * sum(each.stat().st_size for each in weight_files(folder)) > LARGEST_WHOLE_BYTES
 
 
 class _Widening(nn.Linear):
@@ -56,14 +60,16 @@ def save_merged(base: Base, client: Tensor, server: Tensor, out: Path) -> None:
     """Saves the model with its adapter merged, a few whole layers at a time."""
     model, pairs = load_widening(base), stock.named_weights(base, client, server)
     model.generation_config = GenerationConfig()
-    modules, state = dict(model.named_modules()), dict[str, Tensor](model.state_dict())
+    modules = dict(model.named_modules())
+    state: dict[str, Tensor] = model.state_dict()
 
     def merged(name: str) -> Tensor:
         owner = name.removesuffix(".weight")
         if f"{owner}.lora_A.weight" not in pairs:
             return state[name].float() if state[name].is_floating_point() else state[name]
-        change = pairs[f"{owner}.lora_B.weight"] @ pairs[f"{owner}.lora_A.weight"]
-        return torch.add(state[name], change if isinstance(modules[owner], nn.Linear) else change.T)
+        change: Tensor = pairs[f"{owner}.lora_B.weight"] @ pairs[f"{owner}.lora_A.weight"]
+        change = change if isinstance(modules[owner], nn.Linear) else change.T.contiguous()
+        return change.add_(state[name])
 
     shards, files, size = _shards(base, state), dict[str, str](), 0
     for number, names in enumerate(shards, 1):

@@ -101,9 +101,7 @@ class _Counts(NamedTuple):
     def room_for(cls, x: Tensor, dtype: torch.dtype) -> "_Counts":
         bands, width = math.ceil(x.shape[:-1].numel() / BAND), x.shape[-1]
         chunks = math.ceil(width / (DEEP[dtype] * DEEPEST))
-        return cls(
-            empty(bands, width, BAND, dtype=dtype), torch.empty(bands, chunks, 2, BAND)
-        )
+        return cls(empty(bands, width, BAND, dtype=dtype), torch.empty(bands, chunks, 2, BAND))
 
 
 def _multiply(

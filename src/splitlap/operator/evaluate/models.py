@@ -12,8 +12,10 @@ from safetensors import safe_open
 from transformers import AutoConfig
 
 from splitlap.errors import RunError, UserError
-from splitlap.learning.base import auto_class
+from splitlap.job import Job, Model
+from splitlap.learning.base import Base, auto_class
 from splitlap.learning.card import Provenance, read_provenance
+from splitlap.learning.large_models import has_large_files, load_widening
 from splitlap.learning.model_files import is_model, require_whole, resolve_model
 from splitlap.learning.tokenizer import ModelTokenizer, is_assistant
 
@@ -40,13 +42,17 @@ class Compared:
         options: dict[str, Any] = {"dtype": torch.float32, "trust_remote_code": False}
         options |= {"use_safetensors": True, "local_files_only": True}
         loader, folder = auto_class(_config(self.weights)), self.folder
-        model = whole = _reading(
-            self.weights, lambda: loader.from_pretrained(self.weights, **options)
-        )
-        if folder != self.weights:
-            model = _reading(
-                folder, lambda: PeftModel.from_pretrained(whole, folder).merge_and_unload()
+        is_large = device == "cpu" and has_large_files(self.weights)
+        if is_large:
+            model = whole = load_widening(Base(self.weights, Job(Model(str(self.weights)))))
+        else:
+            model = whole = _reading(
+                self.weights, lambda: loader.from_pretrained(self.weights, **options)
             )
+        if folder != self.weights:
+            adapted = _reading(folder, lambda: PeftModel.from_pretrained(whole, folder))
+            # A merge into 16 bits would round the adapter away.
+            model = whole if is_large else _reading(folder, adapted.merge_and_unload)
         try:
             return model.eval().to(device)
         except torch.OutOfMemoryError as error:
