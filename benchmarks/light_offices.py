@@ -1,0 +1,126 @@
+"""Runs many offices in one process, for `benchmarks.many_offices`.
+
+python -m benchmarks.light_offices DIR NAME...
+
+Each has its own invite and connection, and runs the real client with real tensors. They share one
+model, one text and one compute thread, and keep no log. Tensors 1 and 3 wait in place of a link.
+"""
+
+import asyncio
+import gc
+import logging
+import sys
+import time
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+import uvloop
+
+from splitlap.client import node
+from splitlap.client.dialler import Dialler, OfficeOptions
+from splitlap.client.learner import Learner
+from splitlap.client.preparation import prepare
+from splitlap.learning.threads import executor
+from splitlap.protocol import messages as m
+from splitlap.records.pseudonyms.options import Privacy
+from splitlap.wire.channel import Channel
+from splitlap.wire.sockets import allow_most_open_files
+
+LINK_SECONDS = 0.19
+ENROLLING_AT_ONCE = 4
+
+
+class RotatedText:
+    """A snapshot that begins at another micro-batch."""
+
+    def __init__(self, snapshot: Any, by: int) -> None:
+        self._snapshot, self._by = snapshot, by
+
+    def __getattr__(self, name: str) -> Any:
+        found, size = getattr(self._snapshot, name), self._snapshot.per_epoch
+        if name in ("batch", "opens"):
+            return lambda _, index: found(0, (index + self._by) % size)
+        return found
+
+
+class NoLog:
+    def __getattr__(self, name: str) -> Callable[..., None]:
+        return lambda *given, **named: None
+
+
+async def run(home: Path, names: list[str], note: Callable[[str, object], None]) -> None:
+    compute, enrolling = executor("compute", 1), asyncio.Semaphore(ENROLLING_AT_ONCE)
+    send, receive, greet = Channel.send, Channel.receive, Dialler.greet
+    first: dict[object, Learner] = {}
+    log: Any = NoLog()
+
+    def prepare_once(options: OfficeOptions, settings: m.Settings, _: object) -> Learner:
+        if (cut := settings.job.model.cut) not in first:
+            first[cut] = prepare(options, settings)
+            gc.freeze()
+        text: Any = RotatedText(first[cut].snapshot, zlib.crc32(options.folder.name.encode()))
+        return Learner(settings.job, first[cut].block, text)
+
+    def send_late(channel: Channel, message: m.Message, on_flushed: Any = None) -> None:
+        if isinstance(message, m.Activation | m.Gradient):
+            session = sessions.get(channel)
+
+            def unless_over() -> None:
+                if sessions.get(channel) is session:
+                    send(channel, message, on_flushed)
+
+            asyncio.get_running_loop().call_later(LINK_SECONDS, unless_over)
+        else:
+            if isinstance(message, m.Arrive):
+                sessions[channel] = message
+            send(channel, message, on_flushed)
+
+    async def receive_noted(channel: Channel, decoder: Any) -> Any:
+        match message := await receive(channel, decoder):
+            case m.Welcome(generation) if task := asyncio.current_task():
+                note("welcome", f"{generation}:{task.get_name()}")
+            case m.Result():
+                note("result", "")
+            case m.Block(whole=True):
+                note("block", "")
+        return message
+
+    async def greet_noted(*given: Any) -> Any:
+        note("dial", "")
+        return await greet(*given)
+
+    async def office(name: str) -> None:
+        (folder := home / "offices" / name).mkdir(parents=True)
+        paths = home / "invites" / name, folder, home / "text" / "client-0", home / "model"
+        async with enrolling:
+            dialler = await Dialler.open(OfficeOptions(*paths, privacy=Privacy(keep_names=True)))
+        dialler.turn_to(dialler.options.job)
+        await node._train(dialler, compute, log)
+
+    sessions: dict[Channel, m.Arrive] = {}
+    with (
+        patch.multiple(node, prepare=prepare_once, outdated=lambda *_: ""),
+        patch.object(node, "_objection", lambda *_: None),
+        patch.multiple(Channel, send=send_late, receive=receive_noted),
+        patch.object(Dialler, "greet", greet_noted),
+    ):
+        await asyncio.gather(*(asyncio.create_task(office(name), name=name) for name in names))
+
+
+def main(folder: str, *names: str) -> None:
+    allow_most_open_files()
+    logging.disable(logging.WARNING)
+    gc.set_threshold(50_000)  # a collection stops all of them at once
+    with Path(folder, f"{names[0]}.seen").open("a", buffering=1) as seen:
+
+        def note(kind: str, what: object) -> None:
+            seen.write(f"{time.time():.3f} {kind} {what}\n")
+
+        uvloop.run(run(Path(folder), list(names), note))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,202 @@
+"""Measures a real tier with etcd while its offices grow to thousands, and after a server's death.
+
+python -m benchmarks.many_offices DIR 400 1000 5000 --kill follower [--servers 4] [--set KEY=VALUE]
+
+The offices are light ones (`light_offices.py`). The servers' budget fixes the trips in flight, so
+the work on offer is the same at every size. Each server has one core.
+"""
+
+import argparse
+import os
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from itertools import pairwise
+from pathlib import Path
+from typing import NamedTuple
+from urllib.request import ProxyHandler, build_opener
+
+import psutil
+
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab.etcd import LocalEtcd
+from splitlap.lab.notes import write_case_notes
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.operator.cluster import init_cluster
+from splitlap.storage.commit import read_commit
+
+SETTINGS = [
+    *("model.lora_rank=2", "model.client_layers=1", "server.memory_mib=0.14", "train.epochs=200"),
+    *("train.sequence_length=64", "train.window=1", "train.batch=32", "train.merge_every=2"),
+    *("train.held_out_batches=1", "train.learning_rate=3e-4"),
+]
+SETTLING_SECONDS, LONGEST_WAIT_SECONDS = 5, 90
+OFFICES_A_PROCESS = 200
+ETCD_HOST = "127.0.0.46"  # apart from the tests' etcd
+
+
+class Seen(NamedTuple):
+    time: float
+    kind: str
+    what: str
+
+
+class Tier:
+    def __init__(self, cleanup: ExitStack, home: Path, servers: int, settings: list[str]) -> None:
+        self.cleanup, self.home, self.offices = cleanup, home, 0
+        write_builtin_model(home / "model", layers=2, width=64)
+        write_case_notes(home / "text", 1, 100, seed=1)
+        job = with_settings(Job(model=Model(name=str(home / "model"))), SETTINGS + settings)
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.spare_cores = self.cores[servers:] or self.cores
+        os.sched_setaffinity(0, self.spare_cores)
+        self.etcd = cleanup.enter_context(LocalEtcd(home / "etcd", [ETCD_HOST] * 3))
+        self.cluster = init_cluster(home / "cluster", job, self.etcd.settings)
+        self.names = [f"server-{number}" for number in range(servers)]
+        for name in self.names:
+            self.cluster.invite_server(name, f"127.0.0.1:{_free_port()}", home / "invites" / name)
+        self.servers = {name: self._start_server(name) for name in self.names}
+        self.port = _free_port()
+        self._start("page", "splitlap", "status", self.cluster.folder, f"--serve={self.port}")
+
+    def _start(self, name: str, *words: object, cores: Sequence[int] = ()) -> psutil.Popen:
+        log = self.cleanup.enter_context((self.home / f"{name}.log").open("a"))
+        command = [sys.executable, "-m", *map(str, words)]
+        environment = os.environ | {"OMP_NUM_THREADS": "1"}
+        process = psutil.Popen(command, stdout=log, stderr=log, env=environment)
+        process.cpu_affinity(list(cores or self.spare_cores))
+        self.cleanup.callback(lambda: process.poll() is None and process.kill())
+        return process
+
+    def _start_server(self, name: str) -> psutil.Popen:
+        own = [self.cores[self.names.index(name)]] if len(self.cores) > len(self.names) else []
+        words = "server", self.home / "invites" / name, "--cores=1", f"--dir={self.home / name}"
+        return self._start(name, "splitlap", *words, cores=own)
+
+    def seen(self, kind: str, since: float) -> list[Seen]:
+        lines = (x for path in self.home.glob("*.seen") for x in path.read_text().split("\n")[:-1])
+        found = (line.split(" ") for line in lines if kind in line)
+        return sorted(Seen(float(at), *rest) for at, *rest in found if float(at) > since)
+
+    def all_in_at(self) -> float | None:
+        """Returns when the last office came into the newest generation, if all have."""
+        prefix = f"{read_commit(self.cluster.shared)[0].generation}:"
+        welcomes = reversed(self.seen("welcome", 0))
+        firsts = {each.what: each.time for each in welcomes if each.what.startswith(prefix)}
+        return max(firsts.values()) if len(firsts) == self.offices else None
+
+    def grow(self, offices: int) -> None:
+        names = [f"office-{number:05}" for number in range(self.offices, offices)]
+        self.offices, began = offices, time.time()
+        self.cluster.invite_clients({name: self.home / "invites" / name for name in names})
+        parts = min(len(self.spare_cores), -(-len(names) // OFFICES_A_PROCESS))
+        for part in range(parts):
+            self._start("offices", "benchmarks.light_offices", self.home, *names[part::parts])
+        came_at = _wait_for(self.all_in_at, 2 * LONGEST_WAIT_SECONDS)
+        print(f"== {offices} offices: invited and in after {_after(came_at, began)}", flush=True)
+
+    def measure(self, seconds: float) -> float:
+        leader = self.servers[read_commit(self.cluster.shared)[0].leader]
+        follower = next(each for each in self.servers.values() if each is not leader)
+        members = [psutil.Process(each.pid) for each in self.etcd.processes.values()]
+
+        def used() -> list[float]:
+            whole = [sum(sum(x.cpu_times()[:2]) for x in each) for each in ([leader], members)]
+            return [_loop_seconds(leader), _loop_seconds(follower), *whole]
+
+        began, before = time.time(), used()
+        time.sleep(seconds)
+        shares = [(now - then) / seconds for then, now in zip(before, used(), strict=True)]
+        rate = sum(each.time < began + seconds for each in self.seen("result", began)) / seconds
+        cores = "leader's loop {:.2f}, another's {:.2f}, leader {:.2f}, etcd {:.2f}".format(*shares)
+        print(f"{rate:.0f} trips/s; cores: {cores}", flush=True)
+        return rate
+
+    def time_status(self) -> None:
+        command = [sys.executable, "-m", "splitlap", "status", str(self.cluster.folder)]
+        began = time.time()
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        times = [f"status {_after(time.time(), began)}"]
+        for path in ("/", "/metrics"):
+            time.sleep(2)  # so that the page's last reading is out of date
+            began = time.time()
+            build_opener(ProxyHandler({})).open(f"http://127.0.0.1:{self.port}{path}").read()
+            times.append(f"{path} {_after(time.time(), began)}")
+        print(", ".join(times), flush=True)
+
+    def kill_and_restart(self, leader: bool) -> None:
+        commit = read_commit(self.cluster.shared)[0]
+        name = next(each for each in self.names if (each == commit.leader) == leader)
+        self._disturb("leader killed" if leader else "follower killed", self.servers[name].kill)
+        self.servers[name].wait()
+        self._disturb("restarted", lambda: self.servers.update({name: self._start_server(name)}))
+
+    def _disturb(self, what: str, act: Callable[[], object]) -> None:
+        generation, began = read_commit(self.cluster.shared)[0].generation, time.time()
+        act()
+
+        def regrouped_at() -> float | None:
+            is_new = read_commit(self.cluster.shared)[0].generation > generation
+            return time.time() if is_new else None
+
+        opened_at = _wait_for(regrouped_at)
+        back_at = opened_at and _wait_for(self.all_in_at)
+        time.sleep(2)
+        results = [began, *(each.time for each in self.seen("result", began)), time.time()]
+        print(
+            f"{what}: new generation {_after(opened_at, began)}, all in {_after(back_at, began)},",
+            f"longest pause {max(b - a for a, b in pairwise(results)):.1f} s,",
+            f"{len(self.seen('dial', began))} dials, {len(self.seen('block', began))} whole blocks",
+            flush=True,
+        )
+
+
+def _free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def _loop_seconds(process: psutil.Process) -> float:
+    return next(x.user_time + x.system_time for x in process.threads() if x.id == process.pid)
+
+
+def _wait_for(when: Callable[[], float | None], most: float = LONGEST_WAIT_SECONDS) -> float | None:
+    until = time.time() + most
+    while not (found := when()) and time.time() < until:
+        time.sleep(0.25)
+    return found
+
+
+def _after(at: float | None, began: float) -> str:
+    return f"{at - began:.1f} s" if at else "NOT in time"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m benchmarks.many_offices", description=__doc__)
+    parser.add_argument("out", type=Path, metavar="DIR")
+    parser.add_argument("sizes", type=int, nargs="+", metavar="OFFICES")
+    parser.add_argument("--servers", type=int, default=4)
+    parser.add_argument("--seconds", type=float, default=45, help="over which a rate is taken")
+    parser.add_argument("--kill", action="append", default=[], choices=["follower", "leader"])
+    parser.add_argument("--kill-from", type=int, default=0, metavar="OFFICES")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    given, rates = parser.parse_args(), []
+    given.out.mkdir(parents=True)
+    with ExitStack() as cleanup:
+        tier = Tier(cleanup, given.out.resolve(), given.servers, given.set)
+        tier.grow(1)  # which resolves the job
+        for size in given.sizes:
+            tier.grow(size)
+            time.sleep(SETTLING_SECONDS)
+            rates.append(tier.measure(given.seconds))
+            tier.time_status()
+            for whom in given.kill if size >= given.kill_from else ():
+                tier.kill_and_restart(leader=whom == "leader")
+    print(f"The largest keeps {rates[-1] / rates[0]:.2f} of the smallest's rate.")
+
+
+if __name__ == "__main__":
+    main()
