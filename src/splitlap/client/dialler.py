@@ -89,7 +89,7 @@ class OfficeOptions:
 
     @property
     def job_folder(self) -> Path:
-        """For that job's snapshot and event log."""
+        """Returns the folder of that job's snapshot and event log."""
         return job_folder(self.folder, self.job)
 
 
@@ -122,15 +122,15 @@ class Dialler:
         self.options, self.commentary = dataclasses.replace(self.options, job=job), Commentary()
 
     def put_back(self, channel: Channel, settings: m.Settings) -> None:
-        """For the next `connect` to return."""
+        """Keeps a greeted connection for the next `connect` to return."""
         self._replacement = channel, settings
 
     def served(self) -> None:
-        """Call when a server has taken the office on. Otherwise the next call tries another."""
+        """Notes that a server has taken the office on. Otherwise the next call tries another."""
         self._untried = list(dict.fromkeys([self.address, self.home]))[::-1]
 
     def worked(self) -> None:
-        """Call when a session has got somewhere. Those that do not are dialled ever more slowly."""
+        """Notes that a session has got somewhere. Those that do not are dialled more slowly."""
         self._failures = 0
 
     def avoid(self) -> None:
@@ -261,7 +261,7 @@ class Dialler:
             await asyncio.sleep(DOUBT_GAP_SECONDS)
 
     async def keep_renewed(self) -> None:
-        """One connection may outlast the certificate, which then could not be renewed."""
+        """Renews the certificate in time, since one connection may outlast it."""
         while True:
             await asyncio.sleep(RENEWAL_SECONDS)
             await renew_if_due(self.credentials, self.options.folder, self.options.proxy)

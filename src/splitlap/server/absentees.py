@@ -65,7 +65,7 @@ async def _answers(server: ServerIdentity) -> bool:
 
 
 async def keep_word(server: ServerIdentity, folder: Path) -> None:
-    """An empty etcd may await `recover`, which must not miss a server that looks for another."""
+    """Publishes this server's commit on an empty etcd, so that `recover` does not miss it."""
     copy, registry = None, server.registry
     with suppress(OSError, ValueError):
         copy = await asyncio.to_thread(read_copy, folder)

@@ -53,7 +53,7 @@ class ServerIdentity:
     _logged: dict[str, float] = field(default_factory=dict)
 
     async def ask_peer(self, address: str, endpoints: bool = False) -> peers.TellKnown:
-        """It is empty if that server does not answer."""
+        """Asks another server what it knows of the roster. Silence gives an empty answer."""
         return await peers.ask_known(address, self.credentials, endpoints)
 
     async def ask_endpoints(self) -> list[str]:
@@ -116,7 +116,7 @@ class ServerIdentity:
 
 
 def open_server(invite_path: Path) -> ServerIdentity:
-    """The invite is all that a server needs, so it can start again with an empty disk."""
+    """Opens a server's identity from its invite alone, so that it can start with an empty disk."""
     invite = read_invite(invite_path, "server")
     authority = Authority.load(invite.key, invite.chain)
     identity = Identity("server", invite.name, invite.serial)
@@ -182,7 +182,7 @@ async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
 
 
 async def _objection(server: ServerIdentity, identity: Identity, issuer: str = "") -> str | None:
-    """Nobody is refused on the word of an old view, and known peers need no registry."""
+    """Says why a peer is refused, never from an old view. Known peers need no registry."""
     roster = server.roster
 
     def by_the_registry() -> str | None:
@@ -206,7 +206,7 @@ def _awaits_recovery(registry: Registry) -> bool:
 
 
 async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:
-    """A renewal is an enrolment of the key that has already enrolled."""
+    """Issues an office's certificate. A renewal enrols the key that has already enrolled."""
     try:
         async with asyncio.timeout(HANDSHAKE_SECONDS):
             request = await channel.receive(_REQUEST)

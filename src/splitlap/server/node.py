@@ -203,7 +203,7 @@ async def _first_look(identity: ServerIdentity, folder: Path, listen: str | None
 
 
 async def _give_way(identity: ServerIdentity, listen: str) -> None:
-    """Until the name is free. If the address is the other's, that may only be paused or restarting.
+    """Waits until the name is free. If the address is the other's, that one may only be paused.
 
     Not for ever, since some routers let no machine call its own outer address. If the address leads
     here, it claims the name.
@@ -372,7 +372,7 @@ class Node:
         return True
 
     async def _take_on(self, channel: Channel, hello: m.Hello, job: Job, resumed_at: float) -> None:
-        """With no answer, the office tries another server."""
+        """Serves the office's session, or gives no answer, so that it tries another server."""
         came_early = self.tier.member is None
         # Without the registry no generation can begin here, and another server may have one.
         # A call that hangs shows that long before it fails.
@@ -449,7 +449,7 @@ class Node:
             await asyncio.sleep(1)
 
     async def _send_account(self, channel: Channel) -> None:
-        """With no answer, the office asks another server."""
+        """Sends the office's saved account, or gives no answer, so that it asks another server."""
         commit = await self.watch.confirmed_commit()
         is_over = commit.final and commit.final.ending != "stopped"
         if is_over or not commit.start:
@@ -501,7 +501,7 @@ class Node:
                 channel.close("no longer a member")
 
     async def _follow_peers(self) -> NoReturn:
-        """A server that has just lost the registry goes on training for some seconds."""
+        """Asks other servers who has been revoked, while this one trains without the registry."""
         server = self.watch.server
 
         async def ask(address: str) -> None:

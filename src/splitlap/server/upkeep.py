@@ -55,7 +55,7 @@ class Upkeep:
         await first_of(self._keep_pruning(), self._keep_repairing(), self._keep_scrubbing())
 
     async def answer(self, request: peers.AskCopies) -> peers.TellCopies:
-        """Raises `TimeoutError` if the disk hangs, so that questions do not pile up."""
+        """Lists this server's copies. Raises `TimeoutError` if the disk hangs."""
         if request.secure:
             await self._secure(request.secure, _others(self._watch))
         missed = request.missed
@@ -66,7 +66,7 @@ class Upkeep:
             return peers.TellCopies(await self._held(), await self._watch.strays(), lacks)
 
     async def repair(self) -> None:
-        """One round."""
+        """Fetches the copies that it is this server's turn to hold, in one round."""
         held, others = await self._held(), _others(self._watch)
         lacking = [each for each in self._kept() if copy_name(each[1].reference) not in held]
         census = await peers.census(others, self._watch.server.credentials) if lacking else {}
@@ -125,7 +125,7 @@ class Upkeep:
             await asyncio.gather(self.scrub(), asyncio.sleep(LEAST_SCRUB_GAP_SECONDS))
 
     async def _make_room(self, census: Mapping[str, frozenset[str]]) -> None:
-        """A server that was away at a job's end still has the copies of its own time."""
+        """Removes outdated copies, which a server that was away at a job's end still has."""
         if record := self._watch.record:
             for commit in (job.commit for job in record.jobs):
                 if commit.newest and state.having(census, commit.newest):
@@ -141,20 +141,20 @@ class Upkeep:
         return frozenset(itertools.chain(*held))
 
     def _kept(self) -> Iterator[tuple[Commit, Kept]]:
-        """The newest first."""
+        """Yields every job's kept checkpoints, the newest first."""
         for commit in self._watch.commit, *(x.commit for x in reversed(self._watch.other_jobs)):
             yield from ((commit, kept) for kept in reversed(commit.checkpoints))
 
 
 async def prune(watch: Watch, copies: Copies) -> None:
-    """By the commit as it is now."""
+    """Prunes this server's copies by the commit as it is now."""
     with suppress(RegistryUnavailable, JobChanged):
         await watch.look()
     await copies.prune(await watch.settled_record())
 
 
 async def prune_everywhere(watch: Watch, copies: Copies) -> None:
-    """Before an ending is committed, so that no server has any pruning left to do after it."""
+    """Has every server prune before an ending is committed, so that none prunes after it."""
 
     async def here() -> None:
         with suppress(TimeoutError):
@@ -167,7 +167,7 @@ async def prune_everywhere(watch: Watch, copies: Copies) -> None:
 
 
 async def is_lost(watch: Watch, copies: Copies, kept: Kept, seconds: float) -> bool:
-    """Whether every server in the roster has just looked, and is sure that it has no good copy."""
+    """Asks every server in the roster, and tells whether all are sure to have no good copy."""
     with suppress(TimeoutError):
         async with asyncio.timeout(seconds):
             others, credentials = _others(watch), watch.server.credentials

@@ -157,7 +157,7 @@ class Witness:
         return commit, revision
 
     def _read_any_commit(self, jobs: Sequence[KeptJob] = ()) -> tuple[Commit, int]:
-        """Raises `RegistryUnavailable` if it is older than one that this server has seen."""
+        """Reads the commit. Raises `RegistryUnavailable` if this server has seen a newer one."""
         registry = self._server.registry
         if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
             raise RegistryUnavailable("it now belongs to another cluster")
@@ -178,7 +178,7 @@ class Witness:
         give_word(self._server, self._folder, seen, jobs, is_earlier)
 
     def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
-        """Revisions order only calls that overlapped, since a new registry counts afresh."""
+        """Keeps the newest. Revisions order only overlapping calls: a new registry has others."""
         with self._noting:
             is_overtaken = asked_at <= self._noted_at and revision < self._revision
             if commit.position >= self.newest.position and not is_overtaken:
@@ -256,7 +256,7 @@ class NameTaken(RunError):
 
 
 def _place(folder: Path) -> str:
-    """The folder is locked, so no other running server has the same."""
+    """Names this server's folder and machine. The folder is locked, so the name is unique."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
     return printable(f"{folder.resolve()} on {socket.gethostname()} (boot {boot})")
 
@@ -298,7 +298,7 @@ class Watch:
         await asyncio.wrap_future(self._looks.submit(unless_done_since))
 
     async def confirmed_commit(self) -> Commit:
-        """Read now. Raises `RegistryUnavailable`, also if this process's job is not current."""
+        """Reads the commit now. Raises `RegistryUnavailable`, also if another job is current."""
         try:
             return (await asyncio.to_thread(self._witness.read_commit))[0]
         except JobChanged as error:
@@ -306,11 +306,11 @@ class Watch:
 
     @property
     def record(self) -> RegistryCopy | None:
-        """What this server may prune by."""
+        """Returns the copy of the registry that this server may prune by."""
         return self._witness.record
 
     async def settled_record(self) -> RegistryCopy | None:
-        """The record of the last look."""
+        """Returns `record` once the last poll has reached it."""
         return await asyncio.wrap_future(self._disk.submit(lambda: self.record))
 
     async def strays(self) -> tuple[Reference, ...]:
@@ -335,7 +335,7 @@ class Watch:
             )
 
     def hear(self, serial: str, news: TellKnown) -> None:
-        """From another server, or the operator."""
+        """Takes revocations and etcd's members from another server, or from the operator."""
         name, credentials = self.server.name, self.server.credentials
         # Its own registry may be a copy that the operator cannot write to.
         signed = tuple(
@@ -351,7 +351,7 @@ class Watch:
             self._witness.told_endpoints = self.server.heard_endpoints()
 
     async def yield_name(self) -> None:
-        """To a machine that the invite's address leads to, unless that leads here too."""
+        """Gives up its name to a machine at the invite's address, unless that leads here too."""
         name, claims = self.server.name, self.registry.holders
         with suppress(RegistryUnavailable):
             key = keys.CLAIM_LEASES + name
@@ -368,7 +368,7 @@ class Watch:
             await asyncio.to_thread(self.registry.hold, key, "unreached", ALIVE_SECONDS)
 
     async def unreached_by(self) -> set[str]:
-        """The servers that have just failed to reach this one as their leader."""
+        """Names the servers that have just failed to reach this one as their leader."""
         prefix = f"{keys.UNREACHED_LEASES}{self.server.name}/"
         leases = await asyncio.to_thread(self.registry.holders, prefix)
         return {key.removeprefix(prefix) for key in leases}
@@ -466,14 +466,14 @@ class Watch:
         self.obstacle, self.seen_at, self._looked_from = "", time.monotonic(), began
 
     def _show_commit(self) -> None:
-        """The newest, which need not be the one that the caller has read or written."""
+        """Publishes the newest commit, which need not be the one that the caller has."""
         with self._showing:
             self.commit = self._witness.newest
             if self.commit.orders.settings <= self._settings_serial:  # or it misdates these ones
                 self._witness.keep(self.commit, self.job, self.roster)
 
     def _expired(self) -> set[str]:
-        """The offices that cannot come without a new invite."""
+        """Names the offices that cannot come without a new invite."""
         if time.monotonic() > self._sightings_at + SIGHTINGS_SECONDS:
             self._sightings_at = time.monotonic()
             self._sightings = read_sightings(self.server.registry)

@@ -138,19 +138,19 @@ class CheckpointStore:
         return files
 
     def size(self, reference: Reference) -> int:
-        """Of the copy's files, none of which is read."""
+        """Adds up the sizes of a copy's files, without reading them."""
         with suppress(OSError):
             return sum(each.stat().st_size for each in self.path(reference).iterdir())
         return 0
 
     def names(self) -> set[str]:
-        """Of the copies, none of which is read."""
+        """Lists the copies' names, without reading any."""
         with suppress(OSError):
             return set(filter(COPY_NAME.fullmatch, os.listdir(self.folder)))
         return set()
 
     def references(self) -> list[Reference]:
-        """Of the copies whose manifests match their names. `read` checks their other files.
+        """Lists the copies whose manifests match their names. `read` checks their other files.
 
         One that cannot be read may yet be good. It has a stand-in with its name, to spare it by.
         """

@@ -85,7 +85,7 @@ class JobRegistry:
 
 
 def has_cluster(registry: Registry) -> bool:
-    """False if it is out of reach, or empty: a wiped machine may answer at etcd's old address."""
+    """Tells whether it answers and is not empty, as a wiped machine at etcd's address would be."""
     try:
         return any(map(registry.get, CLUSTER_KEYS))
     except RegistryUnavailable:
@@ -93,7 +93,7 @@ def has_cluster(registry: Registry) -> bool:
 
 
 def read_words(registry: Registry) -> dict[str, Ahead]:
-    """By server. A lease outlives the recovery that it asked for by some seconds."""
+    """Reads the commit that each waiting server has published. Those may outlive a recovery."""
     return {
         key.removeprefix(AHEAD_LEASES): msgspec.json.decode(text, type=Ahead)
         for key, text in registry.holders(AHEAD_LEASES).items()
@@ -101,7 +101,7 @@ def read_words(registry: Registry) -> dict[str, Ahead]:
 
 
 def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
-    """The words of those that have seen more than `commit`."""
+    """Reads what the servers that have seen more than `commit` have published."""
     words = read_words(registry)
     return still_ahead(words, commit, read_ended(registry)) if words else {}
 
@@ -124,7 +124,7 @@ def _decode(registry: Registry, stored: bytes) -> Commit:
 
 
 def swap_commit(registry: Registry, revision: int, commit: Commit) -> int | None:
-    """The new revision, or None if another writer came first. Safe to repeat after a timeout."""
+    """Returns the new revision, or None if another writer came first. Safe to repeat."""
     if new_revision := registry.swap(HEAD_KEY, revision, msgspec.json.encode(commit)):
         return new_revision
     entry = registry.get(HEAD_KEY)
@@ -144,7 +144,7 @@ def read_job(registry: Registry) -> Job:
 
 
 def read_job_entry(registry: Registry) -> tuple[Job, int]:
-    """With its revision."""
+    """Reads the job's settings, with their revision."""
     entry = registry.get(JOB_KEY)
     if entry is None:
         raise RegistryLost(f"the registry has no job, so it has lost its data. {RECOVER}.")

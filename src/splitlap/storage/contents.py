@@ -61,7 +61,7 @@ class Contents:
 
     @classmethod
     def from_files(cls, files: dict[str, bytes]) -> "Contents":
-        """`files` have passed their checksums."""
+        """Decodes files that have passed their checksums."""
         weights = read_sealed(files[WEIGHTS_FILE])
         layouts = msgspec.json.decode(files[LAYOUTS_FILE], type=tuple[Layout, Layout])
         return cls(
@@ -76,7 +76,7 @@ class Contents:
 
 
 def read_weights(data: bytes) -> tuple[Tensor, Tensor]:
-    """For a file that no checksum vouches for."""
+    """Reads both blocks from a file that no checksum vouches for."""
     weights = safetensors.torch.load(data)
     return weights["client"], weights["server"]
 
@@ -88,7 +88,7 @@ class _Entry(msgspec.Struct):
 
 
 def to_file(tensors: Mapping[str, Tensor], allocate: Allocate = on_heap) -> bytes:
-    """The same bytes as the library's: widest type first, then by name."""
+    """Encodes tensors as safetensors does: widest type first, then by name."""
     entries, end = {}, 0
     for name in sorted(tensors, key=lambda name: (-tensors[name].itemsize, name)):
         tensor = tensors[name]
@@ -106,7 +106,7 @@ def to_file(tensors: Mapping[str, Tensor], allocate: Allocate = on_heap) -> byte
 
 
 def read_sealed(data: bytes) -> dict[str, Tensor]:
-    """Only for a file that has passed its checksum: it checks nothing.
+    """Decodes a file that has passed its checksum. It checks nothing itself.
 
     The tensors of a file that is in a `Room` stay there, so they must not be changed.
     """

@@ -98,7 +98,7 @@ class EtcdRegistry:
             self._remove(pair)
 
     def swap(self, key: str, revision: int, value: bytes) -> int | None:
-        """The transaction also writes a receipt, which tells a lost answer from a lost race.
+        """Swaps the value and writes a receipt, which tells a lost answer from a lost race.
 
         The value alone could not: a rival may write the same one, or overwrite ours. The receipt
         hangs on a lease, and once that is revoked no late copy of the transaction can be applied.
@@ -120,7 +120,7 @@ class EtcdRegistry:
         return new_revision
 
     def hold(self, key: str, holder: str, ttl: float) -> str:
-        """A renewal is a keep-alive, which adds nothing to etcd's history."""
+        """Takes a lease, or renews it with a keep-alive, which adds nothing to etcd's history."""
         name = self._leases + key.encode()
         for _ in range(LEASE_TRIES):
             pair = self._read(name)

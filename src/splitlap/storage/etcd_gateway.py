@@ -77,7 +77,7 @@ class Gateway:
             _check_endpoint(endpoint, self._tls_given, needs_tls)
 
     def use(self, members: Sequence[str]) -> None:
-        """The given endpoints stay as a last resort: they may be the only way to reach etcd."""
+        """Switches to these members. The given endpoints stay, as they may be the only way in."""
         usable = []
         for endpoint in members:
             with suppress(UserError):
@@ -91,7 +91,7 @@ class Gateway:
     def call(
         self, method: str, request: dict[str, Any], answer: type[Answer], check_quorum: bool = False
     ) -> Answer:
-        """The request may reach several members, so it must be safe to repeat.
+        """Sends a request to each member in turn until one answers. It must be safe to repeat.
 
         `check_quorum` is for a method that even a member outside the cluster would answer.
         """
@@ -116,11 +116,11 @@ class Gateway:
 
     @property
     def has_met_empty(self) -> bool:
-        """Whether a recent answer may have come from an empty etcd."""
+        """Tells whether a recent answer may have come from an empty etcd."""
         return time.monotonic() < self._unrivalled[1] + UNRIVALLED_SECONDS
 
     def _require_no_stray(self, endpoint: str, reply: _Reply, home: _Origin) -> None:
-        """A member that lost its disk may come back as an etcd of its own, with a quorum of one.
+        """Refuses a member that lost its disk and came back as an etcd of its own.
 
         It has the old id if it founded the real one. An empty etcd is also how a recovery begins,
         so it counts for as long as no other answers.
@@ -155,7 +155,7 @@ class Gateway:
         return _decode(self._post(endpoint, method, msgspec.json.encode(request)), _Reply)
 
     def _in_order(self) -> list[str]:
-        """The member that answered last, unless it was slow and another may be quicker."""
+        """Orders the members: first the last to answer, unless another may be quicker."""
         endpoints, first, now = self.endpoints, self._first, time.monotonic()
         start = endpoints.index(first) if first in endpoints else 0
 

@@ -80,7 +80,7 @@ class EventLog:
         self._drain()
 
     def sync(self) -> bool:
-        """Whether it got the events so far onto the disk. Other threads write on meanwhile."""
+        """Syncs the events so far, and tells whether that worked. Other threads may write on."""
         written = self._drain()
         with contextlib.suppress(OSError), self.path.open("rb") as file:
             os.fsync(file.fileno())
@@ -205,7 +205,7 @@ def _line(event: str, generation: int, fields: Mapping[str, Any]) -> bytes:
 
 
 def keep_stranded(node_dir: Path, generation: int, number: int, lines: Mapping[str, bytes]) -> None:
-    """Other servers' lines, by name, up to the cut of checkpoint `number`. Raises `OSError`."""
+    """Stores other servers' lines up to the cut of checkpoint `number`. Raises `OSError`."""
     with contextlib.closing(EventLog(node_dir / OTHERS_NAME)) as log:
         events = {name: _decoder.decode_lines(each) for name, each in lines.items()}
         log.write("stranded", generation, checkpoint=number, events=events)
@@ -214,7 +214,7 @@ def keep_stranded(node_dir: Path, generation: int, number: int, lines: Mapping[s
 
 
 def read_together(node_dirs: Mapping[str, Path]) -> dict[str, Iterator[dict[str, Any]]]:
-    """Each node's events, with those that it lost and another kept."""
+    """Reads each node's events, with those that it lost and another kept."""
     after = cache(lambda name: _first_whole_after(node_dirs[name]))
     kept = {
         (cut, name): events
@@ -230,7 +230,7 @@ def read_together(node_dirs: Mapping[str, Path]) -> dict[str, Iterator[dict[str,
 
 
 def _first_whole_after(node_dir: Path) -> tuple[float, ...]:
-    """The generation and checkpoint of a rotated log's first cut. Earlier lines are not mended."""
+    """Finds a rotated log's first cut, by generation and checkpoint. No earlier line is mended."""
     if is_complete(node_dir):
         return ()
     cuts = (x for x in read_events(node_dir) if x.get("event") == "cut")
@@ -240,7 +240,7 @@ def _first_whole_after(node_dir: Path) -> tuple[float, ...]:
 def _mended(
     events: Iterable[dict[str, Any]], stranded: dict[bytes, dict[str, Any]]
 ) -> Iterator[dict[str, Any]]:
-    """A crash loses the end of a log, so what is missing goes before the next generation."""
+    """Puts the lines that a crash lost back in, before the next generation's."""
     for event in events:
         if stranded and event.get("event") == "resume":
             over = [key for key, x in stranded.items() if x["generation"] < event["generation"]]
@@ -252,7 +252,7 @@ def _mended(
 
 
 def read_events(node_dir: Path, name: str = LOG_NAME) -> Iterator[dict[str, Any]]:
-    """Every kept event, oldest first. A last line that is still being written is left out."""
+    """Yields every kept event, oldest first, but for a last line that is still being written."""
     log = node_dir / name
     try:
         with contextlib.ExitStack() as files:
@@ -265,7 +265,7 @@ def read_events(node_dir: Path, name: str = LOG_NAME) -> Iterator[dict[str, Any]
 
 
 def is_complete(node_dir: Path) -> bool:
-    """False once the oldest events have been removed to bound the log."""
+    """Tells whether the log still has its oldest events."""
     return min(_parts(node_dir / LOG_NAME), default=1) == 1
 
 
@@ -283,7 +283,7 @@ def _open_all(log: Path, files: contextlib.ExitStack) -> list[Iterable[bytes]]:
 
 
 def _parts(log: Path) -> dict[int, Path]:
-    """The closed parts in order, by their uncompressed names."""
+    """Lists the closed parts in order, by their uncompressed names."""
     pattern = re.compile(rf"{re.escape(log.stem)}\.(\d+)\.jsonl(\.gz)?")
     names = (pattern.fullmatch(path.name) for path in log.parent.glob("*.jsonl*"))
     numbers = sorted({int(name[1]) for name in names if name})

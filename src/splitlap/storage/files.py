@@ -25,7 +25,7 @@ def write_file(path: Path, data: bytes, *, sync: bool = True) -> None:
 
 @contextmanager
 def replacing(path: Path, *, sync: bool = True) -> Iterator[BinaryIO]:
-    """Like `write_file`, for what is written in pieces."""
+    """Opens a file that replaces `path` as `write_file` would, to be written in pieces."""
     make_folder(path.parent)
     descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".draft")
     try:
@@ -67,7 +67,7 @@ def make_folder(path: Path) -> None:
 
 
 def sync_folder(path: Path) -> None:
-    """A new name is durable only once its folder is synced."""
+    """Makes the new names in a folder durable."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -76,12 +76,12 @@ def sync_folder(path: Path) -> None:
 
 
 def encode_sealed(value: msgspec.Struct) -> bytes:
-    """JSON with its checksum as one more field, so that damage is never read as a value."""
+    """Encodes JSON with its checksum as one more field, so that damage is never read as a value."""
     return _sealed(msgspec.json.encode(value).removeprefix(b"{"))
 
 
 def read_sealed(path: Path, kind: type[T]) -> T:
-    """Raises `OSError`, or `ValueError` for damage. The first release wrote no checksums."""
+    """Reads JSON, and checks its checksum if it has one. Raises `OSError` or `ValueError`."""
     data = path.read_bytes()
     if data.startswith(_OPENING) and data != _sealed(data.partition(b",")[2]):
         raise ValueError("it fails its checksum")

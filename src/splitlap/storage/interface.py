@@ -38,7 +38,7 @@ class Registry(Protocol):
     def get(self, key: str) -> Entry | None: ...
 
     def scan(self, prefix: str) -> dict[str, Entry]:
-        """Every entry whose key starts with `prefix`, by whole key, at one instant."""
+        """Reads every entry whose key starts with `prefix`, by whole key, at one instant."""
 
     def put(self, key: str, value: bytes) -> None: ...
 
@@ -51,7 +51,7 @@ class Registry(Protocol):
         """Takes or renews a lease for at least `ttl` seconds. Returns who holds it now."""
 
     def holders(self, prefix: str) -> dict[str, str]:
-        """The holder of each live lease whose key starts with `prefix`, by whole key."""
+        """Reads the holder of each live lease whose key starts with `prefix`, by whole key."""
 
     def release(self, key: str, holder: str) -> None:
         """Ends the lease if `holder` has it."""

@@ -44,12 +44,12 @@ class Outdated(RegistryUnavailable):
 
 
 def job_folder(node: Path, job: str) -> Path:
-    """The first job's is the node's own, as it was when a cluster had only one."""
+    """Returns a job's folder on a node. The first job's is the node's own."""
     return node if job == FIRST_JOB else node / JOBS / job
 
 
 def job_path(number: int | None) -> str:
-    """What an office dials for that job's model. Any other path means the current job."""
+    """Returns the path that an office dials for that job's model. Any other means the current."""
     return f"/{JOBS}/{number}" if number else "/"
 
 
@@ -58,7 +58,7 @@ def job_folders(node: Path) -> dict[str, Path]:
 
 
 def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
-    """In the order of their numbers."""
+    """Reads all jobs but the current one, in the order of their numbers."""
     commits = read_ended(shared).values()
     return tuple(
         KeptJob(commit, read_job(JobRegistry(shared, commit.job)))
@@ -92,7 +92,7 @@ def numbered(commits: Iterable[Commit], number: int) -> Commit:
 
 
 def add_job(shared: Registry, current: Commit, job: Job, token: str = "") -> JobRegistry:
-    """Nothing reads it until `MoveOn` names it.
+    """Stores a new job, which nothing reads until `MoveOn` names it.
 
     Its id is never used again, even where a restored backup has made its number free.
     """

@@ -55,7 +55,7 @@ def awaited_notice(commits: Iterable[Commit]) -> str:
 
 
 def require_unused(folder: Path) -> None:
-    """For a folder that names another cluster."""
+    """Refuses a folder that names another cluster, if it has any checkpoint."""
     if _found(folder):
         raise UserError(
             f"{folder} holds the checkpoints of another cluster. Move it away, or choose another "
@@ -64,7 +64,7 @@ def require_unused(folder: Path) -> None:
 
 
 def require_known(folder: Path, commit: Commit) -> None:
-    """For a folder that names no cluster. Going on could undo saved steps in silence."""
+    """Refuses a folder that names no cluster, if it has saved steps that the registry lacks."""
     for each in store_of(folder, commit.job).references():
         if is_newer(each, commit):
             raise UserError(
@@ -116,7 +116,7 @@ def _strays(
 
 
 def strays_left(folder: Path, copy: RegistryCopy | None) -> list[Reference]:
-    """Those that the operator has not removed."""
+    """Lists the strays that the operator has not removed."""
     return among(_found(folder), copy.strays) if copy and copy.strays else []
 
 

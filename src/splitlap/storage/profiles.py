@@ -34,12 +34,12 @@ def read_servers(registry: Registry) -> dict[str, Speed]:
 
 
 def is_resolved(registry: Registry) -> bool:
-    """A job that release 0.1.0 began has no mark, and keeps the values that it had."""
+    """Tells whether the job's unset keys are filled in. Any job that has begun keeps its own."""
     return registry.get(_RESOLVED) is not None or read_commit(registry)[0].has_begun
 
 
 def store_resolved(registry: Registry, job: Job, resolved: Job) -> None:
-    """Unless the job has changed. Resolving it again changes nothing, so any server may try."""
+    """Stores the resolved job, unless the job has changed. Any server may try, and try again."""
     entry = registry.get(JOB_KEY)
     if entry is None or msgspec.json.decode(entry.value, type=Job) != job:
         return

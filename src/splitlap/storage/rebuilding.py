@@ -63,7 +63,7 @@ def _undo(shared: Registry, evidence: Evidence, plan: Plan) -> None:
 
 
 def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequence[KeptJob]) -> None:
-    """Those that somebody else has changed meanwhile stay."""
+    """Puts back the jobs' settings, but for those that somebody else has changed meanwhile."""
     ours = {each.commit.job: each.job for each in written}
     for was in before:
         registry = JobRegistry(shared, was.commit.job)
@@ -73,7 +73,7 @@ def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequenc
 
 
 def stored_jobs(shared: Registry, current: Commit) -> list[KeptJob]:
-    """The current one comes last. A registry that is lost has none."""
+    """Reads the registry's jobs, the current one last. A registry that is lost has none."""
     jobs, own = list(other_jobs(shared, current.job)), JobRegistry(shared, current.job)
     if own.get(keys.JOB_KEY):
         jobs.append(KeptJob(current, read_job(own)))

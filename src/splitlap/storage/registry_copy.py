@@ -42,7 +42,7 @@ def cluster_id(root: str) -> str:
 
 
 def read_copy(folder: Path) -> RegistryCopy | None:
-    """Raises `OSError`, or `ValueError` for damage."""
+    """Reads a folder's copy of the registry. Raises `OSError`, or `ValueError` for damage."""
     try:
         fields = read_sealed(folder / REGISTRY_FILE, dict)
     except FileNotFoundError:

@@ -62,7 +62,7 @@ def _merged(known: Member | None, other: Member | None) -> Member | None:
 
 
 def _all_revocations(*members: Member) -> tuple[Revocation, ...]:
-    """In one order, so that equal rosters compare equal."""
+    """Joins their revocations in one order, so that equal rosters compare equal."""
     return tuple(sorted({each for member in members for each in member.revocations}))
 
 
@@ -74,7 +74,7 @@ def _role(identity: Identity) -> str:
 
 
 def _objection(member: Member | None, identity: Identity) -> str | None:
-    """Why this peer is turned away. Its key is judged apart, since enrolment changes no view."""
+    """Says why a peer is turned away. Its key is judged apart, as enrolment changes no view."""
     if identity.role == "operator":
         return None
     if member is None or member.role != _role(identity):
@@ -104,7 +104,7 @@ class RosterView:
 
     @cached_property
     def clients(self) -> frozenset[str]:
-        """Invited or enrolled, and neither revoked nor gone."""
+        """Names the offices that are invited or enrolled, and neither revoked nor gone."""
         return frozenset(member.name for member in self.active("client"))
 
     @cached_property
@@ -120,7 +120,7 @@ class RosterView:
         return [each for member in self.members.values() for each in member.revocations]
 
     def allows(self, identity: Identity) -> bool:
-        """Whether a connection that was admitted may stay."""
+        """Tells whether a connection that was admitted may stay."""
         return _objection(self.members.get(identity.name), identity) is None
 
     def active(self, role: str) -> list[Member]:
@@ -165,7 +165,7 @@ class Roster:
         return view
 
     def doubt(self, told: Iterable[Member]) -> set[str]:
-        """Whose invites another server says have ended. Nothing vouches for them until a `read`.
+        """Returns whose invites another server says have ended, and doubts those until a `read`.
 
         Its word is not kept: that server may itself have been revoked.
         """
@@ -197,16 +197,16 @@ class Roster:
         return int(marker.value) if marker else 0
 
     def vouches_for(self, identity: Identity) -> bool:
-        """Whether the last `read` is enough to admit this peer. If not, ask for `objection`."""
+        """Tells whether the last `read` is enough to admit this peer. If not, use `objection`."""
         member = self._scanned[2].members.get(identity.name)
         return identity.name not in self._doubted and _full_objection(member, identity) is None
 
     def objection(self, identity: Identity) -> str | None:
-        """Why the registry, as it is now, does not admit this peer."""
+        """Says why the registry, as it is now, does not admit this peer."""
         return _full_objection(self._get(_role(identity), identity.name)[0], identity)
 
     def ending(self, identity: Identity) -> str | None:
-        """Like `objection`, but only if this very invite has ended, which nothing can undo."""
+        """Returns the `objection` only if this very invite has ended, which nothing can undo."""
         member = self._get(_role(identity), identity.name)[0]
         serials = [member.serial, *(x.serial for x in member.revocations)] if member else []
         return _objection(member, identity) if identity.serial in serials else None
@@ -230,7 +230,7 @@ class Roster:
                 return None
 
     def restore_key(self, identity: Identity, issuer: str) -> None:
-        """An office's certificate shows that it enrolled, if a restored registry has forgotten.
+        """Restores an enrolment that the registry has forgotten, from the office's certificate.
 
         Only a server of the roster is believed: one that was revoked can still sign.
         """
@@ -245,7 +245,7 @@ class Roster:
                 self.restore_key(identity, issuer)
 
     def require_free(self, role: str, names: Iterable[str]) -> None:
-        """An office and a server never share a name."""
+        """Refuses a name that an office and a server would share."""
         other = "server" if role == "client" else "client"
         for name in self._scan(_FOLDERS[other]).members.keys() & set(names):
             raise UserError(f"{name!r} is the name of a {other}. Choose another name.")
@@ -312,6 +312,6 @@ class Roster:
         return RosterView({member.name: member for member in members})
 
     def _mark_change(self, count: int = 1) -> None:
-        """One try is enough: whoever wins a race has changed the marker after our change."""
+        """Rewrites the marker, in one try: whoever wins a race has written after our change."""
         marker = self._registry.get(_CHANGES) or Entry(b"0", 0)
         self._registry.swap(_CHANGES, marker.revision, b"%d" % (int(marker.value) + count))

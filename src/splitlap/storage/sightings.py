@@ -28,7 +28,7 @@ def read_sightings(registry: Registry) -> dict[str, Sighting]:
 
 
 def expiry(office: Member, seen: Sighting | None) -> float | None:
-    """When its invite ends, or else its certificate. None if that is not known."""
+    """Returns when its invite ends, or else its certificate. None if that is not known."""
     if not office.key:
         return office.invited_at + INVITE_LIFETIME.total_seconds() if office.invited_at else None
     return seen.expires_at if seen and seen.serial == office.serial else None
@@ -53,7 +53,7 @@ class Sightings:
             self._unwritten[name] = self._unwritten.get(name, {}) | fields | {"at": time.time()}
 
     def write(self) -> None:
-        """Blocks, and raises `RegistryUnavailable`. What is not written stays for the next call."""
+        """Stores the notes, or raises `RegistryUnavailable`. The rest stay for the next call."""
         with self._lock:
             unwritten = dict(self._unwritten)
         for name, fields in unwritten.items():

@@ -127,7 +127,7 @@ class _Database:
         return rows
 
     def _require_same_file(self) -> None:
-        """A keeper would go on with a file that has been removed, which nobody else can see."""
+        """Refuses a file that has just been replaced: a keeper would go on with the removed one."""
         if self._inode and (inode := self._path.stat().st_ino) != self._inode:
             self._inode, self._opens_at = inode, time.monotonic() + SETTLE_SECONDS
         if time.monotonic() < self._opens_at:
@@ -166,7 +166,7 @@ class _Keeper:
 
 
 def _wake_keepers(path: Path) -> None:
-    """One that was stopped inside a statement has the lock until it has finished that."""
+    """Resumes stopped keepers, since one holds the lock until it has finished its statement."""
     for process in psutil.process_iter():
         with suppress(psutil.Error, OSError, ValueError):
             if process.status() == psutil.STATUS_STOPPED:
