@@ -121,7 +121,10 @@ class History(Ranking, frozen=True):
         return replace(self, gathered=Gathered(checkpoint, self.gathered_for(checkpoint) | scores))
 
     def with_batches(self, batches: int) -> "History":
-        """With another number, the offices score the weights before training again."""
+        """Sets the number of held-out micro-batches.
+
+        With another number, the offices score the weights before training again.
+        """
         history = self if self.batches in (None, batches) else self.with_row(Candidate(0))
         return replace(history, batches=batches)
 
@@ -129,12 +132,12 @@ class History(Ranking, frozen=True):
         return self.with_row(self.row(0).joined_by(sane(scores)))
 
     def lacking(self, scored: Candidate, voters: int) -> dict[int, set[str]]:
-        """By kept checkpoint, the offices that must score it before this one can be judged."""
+        """Lists who must score each kept checkpoint before this one can be judged."""
         history = self._on_same_text(scored.scores)
         return history.owed(history._joined(scored), voters, self.began_untrained)
 
     def off_curve(self, scored: Candidate) -> set[str]:
-        """The offices whose scores would make no point, unless they score the base too."""
+        """Lists the offices whose scores would make no point, unless they score the base too."""
         scores = sane(scored.scores)
         weights = scored.number, scored.same_as or scored.number
         if not self.began_untrained or any(each.checkpoint in weights for each in self.points):
@@ -164,7 +167,7 @@ class History(Ranking, frozen=True):
         }
 
     def with_base(self, scores: Scores) -> "History":
-        """For a job whose weights before training nobody had scored."""
+        """Adds scores of the weights before training, which nobody had scored."""
         if not (scores := sane(scores)):
             return self
         loss = _pooled(scores)
@@ -202,7 +205,7 @@ class History(Ranking, frozen=True):
         return replace(history, doubted_by=tuple(sorted(still)))
 
     def back_at_best(self) -> "History":
-        """For a job that goes on from there, and scores it again."""
+        """Takes the history back to the best checkpoint, which is then scored again."""
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
         rival = self.rival if (self.rival or 0) < self.best_checkpoint else None
         history = replace(self, latest_checkpoint=-1, rise=0, rival=rival)
@@ -210,7 +213,10 @@ class History(Ranking, frozen=True):
         return replace(history._undoubted(), points=points, ratios=ratios)._pruned()
 
     def _on_curve(self, scores: Scores) -> float | None:
-        """Exact while the same offices score. Any that are away are taken to gain in proportion."""
+        """Turns scores into a point of the loss curve.
+
+        Exact while the same offices score. Any that are away are taken to gain in proportion.
+        """
         if not self.points:
             return _pooled(scores)
         known, both = scores.keys() & self.ratios.keys(), scores.keys() & self.first.keys()
@@ -271,16 +277,19 @@ class History(Ranking, frozen=True):
         return self.rise > max(DIVERGED_NATS, 2 * self.chance)
 
     def ends_badly(self, checkpoint: int) -> bool:
-        """A falling rate can hide most of a blow-up, and still leave a model far from the best."""
+        """Whether the job would end well above its best loss.
+
+        A falling rate can hide most of a blow-up, and still leave a model far from the best.
+        """
         is_worse = self.judged >= checkpoint and self.rise > max(FINAL_NATS, self.chance)
         return is_worse or self.has_no_model(checkpoint)
 
     def has_no_model(self, checkpoint: int) -> bool:
-        """Too few scored it to judge it, but they find it ruined, and none has beaten the base."""
+        """Whether the few who scored it find it ruined, and none has beaten the base."""
         return self.better_than(checkpoint) == 0 and self.doubt > DIVERGED_NATS and self.heeds_doubt
 
     def better_than(self, checkpoint: int) -> int | None:
-        """The best, if it is clearly better than the weights that this checkpoint first had.
+        """Returns the best, if it clearly beats the weights that this checkpoint first had.
 
         0 is the model that the job started from, which scores better than any that is in doubt.
         """
@@ -307,7 +316,7 @@ class History(Ranking, frozen=True):
         return {name: sums.mean for name, sums in self.first.items() if self.began_untrained}
 
     def afters(self, checkpoint: int) -> dict[str, float]:
-        """Each office's loss, if it has scored that very checkpoint: an older loss misleads."""
+        """Returns each office's loss on that very checkpoint, since an older one misleads."""
         return {name: sums.mean for name, sums in self.row(checkpoint).scores.items() if checkpoint}
 
     def before_and_after(self, checkpoint: int) -> tuple[float | None, float | None]:
@@ -333,13 +342,16 @@ def _ratios(scores: Scores, level: float) -> dict[str, float]:
 
 
 def _reported(scores: Scores) -> Scores:
-    """An overflow says something of the model only if most offices have one."""
+    """Returns the scores that count.
+
+    An overflow says something of the model only if most offices have one.
+    """
     sound = sane(scores)
     return sound if 2 * len(sound) >= len(scores) else scores
 
 
 def _thinned(points: list[LossPoint], best: int) -> tuple[LossPoint, ...]:
-    """Without the point that leaves the smallest gap, so that they stay evenly spread."""
+    """Drops the point that leaves the smallest gap, so that they stay evenly spread."""
     if len(points) > MOST_POINTS:
         inner = [at for at in range(1, len(points) - 1) if points[at].checkpoint != best]
         del points[min(inner, key=lambda at: points[at + 1].seconds - points[at - 1].seconds)]

@@ -63,7 +63,7 @@ class Account(Struct, frozen=True):
         return numbers - self.rereads.withdrawn if self.rereads.digests else numbers
 
     def size(self, epochs: int) -> int:
-        """The length of `due`, quickly, with what is pending."""
+        """Computes the length of `due`, quickly, with what is pending."""
         return self.whole_epoch * epochs - len(self.rereads.withdrawn)
 
     @property
@@ -76,11 +76,11 @@ class Account(Struct, frozen=True):
         return pending and pending + self.whole_epoch * (epochs - 1)
 
     def total(self, epochs: int) -> int:
-        """With what it trained before the job's epochs were lowered."""
+        """Counts its micro-batches, with those trained before the job's epochs were lowered."""
         return self.due_but(self.client_set, epochs) + len(self.client_set)
 
     def due_but(self, done: Ranges, epochs: int) -> int:
-        """Like `size`, without `done`. Added text has a range an epoch, too many to list often."""
+        """Counts as `size` does, less `done`. Added text has too many ranges to list often."""
 
         def below(edge: int) -> int:
             epoch, index = divmod(max(0, edge - ADDED_FROM), MOST_ADDED)
@@ -108,7 +108,7 @@ class Account(Struct, frozen=True):
         return has_more and self.leads_to(later.digest, later.per_epoch, later.rereads)
 
     def after(self, rereads: Rereads, epochs: int) -> "Account":
-        """What is saved or retired already cannot be withdrawn."""
+        """Applies an office's rereads. What is saved or retired already cannot be withdrawn."""
         if not (rereads.digests or rereads.pending):
             return self
         offered = rereads.withdrawn & all_numbers(self.per_epoch, rereads.added, epochs)
@@ -183,7 +183,7 @@ def number(per_epoch: int, epoch: int, index: int) -> int:
 
 
 def place(per_epoch: int, seq: int) -> tuple[int, int]:
-    """Its epoch and index."""
+    """Returns a micro-batch's epoch and index."""
     if seq < ADDED_FROM:
         return divmod(seq, per_epoch)
     epoch, index = divmod(seq - ADDED_FROM, MOST_ADDED)
@@ -224,7 +224,10 @@ def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:
 
 
 def oldest_before_merge(bound: int) -> int:
-    """The age in merges at which a micro-batch holds up the next. The rest is for checkpoints."""
+    """Returns the age in merges at which a micro-batch holds up the next.
+
+    The rest is for checkpoints.
+    """
     return bound - bound // 3
 
 

@@ -42,7 +42,10 @@ class Outage:
         return bool(view.obstacle) and self._is_long(view.seen_at, now)
 
     def cannot_commit(self, view: View, now: float) -> bool:
-        """Its reads and its small renewals of the lease may still get through."""
+        """Whether commits have been failing for too long.
+
+        Its reads and its small renewals of the lease may still get through.
+        """
         return view.unwritten_since is not None and self._is_long(view.unwritten_since, now)
 
     def _is_long(self, since: float, now: float) -> bool:

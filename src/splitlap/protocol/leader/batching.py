@@ -38,7 +38,7 @@ class Batching:
     def grant(
         self, batch: int, slow: Collection[str], paces: Mapping[str, float], hurry: bool = False
     ) -> Counter[str]:
-        """Each free slot goes to the server that would finish it first, since all wait for it.
+        """Gives each free slot to the server that would finish it first, since all wait for it.
 
         In a `hurry` to close the version, a slow server gets none.
         """
@@ -91,7 +91,7 @@ class Batching:
         self.closing = set(self.tallies)
 
     def is_idle(self, admitting: bool) -> bool:
-        """No more work can reach the open version."""
+        """Whether no more work can reach the open version."""
         return not self._unfinished(()) and not any(
             tally.open_trips
             or tally.admitting != admitting
@@ -103,7 +103,10 @@ class Batching:
         return max(tally.oldest for tally in self.tallies.values())
 
     def has_mixed_merge(self) -> bool:
-        """Every office sees a merge, so none covers only a few while others could join it."""
+        """Whether the open merge has enough offices.
+
+        Every office sees a merge, so none covers only a few while others could join it.
+        """
         contributors = self.total("contributors")
         enough = contributors >= FEWEST_CONTRIBUTORS or not self.total("could_contribute")
         return enough and contributors > 0

@@ -73,7 +73,10 @@ class Cadence:
     _usual_seconds: float = 0
 
     def note_commit(self, seconds: float) -> None:
-        """One slow checkpoint may be chance, and must not put off the next tenfold."""
+        """Records how long a commit took.
+
+        One slow checkpoint may be chance, and must not put off the next tenfold.
+        """
         self._usual_seconds, self.took_seconds = min(self.took_seconds, seconds), seconds
 
     def is_due(self, version: int, has_work: bool, now: float, for_a_score: bool) -> bool:
@@ -85,7 +88,7 @@ class Cadence:
         return has_work and (by_versions or for_a_score or by_time)
 
     def is_overdue(self, now: float) -> bool:
-        """It has waited too long for a version to fill."""
+        """Whether a cut has waited too long for a version to fill."""
         if self._by_versions_only:
             return False
         return now - self.cut_at >= 2 * self._interval and now - self.closed_at > self._interval

@@ -142,7 +142,10 @@ class Leader(Core):
         return self.evaluator.loss_rose or self._block_blew_up or self._has_blown_up()
 
     def _has_blown_up(self) -> bool:
-        """Bad tensors from most offices are the model's fault. One office alone cannot show it."""
+        """Whether most offices are paused.
+
+        Bad tensors from most offices are the model's fault. One office alone cannot show it.
+        """
         answered, roster = self.directory.answered, self.measures.roster
         paused = len(self.directory.suspects.keys() & answered & roster)
         is_several = paused >= min(2, len(roster.union(self.directory.accounts)))
@@ -206,7 +209,10 @@ class Leader(Core):
             self.measures.count_work()
 
     def request(self, what: Literal["stopped", "regroup"], urgent: bool = False) -> None:
-        """An `urgent` regrouping leaves a scoring under way to the next generation."""
+        """Asks for a stop or a regrouping.
+
+        An `urgent` regrouping leaves a scoring under way to the next generation.
+        """
         self._is_urgent |= urgent
         self._request = "stopped" if self._request == "stopped" else what
         self.evaluator.is_stopping = self._request == "stopped"
@@ -241,7 +247,10 @@ class Leader(Core):
         )
 
     def _note_accounts(self, server: str, accounts: dict[str, Account]) -> None:
-        """What a server reports up to its answer to the cut is in the checkpoint."""
+        """Records a server's ledgers.
+
+        What a server reports up to its answer to the cut is in the checkpoint.
+        """
         checkpoint = self.open
         in_cut = (
             checkpoint and checkpoint.version == self.version and server in self.batching.closing
@@ -320,7 +329,10 @@ class Leader(Core):
                 self.emit(ToShard(owners[client], t.Move(client, server, urgent)))
 
     def _start_once_gathered(self) -> None:
-        """A new job's offices have only their layers to load. A resumed job's must gather."""
+        """Starts training once the offices are there.
+
+        A new job's offices have only their layers to load. A resumed job's must gather.
+        """
         present, measures = self.directory.answered, self.measures
         waited = self.now - self.directory.newcomer_at >= self._gather_seconds
         awaited = measures.unfinished & measures.remaining(())
@@ -409,7 +421,7 @@ class Leader(Core):
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
 
     def _score_start(self, has_work: bool, hurry: bool) -> None:
-        """Once the offices are back, and in any case before a newer checkpoint replaces it."""
+        """Scores the starting checkpoint once offices are back, or before the next replaces it."""
         due = self._is_cut_due(has_work)
         cut_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
         is_time = hurry or cut_is_near or self._is_new or not self._awaits_offices()
@@ -418,7 +430,7 @@ class Leader(Core):
             self.evaluator.score_start(self.measures.record, self.now)
 
     def _awaits_offices(self) -> bool:
-        """After a restart, they need a moment to return and score the last checkpoint."""
+        """Whether offices may still return after a restart, to score the last checkpoint."""
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
@@ -469,14 +481,14 @@ class Leader(Core):
                 self.emit(ToShard(server, replace(plan, most_credit=0) if server in shut else plan))
 
     def _moving(self) -> list[str]:
-        """The clients that are between two servers."""
+        """Lists the clients that are between two servers."""
         if not self.placement.is_moving(self.now):
             return []
         away = self.directory.answered - self.directory.owners.keys()
         return list(filter(self.placement.is_leaving, away))
 
     def _slow_servers(self) -> set[str]:
-        """Those that versions do not wait for. With K = 0 they wait for all."""
+        """Returns those that versions do not wait for. With K = 0 they wait for all."""
         if not self.job.train.bound:
             return set()
         return {server for server in self.servers if self.placement.is_slow(server, self.now)}
@@ -486,7 +498,10 @@ class Leader(Core):
         return pace * self.batching.tallies[server].open_trips
 
     def _most_credit(self) -> int | None:
-        """Else one trip short of the limit would open every office's whole window."""
+        """Limits each server's credit near `max_tokens`.
+
+        Else one trip short of the limit would open every office's whole window.
+        """
         train, measures = self.job.train, self.measures
         if not (train.max_tokens and train.bound):
             return None

@@ -71,14 +71,14 @@ class Measures:
         return min(1, max(by_data, 1 - self.limit_left(self.tokens)))
 
     def limit_left(self, tokens: float) -> float:
-        """The share that remains of `max_tokens` or `max_seconds`, whichever is less."""
+        """Returns the share that remains of `max_tokens` or `max_seconds`, whichever is less."""
         train = self.job.train
         by_tokens = tokens / train.max_tokens if train.max_tokens else 0
         by_time = self.seconds / train.max_seconds if train.max_seconds else 0
         return max(0, 1 - max(by_tokens, by_time))
 
     def reaches_limit(self) -> bool:
-        """Counting what is in flight, so that the job does not overshoot."""
+        """Whether the work done and in flight reaches the limit."""
         if not self.job.train.max_tokens:
             return self.limit_left(0) == 0
         in_flight = self.batching.total("open_trips") * self.tokens_a_trip
@@ -98,7 +98,10 @@ class Measures:
         return {x for x in self.roster if x in seen or not self.attendance.has_departed(x)}
 
     def share_of(self, client: str) -> float:
-        """The data plan ties a client's rate to its data, unless a limit ends the job sooner."""
+        """Returns a client's relative rate.
+
+        The data plan ties a client's rate to its data, unless a limit ends the job sooner.
+        """
         return 1 if self.job.train.has_limit else self.work_left(client)
 
     def work_left(self, client: str) -> int:
@@ -106,7 +109,7 @@ class Measures:
         return account.total(self.job.train.epochs) - len(account.client_set)
 
     def load_of(self, client: str) -> float:
-        """On a server, which has more to do for an office with fewer layers."""
+        """Returns its relative load on a server, which is more with fewer layers of its own."""
         return self.share_of(client) * self._cut_of(client).cost
 
     def run_clock(self, has_offices: bool, paused: float) -> None:

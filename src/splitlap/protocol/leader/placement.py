@@ -49,7 +49,7 @@ class Placement:
         return now < self._slow_until[server]
 
     def laggards(self, owners: dict[str, str], now: float) -> list[str]:
-        """Servers that have lost all their clients, and were very slow when last busy."""
+        """Lists servers that have lost all their clients, and were very slow when last busy."""
         slow = [s for s in self.servers if self.is_slow(s, now) and self.paces[s] > LAGGARD_FACTOR]
         return [server for server in slow if server not in owners.values()]
 

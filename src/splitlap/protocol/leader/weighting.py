@@ -28,7 +28,7 @@ class Weighting:
         self._squares: Sketch = ()  # of all offices
 
     def count(self, sketches: Mapping[str, Sequence[Sketch]]) -> None:
-        """From a server's report: the new trips of each office that is at work."""
+        """Counts the new trips of each office at work, from a server's report."""
         self._reports.update(sketches.keys())
         for client, trips in sketches.items():
             for sketch in trips:
@@ -37,7 +37,10 @@ class Weighting:
                 self._squares = _plus(self._squares, tuple(each * each for each in sketch))
 
     def weights(self, accounts: Mapping[str, Account]) -> Weigh:
-        """The mean over trips is 1, so the rate keeps its meaning."""
+        """Computes each office's weight.
+
+        The mean over trips is 1, so the rate keeps its meaning.
+        """
         trips = self._trips
         if trips.total() <= len(trips):
             return Weigh()

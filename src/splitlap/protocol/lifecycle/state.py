@@ -159,7 +159,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(self, awaited=tuple(each for each in kept if each in missing))
 
     def updated(self, record: Record) -> Record:
-        """The record of `start`, with what has been learnt since it was written."""
+        """Returns the record of `start`, with what has been learnt since it was written."""
         verdict = self._verdict
         if verdict and verdict.history and verdict.start == record.number:
             record = replace(record, history=verdict.history)
@@ -204,7 +204,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(self, restores=(*earlier, this))
 
     def after(self, base: "Commit") -> "Commit":
-        """With the lineage of the checkpoints that it adds to `base`."""
+        """Adds the lineage of the checkpoints that it has beyond `base`."""
         lineage, last = base.lineage, base.newest
         for each in (kept.reference for kept in self.checkpoints):
             if each.number >= base.next_checkpoint:
@@ -226,7 +226,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         return adopted.after(replace(base, next_checkpoint=kept.number))
 
     def gone_back(self, kept: Sequence[Kept], at: float) -> "Commit":
-        """To the last of `kept`. No checkpoint of a later number is an ancestor any more."""
+        """Goes back to the last of `kept`. No later checkpoint is an ancestor any more."""
         number = kept[-1].reference.number if kept else 0
         lineage = *(x for x in self.lineage if x[0] <= number), (number + 1, f"back at {at:.0f}")
         verdict, left = self.verdict, {0, *(each.reference.number for each in kept)}
@@ -245,7 +245,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         )
 
     def judged_by(self, records: Iterable["Commit"]) -> "Commit":
-        """After `gone_back`: with what earlier records, the latest first, say of what is left."""
+        """Takes up, after `gone_back`, the verdicts of earlier records, the latest first."""
         judged = [(each, each._verdict) for each in records if each._verdict]
         left = {each.reference for each in self.checkpoints}
 
@@ -283,7 +283,10 @@ class Commit(Struct, frozen=True, kw_only=True):
         return self.verdict if self.verdict and self.verdict.newest == self.newest else None
 
     def _numbered(self, number: int) -> Reference | None:
-        """The newest stands in for one that a backup lacks, lest the job start afresh."""
+        """Finds a kept checkpoint.
+
+        The newest stands in for one that a backup lacks, lest the job start afresh.
+        """
         found = (each.reference for each in self.checkpoints if each.reference.number == number)
         return next(found, self.newest) if number else None
 
@@ -335,5 +338,5 @@ def is_held(job: Job) -> bool:
 
 
 def restore_mark(restores: Sequence[Restore], generation: int) -> int:
-    """Of the last one before that generation, or 0."""
+    """Returns the mark of the last recovery before that generation, or 0."""
     return next((x.mark for x in reversed(restores) if x.generation < generation), 0)

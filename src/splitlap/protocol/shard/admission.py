@@ -86,7 +86,7 @@ class Workload:
         self.computing += 0.25 * (min(seconds, LONGEST_COMPUTING) - self.computing)
 
     def most_forwarded(self, slots: int) -> int:
-        """Enough to keep the link full, with one version's `slots` in hand."""
+        """Counts the trips that keep the link full, with one version's `slots` in hand."""
         in_hand = min(slots, self._trips_in(BACKLOG_SECONDS))
         return self.lanes + in_hand + self._trips_in(HEADROOM * self.turnaround)
 

@@ -93,7 +93,7 @@ class Collection:
             self._ask(session, now)
 
     def take(self, session: Session, offer: m.Contribution, refusal: str) -> None:
-        """`heard_at` stays: this excuses no unused credit."""
+        """Merges or rejects a contribution. `heard_at` stays: this excuses no unused credit."""
         asked, session.asked = session.asked, {}
         self._asked.remove(session)
         self.budget.release(self.costs.contribution_bytes)
@@ -132,7 +132,7 @@ class Collection:
             self.budget.release(self.costs.contribution_bytes)
 
     def tally(self, now: float) -> dict[str, Any]:
-        """The fields of a Tally that concern the open merge."""
+        """Computes the fields of a Tally that concern the open merge."""
         oldest, others, uncollected, trips, tokens = -1, 0, 0, 0, 0
         for session in self.sessions:
             if session.bases and self._awaits(session, now):
@@ -160,7 +160,10 @@ class Collection:
         return next((self.merges - base for base in session.bases if self._is_fresh(base)), -1)
 
     def _awaits(self, session: Session, now: float) -> bool:
-        """An upload looks like a silence, but not while an earlier tensor is still to come."""
+        """Whether a merge still waits for this client.
+
+        An upload looks like a silence, but not while an earlier tensor is still to come.
+        """
         uploads = session.asked and not session.owes_tensor_since_collect()
         usual = session.stall_seconds + (self._size * session.turnaround if uploads else 0)
         borne: float = usual * 2 ** min(session.misses, MOST_DOUBLINGS)

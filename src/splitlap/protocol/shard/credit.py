@@ -94,7 +94,7 @@ class CreditDesk:
         self.core.log("refuse", client=session.client, held_bytes=self.budget.held)
 
     def _hand_out(self, most: int, version: int, now: float) -> int:
-        """One credit at a time: to the client furthest behind, counting the credit that it has."""
+        """Gives one credit at a time to the client furthest behind, counting what it has."""
         most = min(most, sum(self._room.values()))
         if self._allowance is not None:
             most = min(most, self._allowance)

@@ -35,7 +35,10 @@ class Feed:
             del self._news[next(iter(self._news))]
 
     def hand_out_cut(self, sessions: Iterable[Session]) -> None:
-        """The next generation will have no news, so a client that lacks this needs it whole."""
+        """Sends these clients a checkpoint's block at once.
+
+        The next generation will have no news, so a client that lacks this needs it whole.
+        """
         for session in sessions if self.newest.keep else ():
             if session.block in self._news:
                 self.catch_up(session)
@@ -44,7 +47,7 @@ class Feed:
         self.saved = self._at_cut
 
     def best_of(self, hello: m.Hello) -> BlockId | None:
-        """The client's block from which the way to the newest is shortest."""
+        """Picks the client's block from which the way to the newest is shortest."""
         known = [self.newest.id, *reversed(self._news)]
         return next((each for each in known if each == hello.block or each in hello.kept), None)
 
@@ -59,7 +62,7 @@ class Feed:
             self.core.emit(ToClient(session.link, block))
 
     def _log_whole(self) -> None:
-        """Only those that are sent or saved, since a digest of each would take too long."""
+        """Logs the digest of a block that is sent or saved. Hashing all would take too long."""
         if not self._has_logged_whole:
             self._has_logged_whole = True
             self.core.log_block("share", self.newest)
