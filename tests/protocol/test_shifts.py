@@ -262,6 +262,20 @@ def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
     assert recall["anchors"] == len(trips) and recall["time"] > max(trips)
 
 
+@pytest.mark.parametrize("size", [300, 3000])
+@pytest.mark.parametrize("last", [[1, 2], [0, 1, 2]])
+def test_offices_that_began_together_become_shifts_if_their_hours_part(monkeypatch, size, last):
+    hello = Client.hello
+    monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=75))
+    status = by_turns([size] * 3, [([0, 1, 2], 120), ([0], 999), (last, 100)]).status
+    assert status.is_doubted == (0 not in last)
+
+
+def test_a_balanced_job_of_two_equal_shifts_is_not_called_unchecked():
+    result = run([40, 40], *taking_turns(2, [0]))
+    assert events(result, "balance") and result.status.notice == ""
+
+
 def test_servers_that_restart_every_night_still_let_the_job_complete():
     nights = [
         Fault("crash_server", (n + 0.6) * TURN_SECONDS, 1, x) for n in range(50) for x in (0, 1)

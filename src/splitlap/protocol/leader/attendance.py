@@ -42,6 +42,7 @@ class Attendance:
         self.shifts = start.shifts
         self.seen = start.shifts  # with a change of turn that may yet prove to be a restart
         self._stayed_seconds: defaultdict[str, float] = defaultdict(float)
+        self._visit_seconds: dict[str, float] = {}  # since each last came
         # A turn's first checkpoint does not yet have the shift of those who made it.
         is_new_turn = not start.shifts.members(start.shifts.current)
         self._regulars = set(start.merged if is_new_turn else ())
@@ -98,6 +99,7 @@ class Attendance:
     def count_stays(self, seconds: float) -> None:
         for client in self.present:
             self._stayed_seconds[client] += seconds
+        self._visit_seconds = {x: self._visit_seconds.get(x, 0) + seconds for x in self.present}
 
     def _note_regulars(self) -> None:
         """Adds those of this turn, which may cover far less than a tenth of their text."""
@@ -167,15 +169,28 @@ class Attendance:
             return False
         self.shifts = seen
         self._note_regulars()
+        if seen.at_work is None and self.absent and self._are_most_closing(work):
+            self._part_from_unseen()
         return True
+
+    def _part_from_unseen(self) -> None:
+        """Offices that began together may since have been given hours that never overlap."""
+        visit = max(self._visit_seconds.values(), default=0)
+        longest = max(BRIEF_ABSENCE_SECONDS, (1 - MIXED) * visit)
+        if unseen := {x for x in self.shifts.of if self._gone_seconds.get(x, 0) > longest}:
+            self.shifts = self.seen = self.shifts.without(unseen)
+            self._regulars -= unseen
+            self._stayed_seconds.update(dict.fromkeys(unseen, 0))
+
+    def _are_most_closing(self, work: Mapping[str, tuple[int, int]]) -> bool:
+        sizes = {client: work[client][1] for client in work.keys() & self.present}
+        return 2 * sum(sizes[x] for x in filter(self.is_closing, sizes)) > sum(sizes.values())
 
     def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
         """Whether most are about to leave, so that offices which never met them may take over."""
         if not self.keep or self.anchored or self.shifts.are_two:
             return False
-        sizes = {client: work[client][1] for client in work.keys() & self.present}
-        closing = sum(sizes[client] for client in filter(self.is_closing, sizes))
-        return 2 * closing > sum(sizes.values()) and bool(self.awaited - self.shifts.of.keys())
+        return self._are_most_closing(work) and bool(self.awaited - self.shifts.of.keys())
 
     def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
         unheld = self.shifts.members(1 - self.shifts.current) - self.present

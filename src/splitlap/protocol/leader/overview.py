@@ -118,8 +118,8 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
 def _balancing(leader: Leader) -> str:
     if (owing := sorted(leader.measures.attendance.owing_anchors)) and not leader.finished:
         return (
-            f"The servers have lost the anchors of {_some(owing)}, so the other shift waits for "
-            "those offices to send them again. `splitlap dismiss` ends the wait."
+            f"The servers have no anchors of {_some(owing)}, so the other shift waits for "
+            "those offices to send some. `splitlap dismiss` ends the wait."
         )
     if owing := sorted(leader.balancer.owing()):
         return (
@@ -193,8 +193,11 @@ def _shortfall(leader: Leader) -> str:
     if is_worse:
         return f"The held-out loss is higher than before training ({scorers})."
     is_unjudged = history.is_unchecked or (history.latest_is_open and history.judged != last)
+    # Both shifts have scored a blend, and only a checkpoint that beat it is still kept.
+    is_chosen = leader.balancer.is_done and history.to_keep <= {0, weights}
     if (
         is_unjudged
+        and not is_chosen
         and 0 < last == leader.evaluator.scored_last
         and history.points
         and history.batches
