@@ -200,7 +200,7 @@ def test_offices_that_first_come_as_their_hours_end_still_form_a_shift():
         ["0", "012"],
         ["12", "012", "0"],
         ["012", "12"],
-        ["012", "0", "12"],
+        ["012", "0", "012", "012", "12"],
     ],
     ids="-".join,
 )
@@ -264,9 +264,7 @@ def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
 
 @pytest.mark.parametrize("size", [300, 3000])
 @pytest.mark.parametrize("last", [[1, 2], [0, 1, 2]])
-def test_offices_that_began_together_become_shifts_if_their_hours_part(monkeypatch, size, last):
-    hello = Client.hello
-    monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=75))
+def test_offices_that_began_together_become_shifts_if_their_hours_part(size, last):
     status = by_turns([size] * 3, [([0, 1, 2], 120), ([0], 999), (last, 100)]).status
     assert status.is_doubted == (0 not in last)
 

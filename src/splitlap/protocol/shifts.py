@@ -7,7 +7,7 @@
    offices take shift 1 if they are a minority, so shift 1 is usually the smaller.
 3. Both shifts train at the larger one's share of the rate, so every micro-batch counts alike.
 4. Shifts that do a third of their work together are mixed well enough, and become one.
-5. Offices that were not there as the others' hours ran out leave the only shift, and join afresh.
+5. Offices that miss most of the others' turn leave the only shift, and join afresh.
 
 Each turn would pull the model toward its own text. `shard/anchors.py` pushes back meanwhile, and
 `leader/balancer.py` mends what is left at the end. Until then the model is in doubt: anchors
@@ -39,7 +39,7 @@ class Shifts(Struct, frozen=True):
     are_together: bool = False  # when last anyone was at work
     has_third: bool = False  # a group shares a shift with one that it never met
     mended_at: dict[int, int] = {}  # by shift that went unanchored: the steps that it must reach
-    parted: frozenset[str] = frozenset()  # by rule 5, so they join again only as regulars
+    parted: dict[str, int] = {}  # by rule 5, with the steps that each had saved
 
     @property
     def at_work(self) -> int | None:
@@ -75,8 +75,7 @@ class Shifts(Struct, frozen=True):
         settled = sorted(
             office
             for office, (left, size) in work.items()
-            if size - left >= (1 if office in regulars else SETTLED * size)
-            and (office in regulars or office not in self.parted)
+            if size - left - self.parted.get(office, 0) >= (office in regulars or SETTLED * size)
         )
         # A checkpoint has the shifts as they were before its own work was counted.
         if gone := [x for x in settled if x not in present and x not in self.of]:
@@ -102,7 +101,7 @@ class Shifts(Struct, frozen=True):
         of = dict.fromkeys(settled, current) | self.of
         done = 1 - sum(work[x][0] for x in members[1]) / texts[1] if texts[1] else self.done
         together = self.together + max(0, done - self.done) * (len(working) == 2)
-        parted = self.parted.difference(of)
+        parted = {office: steps for office, steps in self.parted.items() if office not in of}
         if together >= MIXED or (not self.members(0) and texts[1] > half):
             return Shifts(dict.fromkeys(of, 0), parted=parted)
         are_together = len(working) == 2 if here else self.are_together
@@ -110,10 +109,11 @@ class Shifts(Struct, frozen=True):
             of, current, done, together, are_together, self.has_third, self.mended_at, parted
         )
 
-    def without(self, offices: set[str]) -> "Shifts":
+    def without(self, offices: set[str], work: Mapping[str, tuple[int, int]]) -> "Shifts":
         """Applies rule 5."""
         of = {office: shift for office, shift in self.of.items() if office not in offices}
-        return replace(self, of=of, parted=self.parted | offices)
+        steps = {office: work[office][1] - work[office][0] for office in sorted(offices)}
+        return replace(self, of=of, parted=self.parted | steps)
 
     def share_of_rate(
         self, share: float, work: Mapping[str, tuple[int, int]], present: Collection[str]

@@ -13,7 +13,6 @@ mixed with the others', and nothing else repairs the harm in both directions.
 Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
@@ -41,7 +40,6 @@ class Attendance:
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
         self.seen = start.shifts  # with a change of turn that may yet prove to be a restart
-        self._stayed_seconds: defaultdict[str, float] = defaultdict(float)
         self._visit_seconds: dict[str, float] = {}  # since each last came
         # A turn's first checkpoint does not yet have the shift of those who made it.
         is_new_turn = not start.shifts.members(start.shifts.current)
@@ -97,13 +95,11 @@ class Attendance:
         self._waited_seconds += seconds if awaited else 0
 
     def count_stays(self, seconds: float) -> None:
-        for client in self.present:
-            self._stayed_seconds[client] += seconds
         self._visit_seconds = {x: self._visit_seconds.get(x, 0) + seconds for x in self.present}
 
     def _note_regulars(self) -> None:
         """Adds those of this turn, which may cover far less than a tenth of their text."""
-        stayed = {client: self._stayed_seconds[client] for client in self.present}
+        stayed = {client: self._visit_seconds.get(client, 0) for client in self.present}
         least = MIXED * max(stayed.values(), default=0)
         self._regulars.update(client for client in stayed if stayed[client] >= least)
 
@@ -169,18 +165,18 @@ class Attendance:
             return False
         self.shifts = seen
         self._note_regulars()
-        if seen.at_work is None and self.absent and self._are_most_closing(work):
-            self._part_from_unseen()
+        if seen.at_work is None and self.absent and not self.present.isdisjoint(seen.of):
+            self._part_from_unseen(work)
         return True
 
-    def _part_from_unseen(self) -> None:
+    def _part_from_unseen(self, work: Mapping[str, tuple[int, int]]) -> None:
         """Offices that began together may since have been given hours that never overlap."""
         visit = max(self._visit_seconds.values(), default=0)
         longest = max(BRIEF_ABSENCE_SECONDS, (1 - MIXED) * visit)
-        if unseen := {x for x in self.shifts.of if self._gone_seconds.get(x, 0) > longest}:
-            self.shifts = self.seen = self.shifts.without(unseen)
+        away = self.absent & self.shifts.of.keys() & work.keys()
+        if unseen := {x for x in away if min(visit, self._gone_seconds.get(x, 0)) > longest}:
+            self.shifts = self.seen = self.shifts.without(unseen, work)
             self._regulars -= unseen
-            self._stayed_seconds.update(dict.fromkeys(unseen, 0))
 
     def _are_most_closing(self, work: Mapping[str, tuple[int, int]]) -> bool:
         sizes = {client: work[client][1] for client in work.keys() & self.present}
