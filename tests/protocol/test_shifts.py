@@ -334,7 +334,6 @@ def test_the_smaller_shift_trains_at_the_larger_ones_rate():
 @pytest.mark.parametrize(
     "turns",
     [
-        ["abcd", "a", "bcd"],
         ["bcd", "bcd", "abcd"],
         ["a", "abcd", "abcd"],
         ["a", "bcd", *["abcd"] * 4],

@@ -40,7 +40,7 @@ class Attendance:
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
         self.seen = start.shifts  # with a change of turn that may yet prove to be a restart
-        self._visit_seconds: dict[str, float] = {}  # since each last came
+        self._visit_seconds: dict[str, float] = {}  # which a brief absence does not end
         # A turn's first checkpoint does not yet have the shift of those who made it.
         is_new_turn = not start.shifts.members(start.shifts.current)
         self._regulars = set(start.merged if is_new_turn else ())
@@ -95,7 +95,8 @@ class Attendance:
         self._waited_seconds += seconds if awaited else 0
 
     def count_stays(self, seconds: float) -> None:
-        self._visit_seconds = {x: self._visit_seconds.get(x, 0) + seconds for x in self.present}
+        visits = {client: self._visit_seconds.get(client, 0) for client in self._just_gone()}
+        self._visit_seconds = visits | {client: visits[client] + seconds for client in self.present}
 
     def _note_regulars(self) -> None:
         """Adds those of this turn, which may cover far less than a tenth of their text."""
@@ -171,7 +172,7 @@ class Attendance:
 
     def _part_from_unseen(self, work: Mapping[str, tuple[int, int]]) -> None:
         """Offices that began together may since have been given hours that never overlap."""
-        visit = max(self._visit_seconds.values(), default=0)
+        visit = max(self._visit_seconds.get(client, 0) for client in self.present)
         longest = max(BRIEF_ABSENCE_SECONDS, (1 - MIXED) * visit)
         away = self.absent & self.shifts.of.keys() & work.keys()
         if unseen := {x for x in away if min(visit, self._gone_seconds.get(x, 0)) > longest}:
