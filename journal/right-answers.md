@@ -18,7 +18,7 @@ A sweep of a few tokens takes 11 ms on SmolLM2-135M with two cores. Trying each 
 
 The first bound on "the same row", 10⁻⁴ of a squared length, called 24 to 29% of two real models' likeliest tokens wrong: a cold head's odds round to 127 ± 1. At 10⁻³, it differs from fp32 logits on 1, 3 and 7 of 1,536 tokens (pythia-14m, SmolLM2-135M-Instruct, distilgpt2).
 
-**Against generation.** A deployed cluster of three offices on SmolLM2-135M-Instruct, with two client layers and 128 micro-batches. The offices counted 0 of 60 fees at a loss of 0.27, and 50 of 60 dates and outcomes. `generate` in stock `transformers`, on the export, gave 0 and 50.
+**Against generation.** A deployed cluster of three offices on SmolLM2-135M-Instruct, with two client layers and 128 micro-batches. The offices counted 0 of 60 fees at a loss of 0.27, and 50 of 60 dates and outcomes. `generate` in stock `transformers`, on the export, gave 0 and 50. After a second job they counted 77 of the 120, and `evaluate` generated 77.
 
 ## Free-form answers
 
