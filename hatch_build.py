@@ -1,6 +1,12 @@
-"""Puts every build of the C kernels into a wheel, so that a machine needs no compiler."""
+"""Puts every build of the C kernels into a wheel, so that a machine needs no compiler.
 
+With SPLITLAP_FOR=office, the wheel also asks for none of the packages that only an operator needs.
+An extra could only add packages. See journal/office-install.md.
+"""
+
+import os
 import platform
+import re
 import runpy
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -11,10 +17,16 @@ from typing import Any
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 PACKAGE = "splitlap/learning/kernels"
+OPERATORS_OWN = re.compile(r"(matplotlib|prometheus-client)\b")
 
 
-class Kernels(BuildHookInterface):
+class Wheel(BuildHookInterface):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
+        if (role := os.environ.get("SPLITLAP_FOR")) == "office":
+            needs = self.metadata.core.dependencies
+            needs[:] = [each for each in needs if not OPERATORS_OWN.match(each)]
+        elif role:
+            raise ValueError(f"SPLITLAP_FOR is {role!r}. Set it to office, or leave it out.")
         if version == "editable" or platform.machine() != "x86_64" or not shutil.which("cc"):
             return
         builds = runpy.run_path(f"{self.root}/src/{PACKAGE}/builds.py")

@@ -68,7 +68,12 @@ def main(argv: Sequence[str] | None = None) -> int:
     for name, summary in COMMANDS.items():
         command = commands.add_parser(name, help=summary, description=summary)
         if words[:1] == [name]:
-            module = import_quickly(f"splitlap.cli.{name}")
+            try:
+                module = import_quickly(f"splitlap.cli.{name}")
+            except ModuleNotFoundError as error:
+                cure = "Install splitlap again, without SPLITLAP_FOR=office."
+                print(f"splitlap: `{name}` needs {error.name}. {cure}", file=sys.stderr)
+                return 2
             module.add_arguments(command)
             command.set_defaults(run=module.run)
     arguments = parser.parse_args(words, argparse.Namespace(words=words, cleanup=ExitStack()))
