@@ -18,9 +18,10 @@ WITHOUT = """if True:
 
 def test_an_offices_wheel_leaves_out_what_only_an_operator_needs(tmp_path, monkeypatch):
     def needs(release):
-        (wheel,) = Distribution.discover(path=[str(build_wheel(tmp_path, release))])
+        (wheel,) = Distribution.discover(path=[str(build_wheel(tmp_path, release, kernels=True))])
         return set(wheel.requires)
 
+    monkeypatch.setenv("PATH", "")  # so the hook runs, and compiles nothing
     everything = needs("9.0")
     monkeypatch.setenv("SPLITLAP_FOR", "office")
     left_out = {each.partition("<")[0] for each in everything ^ needs("9.1")}
