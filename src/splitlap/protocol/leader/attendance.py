@@ -14,8 +14,10 @@ Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
+
+from msgspec.structs import replace
 
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shifts import MIXED
@@ -44,7 +46,11 @@ class Attendance:
         is_new_turn = not start.shifts.members(start.shifts.current)
         self._regulars = set(start.merged if is_new_turn else ())
         self.anchored: float | None = None  # see `Close.absent`
+        self.has_anchors = True
+        self.is_closing: Callable[[str], bool] = lambda _: False  # its hours are nearly over
         self.lacking_anchors: set[str] = set()
+        # Their anchors are older than the shared block, which learns all through a first turn.
+        self.outdated_anchors = set(() if start.shifts.are_two else start.accounts)
         self.owing_anchors: set[str] = set()  # those of them for which training waits
         self._gone_seconds = {x: start.absent_seconds.get(x, 0) for x in start.accounts}
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
@@ -102,6 +108,8 @@ class Attendance:
     def save(self, progressed: Collection[str]) -> dict[str, float]:
         """Coming back renews no grace, or an office that never gets anywhere would hold the job."""
         self._saved_seconds = self._waited_seconds
+        if progressed and not (self.anchored or self.shifts.are_two):
+            self.outdated_anchors = {*progressed, *self.shifts.of}
         for client in progressed:
             if client not in self.absent:
                 self.away_seconds.pop(client, None)
@@ -129,13 +137,9 @@ class Attendance:
             # Otherwise all are ending together, and it is chance who is first.
             here = {client: (left, size) for client, (left, size) in here.items() if left}
         share = sum(size for _, size in here.values()) / total
-        near = self.present | self._restarting()
-        if limit_left:  # one that comes only to score takes no turn
-            observe = partial(self.shifts.observe, known, unknown=unknown, regulars=self._regulars)
-            seen = self.seen = observe(self.present)
-            if seen.current == self.shifts.current or seen.current == observe(near).current:
-                self.shifts = seen
-                self._note_regulars()
+        near = self.present if self.shifts.are_two else self.present | self._just_gone()
+        # One that comes only to score takes no turn.
+        is_unclear = limit_left and not self._follow_turn(known, near, unknown)
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
         may_take_turns = self.keep or self.shifts.at_work is not None
@@ -144,16 +148,50 @@ class Attendance:
         is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
         self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
         # Until it is clear whose turn it is, steps would be taken for the last one's, unanchored.
-        if self.owing_anchors or self.seen.current != self.shifts.current:
+        if self.owing_anchors or is_unclear or self._ends_first_turn(known):
             self.keep = 1
+        elif limit_left and any(known[client][0] for client in known.keys() & self.present):
+            self._note_exposure({client: each for client, each in work.items() if each})
+
+    def _follow_turn(
+        self, work: Mapping[str, tuple[int, int]], near: set[str], unknown: float
+    ) -> bool:
+        """Updates the shifts, and returns whether it is clear whose turn it is."""
+        if self.shifts.are_two and self.present and self.present.isdisjoint(self.shifts.of):
+            if not self._just_gone().isdisjoint(self.shifts.of):
+                return False
+            self.shifts = replace(self.shifts, has_third=True)
+        observe = partial(self.shifts.observe, work, unknown=unknown, regulars=self._regulars)
+        seen = self.seen = observe(self.present)
+        if seen.current != self.shifts.current and seen.current != observe(near).current:
+            return False
+        self.shifts = seen
+        self._note_regulars()
+        return True
+
+    def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
+        """Whether most are about to leave, so that offices which never met them may take over."""
+        if not self.keep or self.anchored or self.shifts.are_two:
+            return False
+        sizes = {client: work[client][1] for client in work.keys() & self.present}
+        closing = sum(sizes[client] for client in filter(self.is_closing, sizes))
+        return 2 * closing > sum(sizes.values()) and bool(self.awaited - self.shifts.of.keys())
+
+    def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
+        unheld = self.shifts.members(1 - self.shifts.current) - self.present
+        is_first_change = not self.shifts.mended_at  # even fresh anchors do not always hold then
+        if self.anchored and self.has_anchors and not is_first_change:
+            unheld &= self.lacking_anchors | self.outdated_anchors
+        if self.shifts.unanchored(work, unheld):
+            self.shifts = self.seen = self.shifts.exposing(work)
 
     def _can_wait(self, client: str) -> bool:
         """Anchors get half of a grace, or nightly restarts would end the job as incomplete."""
         return 2 * self.grace_left(client) > self.grace_seconds
 
-    def _restarting(self) -> set[str]:
-        """Returns the offices that have been gone too briefly to show that there are two shifts."""
-        gone = {} if self.shifts.are_two else self._gone_seconds
+    def _just_gone(self) -> set[str]:
+        """Returns the offices that have been gone too briefly to show that their turn is over."""
+        gone = self._gone_seconds
         return {client for client, seconds in gone.items() if seconds < BRIEF_ABSENCE_SECONDS}
 
     def is_away(self, client: str) -> bool:
