@@ -11,7 +11,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from splitlap.cli.main import main
 from splitlap.job import Job, Model, Train
 from splitlap.lab.notes import write_case_notes
-from splitlap.learning import stock
+from splitlap.learning import large_models, stock
 from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
@@ -66,7 +66,9 @@ def evaluate(site, out, *more, model="adapter"):
 
 
 @pytest.mark.parametrize("form", ["adapter", "merged"])
-def test_the_report_shows_what_was_learnt_by_heart(site, tmp_path, form):
+@pytest.mark.parametrize("largest", [0, large_models.LARGEST_WHOLE_BYTES])
+def test_the_report_shows_what_was_learnt_by_heart(site, tmp_path, monkeypatch, form, largest):
+    monkeypatch.setattr(large_models, "LARGEST_WHOLE_BYTES", largest)
     (prompts := tmp_path / "prompts.txt").write_text("<img src=x>\n\nWho signed?\n")
     out, more = tmp_path / "out", ("--prompts", prompts, "--names", site / "names.txt")
     assert evaluate(site, out, *more, model=form) == 0
