@@ -310,6 +310,14 @@ def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():
         assert (attendance.keep == 1) == (not anchored)
 
 
+def test_anchors_outlast_a_moment_in_which_both_shifts_are_connected():
+    attendance, _ = attend(SIZES, "bcd")
+    attendance.present = set(SIZES)
+    attendance.count(set(), 1)
+    attendance.weigh(dict.fromkeys("bcd", (90, 100)) | {"a": (100, 100)}, 1)
+    assert attendance.anchored == 0
+
+
 def attend(sizes, *turns):
     """In each turn, these offices do a tenth of their work. Also returns its share of the rate."""
     attendance, left, shares = Attendance(1e9, Record()), dict(sizes), []

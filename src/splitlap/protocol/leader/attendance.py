@@ -141,7 +141,9 @@ class Attendance:
         is_unclear = limit_left and not self._follow_turn(known, near, unknown)
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
-        may_take_turns = self.keep or self.shifts.at_work is not None
+        # Until those who were awaited have joined, the others may be just leaving.
+        may_hand_over = self.anchored is not None and not self.present <= self.shifts.of.keys()
+        may_take_turns = self.keep or may_hand_over or self.shifts.at_work is not None
         self.anchored = self.shifts.absent_text(known, near) if may_take_turns else None
         lacking = set(filter(self._can_wait, self.lacking_anchors))
         is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
@@ -179,15 +181,14 @@ class Attendance:
             self.shifts = self.seen = self.shifts.without(unseen, work)
             self._regulars -= unseen
 
-    def _are_most_closing(self, work: Mapping[str, tuple[int, int]]) -> bool:
-        sizes = {client: work[client][1] for client in work.keys() & self.present}
-        return 2 * sum(sizes[x] for x in filter(self.is_closing, sizes)) > sum(sizes.values())
-
     def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
         """Whether most are about to leave, so that offices which never met them may take over."""
-        if not self.keep or self.anchored or self.shifts.are_two:
+        if self.anchored != 0 or self.shifts.are_two:
             return False
-        return self._are_most_closing(work) and bool(self.awaited - self.shifts.of.keys())
+        members = self.shifts.of.keys()
+        sizes = {client: work[client][1] for client in work.keys() & self.present & members}
+        closing = sum(sizes[client] for client in filter(self.is_closing, sizes))
+        return 2 * closing > sum(sizes.values()) and not {*self.awaited, *self.present} <= members
 
     def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
         unheld = self.shifts.members(1 - self.shifts.current) - self.present
