@@ -13,7 +13,6 @@ mixed with the others', and nothing else repairs the harm in both directions.
 Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
@@ -41,7 +40,7 @@ class Attendance:
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
         self.seen = start.shifts  # with a change of turn that may yet prove to be a restart
-        self._stayed_seconds: defaultdict[str, float] = defaultdict(float)
+        self._visit_seconds: dict[str, float] = {}  # which a brief absence does not end
         # A turn's first checkpoint does not yet have the shift of those who made it.
         is_new_turn = not start.shifts.members(start.shifts.current)
         self._regulars = set(start.merged if is_new_turn else ())
@@ -96,12 +95,12 @@ class Attendance:
         self._waited_seconds += seconds if awaited else 0
 
     def count_stays(self, seconds: float) -> None:
-        for client in self.present:
-            self._stayed_seconds[client] += seconds
+        visits = {client: self._visit_seconds.get(client, 0) for client in self._just_gone()}
+        self._visit_seconds = visits | {client: visits[client] + seconds for client in self.present}
 
     def _note_regulars(self) -> None:
         """Adds those of this turn, which may cover far less than a tenth of their text."""
-        stayed = {client: self._stayed_seconds[client] for client in self.present}
+        stayed = {client: self._visit_seconds.get(client, 0) for client in self.present}
         least = MIXED * max(stayed.values(), default=0)
         self._regulars.update(client for client in stayed if stayed[client] >= least)
 
@@ -167,15 +166,28 @@ class Attendance:
             return False
         self.shifts = seen
         self._note_regulars()
+        if seen.at_work is None and self.absent and not self.present.isdisjoint(seen.of):
+            self._part_from_unseen(work)
         return True
+
+    def _part_from_unseen(self, work: Mapping[str, tuple[int, int]]) -> None:
+        """Offices that began together may since have been given hours that never overlap."""
+        visit = max(self._visit_seconds.get(client, 0) for client in self.present)
+        longest = max(BRIEF_ABSENCE_SECONDS, (1 - MIXED) * visit)
+        away = self.absent & self.shifts.of.keys() & work.keys()
+        if unseen := {x for x in away if min(visit, self._gone_seconds.get(x, 0)) > longest}:
+            self.shifts = self.seen = self.shifts.without(unseen, work)
+            self._regulars -= unseen
+
+    def _are_most_closing(self, work: Mapping[str, tuple[int, int]]) -> bool:
+        sizes = {client: work[client][1] for client in work.keys() & self.present}
+        return 2 * sum(sizes[x] for x in filter(self.is_closing, sizes)) > sum(sizes.values())
 
     def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
         """Whether most are about to leave, so that offices which never met them may take over."""
         if not self.keep or self.anchored or self.shifts.are_two:
             return False
-        sizes = {client: work[client][1] for client in work.keys() & self.present}
-        closing = sum(sizes[client] for client in filter(self.is_closing, sizes))
-        return 2 * closing > sum(sizes.values()) and bool(self.awaited - self.shifts.of.keys())
+        return self._are_most_closing(work) and bool(self.awaited - self.shifts.of.keys())
 
     def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
         unheld = self.shifts.members(1 - self.shifts.current) - self.present
