@@ -146,5 +146,5 @@ def test_without_a_compiler_the_head_is_computed_in_fp32(monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setattr(fused_head, "library", fused_head.library.__wrapped__)
-    monkeypatch.setattr(fused_head, "compiled", fused_head.compiled.__wrapped__)
+    monkeypatch.setattr(fused_head.team, "compiled", fused_head.team.compiled.__wrapped__)
     assert max(compare(10, 300, 32, rounded=True)) < 1e-5

@@ -1,12 +1,13 @@
 """Shares a server's cores among the passes under way, anew at each layer.
 
-A pass that is left alone, as at the end of a version, then has all of them.
+A pass that is left alone, as at the end of a version, then has all of them. Integer layers
+spend their time in our own kernels, so a `Crew` shares the cores for them, at every moment.
 """
 
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
@@ -14,6 +15,7 @@ from functools import partial
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels.team import Crew
 from splitlap.learning.threads import FairShare, use_cores
 
 _adjust: ContextVar[Callable[[], None] | None] = ContextVar("adjust", default=None)
@@ -41,7 +43,9 @@ class Share:
 class CoreShares:
     def __init__(self, cores: int, one_each: bool = False) -> None:
         """With `one_each` it only counts time, for passes that have a process and a core each."""
-        self._cores, self._fair = cores, None if one_each or cores == 1 else FairShare(cores)
+        self._most = self._cores = cores
+        self._crew: Crew | None = None
+        self._fair = None if one_each or cores == 1 else FairShare(cores)
         self._shares: list[Share] = []
         self._lock, self._counted_at, self._busy_seconds = threading.Lock(), time.monotonic(), 0.0
 
@@ -52,13 +56,19 @@ class CoreShares:
             return self._busy_seconds
 
     @contextmanager
-    def for_pass(self) -> Iterator[Share]:
+    def for_pass(self, in_kernels: bool = False) -> Iterator[Share]:
+        is_helped, fair = in_kernels and self._fair, None if in_kernels else self._fair
         with self._counted():
-            self._shares.append(share := Share())
-        before = _adjust.set(partial(self._take_cores, self._fair, share) if self._fair else None)
+            self._shares.append(share := Share(self._cores if is_helped else 1))
+            if is_helped and not self._crew:
+                self._crew = Crew(self._most)
+        before = _adjust.set(partial(self._take_cores, fair, share) if fair else None)
         try:
             _adjust_own()
-            yield share
+            if is_helped and torch.get_num_threads() > 1:  # from a job with other layers
+                use_cores(1)
+            with self._crew.helping() if self._crew and is_helped else nullcontext():
+                yield share
         finally:
             _adjust.reset(before)
             with self._counted():

@@ -80,6 +80,10 @@ class Loaded:
         self._block: ServerBlock | None = None
         self._loaded_for: tuple[Model, bool] | None = None
 
+    @property
+    def in_integers(self) -> bool:
+        return bool((block := self._block) and not block.dtype.is_floating_point)
+
     def block(self, folder: Path, job: Job) -> ServerBlock:
         """Returns a block for one lane. It loads the model if this job needs another."""
         wanted = (job.model, job.wire.codec == "fp32")
@@ -296,7 +300,7 @@ class Lanes:
         if count == 1 or sizes.values > NARROW_VALUES:  # a graph cannot leave its process
             while self._forked:
                 self._forked.pop().line.close()
-        loaded = Loaded(self._device)
+        loaded = self._loaded = Loaded(self._device)
         self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
         self._shares = CoreShares(self._cores, one_each=bool(self._forked))
         self._room = threading.Semaphore(self.count)
@@ -330,7 +334,7 @@ class Lanes:
                     self._free.put(lane)
 
     def _run(self, task: Task, weights: Tensor) -> Done:
-        with self._room_for(task), self._shares.for_pass() as used:
+        with self._room_for(task), self._shares.for_pass(self._loaded.in_integers) as used:
             lane, peak, size = self._free.get(), _peak_kib(), sum(x.cost for x in task.items)
             with self._counting:
                 self._running_since[lane] = time.monotonic()

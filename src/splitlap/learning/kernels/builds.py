@@ -46,6 +46,7 @@ KERNELS = {
     "narrow": Kernel((), [()]),
     "quantiser": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [(), *PORTABLE.values()]),
     "rowwise": Kernel(("-fopenmp", "-fno-math-errno"), EVERY),
+    "team": Kernel(("-fopenmp",), [()]),
     "wide": Kernel(
         ("-fopenmp", "-mf16c"),
         _defining("-DBYTES", [VNNI, WINOGRAD]) + _defining("-UBYTES", EVERY),

@@ -4,7 +4,8 @@
 //
 // With -DHALVED the products are of bf16, and the backward pass reads q, k and v from `kept`.
 
-#include <omp.h>
+#include <pthread.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "floats.h"
@@ -18,10 +19,11 @@ typedef struct { float *at; long sequence, head, position; } Heads;
 // `group` heads of queries share their keys and values. `room` is the width in whole BLOCKs.
 typedef struct {
     Heads q, k, v, y, d_q, d_k, d_v;  // going backward, y is the outputs' gradient
-    float *scratch;
     half_bits *kept[3];  // each [sequences, its heads, length in whole BLOCKs, room], or NULL
-    long scratch_a_thread, sequences, heads, group, length, width, room, threads;
+    long sequences, heads, group, length, width, room;
+    Each *each;
     float scale;
+    _Atomic int lacks_memory;
 } Attention;
 
 INLINE ints lane_numbers(void) {
@@ -214,10 +216,26 @@ static void attend_head(const Attention *a, long sequence, long head, float *scr
     store(a, d_v, a->d_v, sequence, head, 0, length);
 }
 
-// Goes backward if there is a d_q. d_k and d_v have a head for each of the queries' heads.
-void attend(const Attention *a) {
-#pragma omp parallel for num_threads(a->threads) schedule(dynamic)
-    for (long n = 0; n < a->sequences * a->heads; n++)
-        attend_head(a, n / a->heads, n % a->heads,
-                    a->scratch + omp_get_thread_num() * a->scratch_a_thread);
+static pthread_key_t scratch_key;
+__attribute__((constructor)) static void make_key(void) { pthread_key_create(&scratch_key, free); }
+
+// Each thread keeps its own, which then stays in its cache.
+static float *own_scratch(long floats) {
+    static _Thread_local long size;
+    float *scratch = pthread_getspecific(scratch_key);
+    if (scratch && size >= floats) return scratch;
+    free(scratch);
+    pthread_setspecific(scratch_key, scratch = aligned_alloc(64, (size = floats) * sizeof(float)));
+    return scratch;
 }
+
+static void attend_heads(const void *problem, long from, long to) {
+    Attention *a = (Attention *)problem;
+    long length = (a->length + BLOCK - 1) / BLOCK * BLOCK;
+    float *scratch = own_scratch(4 * BLOCK * a->room + length * (3 * BLOCK + 4 * a->room));
+    if (!scratch) a->lacks_memory = 1;
+    for (long n = from; n < to && scratch; n++) attend_head(a, n / a->heads, n % a->heads, scratch);
+}
+
+// Goes backward if there is a d_q. d_k and d_v have a head for each of the queries' heads.
+void attend(Attention *a) { a->each(attend_heads, a, a->sequences * a->heads); }

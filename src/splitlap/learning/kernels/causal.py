@@ -9,10 +9,11 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels import team
 from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.kernels.builds import AVX512, HALVED
 from splitlap.learning.kernels.fused_head import instruction_sets
-from splitlap.learning.kernels.loader import addresses, compiled
+from splitlap.learning.kernels.loader import addresses
 
 LANES, BLOCK = 16, 32  # as in causal.c
 
@@ -24,15 +25,15 @@ class _Heads(ctypes.Structure):
 class _Attention(ctypes.Structure):
     _fields_ = (
         ("tensors", _Heads * 7),
-        ("scratch", c_void_p),
         ("kept", c_void_p * 3),
-        ("sizes", c_long * 8),
+        ("sizes", c_long * 7),
         ("scale", c_float),
+        ("lacks_memory", ctypes.c_int),
     )
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    return compiled("causal", *flags)
+    return team.threaded("causal", *flags)
 
 
 @cache
@@ -57,14 +58,13 @@ def suits(q: Tensor, k: Tensor, v: Tensor) -> bool:
 
 
 def _run(ctx: Any, tensors: list[Tensor | None], kept: Sequence[Tensor]) -> None:
-    (sequences, heads, length, width), threads = ctx.shape, torch.get_num_threads()
-    room, rows = _whole(width), _whole(length)
-    floats = 4 * BLOCK * room + rows * (3 * BLOCK + 4 * room)
-    scratch = torch.empty(threads, floats)
+    sequences, heads, length, width = ctx.shape
     described = tuple(() if x is None else (x.data_ptr(), *x.stride()[:3]) for x in tensors)
-    sizes = floats, sequences, heads, ctx.group, length, width, room, threads
-    attention = _Attention(described, scratch.data_ptr(), addresses(*kept), sizes, ctx.scale)
+    sizes = sequences, heads, ctx.group, length, width, _whole(width), team.each()
+    attention = _Attention(described, addresses(*kept), sizes, ctx.scale)
     (halved_library() if ctx.halved else library()).attend(ctypes.byref(attention))
+    if attention.lacks_memory:
+        raise MemoryError
 
 
 def _whole(size: int) -> int:

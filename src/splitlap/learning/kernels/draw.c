@@ -17,7 +17,8 @@ typedef struct {
     const float *hidden;  // [tokens, width]
     float *rough;         // [tokens, rows] logits, which are overwritten
     float *mean;          // [tokens, width]
-    long tokens, rows, width, draws, threads;
+    long tokens, rows, width, draws;
+    Each *each;
 } Draw;
 
 INLINE floats counts(const Draw *d, long row, long vector) {
@@ -83,7 +84,8 @@ static void estimate_token(const Draw *d, long token) {
     for (long k = 0; k < vectors; k++) mean[k] /= sum;  // NaN if the logits were
 }
 
-void estimate(const Draw *d) {
-#pragma omp parallel for num_threads(d->threads) schedule(dynamic)
-    for (long token = 0; token < d->tokens; token++) estimate_token(d, token);
+static void estimate_tokens(const void *d, long from, long to) {
+    for (long token = from; token < to; token++) estimate_token(d, token);
 }
+
+void estimate(const Draw *d) { d->each(estimate_tokens, d, d->tokens); }

@@ -7,9 +7,9 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from splitlap.learning.kernels import wide
+from splitlap.learning.kernels import team, wide
 from splitlap.learning.kernels.fused_head import CHUNK, Counting, instruction_sets
-from splitlap.learning.kernels.loader import addresses, compiled
+from splitlap.learning.kernels.loader import addresses
 
 DRAWS = 512  # rows for each token, at most
 LOGITS_AT_ONCE = 2**23 - 2**16  # so that the heap holds them, and no fresh pages
@@ -20,7 +20,7 @@ class _Draw(ctypes.Structure):
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    return compiled("draw", *flags)
+    return team.threaded("draw", *flags)
 
 
 @cache
@@ -49,6 +49,6 @@ class Estimator:
         for tokens, means in zip(hidden.chunk(pieces), mean.chunk(pieces), strict=True):
             logits = wide.project(tokens, *rough.no_pair(), rough, self._bias)
             buffers = addresses(*self._head, self._bias, tokens, logits, means)
-            sizes = *logits.shape, rough.inputs, DRAWS, torch.get_num_threads()
+            sizes = *logits.shape, rough.inputs, DRAWS, team.each()
             library().estimate(ctypes.byref(_Draw(buffers, sizes)))
         return mean

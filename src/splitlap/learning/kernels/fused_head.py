@@ -7,8 +7,8 @@ from functools import cache
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels import team
 from splitlap.learning.kernels.builds import AVX2, AVX512, VNNI, WINOGRAD
-from splitlap.learning.kernels.loader import compiled
 
 LANES, GROUP, CHUNK, LONGEST, LARGEST, BYTE = 16, 128, 128, 46000, 16383, 127  # as in head.c
 FEWEST_CHUNKS_A_SLICE = 8
@@ -33,7 +33,7 @@ class _Sweep(ctypes.Structure):
 @cache
 def library(rounded: bool, instructions: tuple[str, ...]) -> ctypes.CDLL | None:
     products = "-DROUNDED" if rounded else "-UROUNDED"
-    return compiled("head", products, *instructions)
+    return team.threaded("head", products, *instructions)
 
 
 def fastest(width: int, rounded: bool) -> ctypes.CDLL | None:
@@ -72,7 +72,7 @@ def sweep(
     kernel: ctypes.CDLL, weight: Tensor, counting: Counting, bias: Tensor, hidden: Tensor
 ) -> tuple[Tensor, Tensor]:
     """m(h) and the log of the softmax's total. `weight` has whole chunks of whole lanes."""
-    (vocabulary, width), tokens, threads = weight.shape, len(hidden), torch.get_num_threads()
+    (vocabulary, width), tokens, threads = weight.shape, len(hidden), team.most_threads()
     assert not vocabulary % CHUNK and not width % LANES and hidden.shape[1] == width
     chunks, groups = vocabulary // CHUNK, math.ceil(tokens / GROUP)
     # Slices of the vocabulary make the tasks a multiple of the threads, however few the tokens.
@@ -82,5 +82,5 @@ def sweep(
     head = weight, counting.units, counting.steps, bias
     buffers = *head, hidden.float().contiguous(), mean, log_total, scratch
     addresses = tuple(each.data_ptr() for each in buffers)
-    kernel.sweep(ctypes.byref(_Sweep(addresses, (tokens, chunks, width, slices, threads))))
+    kernel.sweep(ctypes.byref(_Sweep(addresses, (tokens, chunks, width, slices, team.each()))))
     return mean, log_total

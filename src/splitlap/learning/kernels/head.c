@@ -120,7 +120,8 @@ typedef struct {
     const float *hidden;  // [tokens][width]
     float *mean, *log_total;
     floats *scratch;  // GROUP * (3 * width + 3) floats for each slice of each GROUP of tokens
-    long tokens, chunks, width, slices, threads;
+    long tokens, chunks, width, slices;
+    Each *each;
 } Sweep;
 
 // TILE tokens, and what a slice of the vocabulary has added up to so far: the peak logit in bits,
@@ -255,14 +256,17 @@ static void join(const Sweep *s, long first) {
     }
 }
 
+static long groups_of(const Sweep *s) { return (s->tokens + GROUP - 1) / GROUP; }
+
+static void sweep_slices(const void *s, long from, long to) {
+    for (long n = from; n < to; n++) sweep_slice(s, n % groups_of(s), n / groups_of(s));
+}
+
+static void join_tiles(const void *s, long from, long to) {
+    for (long n = from; n < to; n++) join(s, n * TILE);
+}
+
 void sweep(const Sweep *s) {
-#pragma omp parallel num_threads(s->threads)
-    {
-#pragma omp for schedule(dynamic) collapse(2)
-        for (long slice = 0; slice < s->slices; slice++)
-            for (long first = 0; first < s->tokens; first += GROUP)
-                sweep_slice(s, first / GROUP, slice);
-#pragma omp for
-        for (long first = 0; first < s->tokens; first += TILE) join(s, first);
-    }
+    s->each(sweep_slices, s, s->slices * groups_of(s));
+    s->each(join_tiles, s, (s->tokens + TILE - 1) / TILE);
 }

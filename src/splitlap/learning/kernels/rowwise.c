@@ -1,19 +1,26 @@
 // Rotary positions and RMS norms, forward and backward, each in one sweep through memory.
 // torch takes from five to nine.
 
+#include "team.h"
+
 // x is [sequences, heads, length, width] with the given steps, and y lies by position. Of each
 // head's first `turned` values, number i turns with number i + turned / 2.
-void rotate(const float *x, const float *cosines, const float *sines, float *y, long sequences,
-            long heads, long length, long width, long sequence_step, long head_step,
-            long position_step, long turned, long backward, long threads) {
-    long half = turned / 2, swap = backward ? half : 0;
-    float sign = backward ? -1 : 1;
-#pragma omp parallel for num_threads(threads)
-    for (long n = 0; n < sequences * length; n++) {
-        const float *cos = cosines + n % length * turned, *sin = sines + n % length * turned;
-        const float *from = x + n / length * sequence_step + n % length * position_step;
-        for (long head = 0; head < heads; head++, from += head_step) {
-            float *to = y + (n * heads + head) * width;
+typedef struct {
+    const float *x, *cosines, *sines;
+    float *y;
+    long sequences, heads, length, width, sequence_step, head_step, position_step, turned, backward;
+    Each *each;
+} Rotation;
+
+static void rotate_positions(const void *problem, long first, long last) {
+    const Rotation r = *(Rotation *)problem;
+    long turned = r.turned, half = turned / 2, swap = r.backward ? half : 0, length = r.length;
+    float sign = r.backward ? -1 : 1;
+    for (long n = first; n < last; n++) {
+        const float *cos = r.cosines + n % length * turned, *sin = r.sines + n % length * turned;
+        const float *from = r.x + n / length * r.sequence_step + n % length * r.position_step;
+        for (long head = 0; head < r.heads; head++, from += r.head_step) {
+            float *to = r.y + (n * r.heads + head) * r.width;
 #pragma omp simd simdlen(8)
             for (long i = 0; i < half; i++) {
                 float a = from[i], b = from[half + i];
@@ -21,16 +28,27 @@ void rotate(const float *x, const float *cosines, const float *sines, float *y, 
                 to[half + i] = b * cos[half + i] + sign * a * sin[half - swap + i];
             }
 #pragma omp simd simdlen(8)
-            for (long i = turned; i < width; i++) to[i] = from[i];
+            for (long i = turned; i < r.width; i++) to[i] = from[i];
         }
     }
 }
 
+void rotate(const Rotation *r) { r->each(rotate_positions, r, r->sequences * r->length); }
+
 // y = gain x / rms(x). With d_y, it is instead the gradient of x.
-void normalise(const float *x, const float *gain, const float *d_y, float *y, long rows, long width,
-               long threads, float epsilon) {
-#pragma omp parallel for num_threads(threads)
-    for (long at = 0; at < rows * width; at += width) {
+typedef struct {
+    const float *x, *gain, *d_y;
+    float *y;
+    long rows, width;
+    Each *each;
+    float epsilon;
+} Norm;
+
+static void normalise_rows(const void *problem, long first, long last) {
+    const Norm *n = problem;
+    const float *x = n->x, *gain = n->gain, *d_y = n->d_y, epsilon = n->epsilon;
+    float *y = n->y;
+    for (long width = n->width, at = first * width; at < last * width; at += width) {
         float squares = 0, along = 0;
 #pragma omp simd reduction(+ : squares)
         for (long i = 0; i < width; i++) squares += x[at + i] * x[at + i];
@@ -46,3 +64,5 @@ void normalise(const float *x, const float *gain, const float *d_y, float *y, lo
             y[at + i] = (gain[i] * d_y[at + i] - along * x[at + i]) * scale;
     }
 }
+
+void normalise(const Norm *n) { n->each(normalise_rows, n, n->rows); }

@@ -9,16 +9,23 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels import team
+from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.kernels.causal import by_position
 from splitlap.learning.kernels.fused_head import instruction_sets
-from splitlap.learning.kernels.loader import addresses, compiled
+from splitlap.learning.kernels.loader import addresses
+
+
+class _Rotation(ctypes.Structure):
+    _fields_ = (("buffers", c_void_p * 4), ("sizes", c_long * 10))
+
+
+class _Norm(ctypes.Structure):
+    _fields_ = (("buffers", c_void_p * 4), ("sizes", c_long * 3), ("epsilon", c_float))
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
-    if kernels := compiled("rowwise", *flags):
-        kernels.rotate.argtypes = [c_void_p] * 4 + [c_long] * 10
-        kernels.normalise.argtypes = [*[c_void_p] * 4, *[c_long] * 3, c_float]
-    return kernels
+    return team.threaded("rowwise", *flags)
 
 
 @cache
@@ -30,8 +37,8 @@ def library() -> Any:
 
 def _rotated(x: Tensor, cos: Tensor, sin: Tensor, backward: bool) -> Tensor:
     x, y = x if x.stride(3) == 1 else x.contiguous(), by_position(x.shape)
-    sizes = *x.shape, *x.stride()[:3], cos.shape[-1], backward, torch.get_num_threads()
-    library().rotate(*addresses(x, cos, sin, y), *sizes)
+    sizes = *x.shape, *x.stride()[:3], cos.shape[-1], backward, team.each()
+    library().rotate(ctypes.byref(_Rotation(addresses(x, cos, sin, y), sizes)))
     return y
 
 
@@ -55,9 +62,9 @@ class Rotate(torch.autograd.Function):
 
 def _normalised(x: Tensor, gain: Tensor, epsilon: float, d_y: Tensor | None) -> Tensor:
     assert gain.shape == x.shape[-1:] and x.dtype == gain.dtype == torch.float32
-    x, y = x.contiguous(), torch.empty(x.shape)
-    sizes = x.shape[:-1].numel(), len(gain), torch.get_num_threads()
-    library().normalise(*addresses(x, gain, d_y, y), *sizes, epsilon)
+    x, y = x.contiguous(), empty(*x.shape)
+    sizes = x.shape[:-1].numel(), len(gain), team.each()
+    library().normalise(ctypes.byref(_Norm(addresses(x, gain, d_y, y), sizes, epsilon)))
     return y
 
 

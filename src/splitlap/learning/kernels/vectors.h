@@ -3,6 +3,8 @@
 #include <immintrin.h>
 #include <stdint.h>
 
+#include "team.h"
+
 #ifdef __AVX512BW__
 enum { LANES = 16 };
 #define WIDE(operation) _mm512_##operation

@@ -5,7 +5,6 @@
 // longer than LONGEST. So the sums are exact, and no result depends on the number of threads.
 
 #include <omp.h>
-#include <stdatomic.h>
 
 #include "floats.h"
 
@@ -51,7 +50,8 @@ typedef struct {
     const Scale *kept_scales;
     const float *kept_low;
     float *d_down, *d_up;
-    long tokens, inputs, outputs, rank, room, backward, threads;
+    long tokens, inputs, outputs, rank, room, backward;
+    Each *each;
     long is_counted;  // another projection of the same x has filled in the strips and scales
     float curve[3];
 } Product;
@@ -427,23 +427,26 @@ static void finish_band(const Product *given, Panel *panels, Task task, long ban
             }
 }
 
-// Tasks shrink as the queue empties, so that the threads end together however their speeds differ.
-// The queue counts bands: down BANDS of them, then across the outputs, and then on to the next.
-static Task take_task(const Product *p, atomic_long *queue) {
-    long panels = p->outputs / SIDE, across = parts(panels, PANELS), bands = parts(p->tokens, BAND);
-    for (long at = *queue; at < across * bands;) {
-        long top = at / (across * BANDS) * BANDS, high = least(BANDS, bands - top);
-        long first = (at - top * across) / high * PANELS, done = (at - top * across) % high;
-        long share = FEWEST_BANDS * parts(across * bands - at, FEWEST_BANDS * (2 * p->threads - 1));
-        long taken = least(high - done, share);
-        if (atomic_compare_exchange_weak(queue, &at, at + taken))
-            return (Task){top + done, top + done + taken, first, least(PANELS, panels - first)};
-    }
-    return (Task){0};
+// The work is counted in FEWEST_BANDS: down BANDS, then across the outputs, and then on to the next.
+static long count_work(const Product *p) {
+    return p->y ? parts(p->outputs, SIDE * PANELS) * parts(p->tokens, BAND * FEWEST_BANDS) : 0;
 }
 
-// Takes the next task in time to fetch the start of it.
-static void run_task(const Product *p, Task task, Task *next, atomic_long *queue) {
+// Takes a task off the work from `at` to `end`.
+static Task take_task(const Product *p, long *at, long end) {
+    enum { HIGH = BANDS / FEWEST_BANDS };
+    if (*at >= end) return (Task){0};
+    long panels = p->outputs / SIDE, across = parts(panels, PANELS), bands = parts(p->tokens, BAND);
+    long top = *at / (across * HIGH) * HIGH, high = least(HIGH, parts(bands, FEWEST_BANDS) - top);
+    long first = (*at - top * across) / high * PANELS, done = (*at - top * across) % high;
+    long taken = least(high - done, end - *at), bottom = (top + done + taken) * FEWEST_BANDS;
+    *at += taken;
+    return (Task){(top + done) * FEWEST_BANDS, least(bands, bottom), first,
+                  least(PANELS, panels - first)};
+}
+
+// Fetches the start of the next task meanwhile.
+static void run_task(const Product *p, Task task, const Task *next) {
     enum { FETCHING = sizeof(Tile) / (2 * LINE) };  // bands that it takes to fetch a chunk
     Panel panels[PANELS];
     long depth = p->inputs / DEEP, chunks = parts(p->inputs, CHUNK);
@@ -452,8 +455,6 @@ static void run_task(const Product *p, Task task, Task *next, atomic_long *queue
         for (long i = 0; i < task.panels; i++)
             prepare_panel(p, panels + i, task.first + i, from, least(DEEPEST, depth - from));
         for (long band = task.top, left = task.bottom - band; left; band++, left--) {
-            if (!soon && left == least(FETCHING, task.bottom - task.top))
-                *next = take_task(p, queue);
             long below = left > 1 ? (band + 1) * depth + from : next->top * depth + soon;
             for (long i = 0; i < task.panels; i++) {
                 Ahead ahead = {(char *)panels[i].tiles, (char *)(p->strips + below)};
@@ -508,30 +509,41 @@ static void learn(const Product *p, int is_up, long k) {
     }
 }
 
-void project(const Product *p) {
-    atomic_long queue = 0;
+// Copies the LoRA pair to `first` and `second`, SIDE inputs or outputs at a time.
+static void arrange_pair(const void *problem, long from, long to) {
+    const Product own = *(Product *)problem, *p = &own;
     long inputs = p->inputs, outputs = p->outputs, rank = p->rank, room = p->room;
-    long ups = p->d_up ? inputs / DEEP : 0, downs = p->d_down ? outputs / DEEP : 0;
-#pragma omp parallel num_threads(p->threads)
-    {
-#pragma omp for
-        for (long k = 0; k < inputs; k++)
-            for (long j = 0; j < room; j++)
-                p->first[k * room + j] =
-                    j >= rank ? 0 : p->backward ? p->up[k * rank + j] : p->down[j * inputs + k];
-#pragma omp for nowait
-        for (long n = 0; n < outputs; n += SIDE)
-            for (long j = 0; j < rank; j++)
-                for (long i = 0; i < SIDE; i++)
-                    p->second[n * rank + j * SIDE + i] =
-                        p->backward ? p->down[j * outputs + n + i] : p->up[(n + i) * rank + j];
-#pragma omp for schedule(dynamic)
-        for (long band = 0; band < parts(p->tokens, BAND); band++) prepare_band(p, band);
-#pragma omp for schedule(dynamic, 4) nowait
-        for (long k = 0; k < ups + downs; k++) learn(p, k < ups, k < ups ? k : k - ups);
-        if (p->y)
-            for (Task next = take_task(p, &queue); next.panels;) run_task(p, next, &next, &queue);
+    for (long k = from * SIDE; k < least(to * SIDE, inputs); k++)
+        for (long j = 0; j < room; j++)
+            p->first[k * room + j] =
+                j >= rank ? 0 : p->backward ? p->up[k * rank + j] : p->down[j * inputs + k];
+    for (long n = from * SIDE - inputs; n < to * SIDE - inputs; n += SIDE)
+        for (long j = 0; j < rank && n >= 0; j++)
+            for (long i = 0; i < SIDE; i++)
+                p->second[n * rank + j * SIDE + i] =
+                    p->backward ? p->down[j * outputs + n + i] : p->up[(n + i) * rank + j];
+}
+
+static void prepare_bands(const void *p, long from, long to) {
+    for (long band = from; band < to; band++) prepare_band(p, band);
+}
+
+// The product, and after it the pair's gradients, whose small pieces even out the threads' ends.
+static void multiply_and_learn(const void *problem, long from, long to) {
+    const Product *p = problem;
+    long work = count_work(p), end = least(to, work), ups = p->inputs / DEEP;
+    for (Task task = take_task(p, &from, end), next; task.panels; task = next) {
+        next = take_task(p, &from, end);
+        run_task(p, task, &next);
     }
+    for (long k = from - work; k < to - work; k++) learn(p, k < ups, k < ups ? k : k - ups);
+}
+
+void project(const Product *p) {
+    long learnt = (p->d_up ? p->inputs / DEEP : 0) + (p->d_down ? p->outputs / DEEP : 0);
+    if (p->rank) p->each(arrange_pair, p, (p->inputs + p->outputs) / SIDE);
+    p->each(prepare_bands, p, parts(p->tokens, BAND));
+    p->each(multiply_and_learn, p, count_work(p) + learnt);
 }
 
 #ifdef BYTES

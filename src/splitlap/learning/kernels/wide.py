@@ -10,10 +10,11 @@ from typing import Any, NamedTuple
 import torch
 from torch import Tensor
 
+from splitlap.learning.kernels import team
 from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.kernels.builds import VNNI
 from splitlap.learning.kernels.fused_head import instruction_sets
-from splitlap.learning.kernels.loader import addresses, compiled
+from splitlap.learning.kernels.loader import addresses
 
 # These are as in wide.c.
 LANES, SIDE, BAND, DEEPEST, LONGEST = 16, 32, 8, 32, 46000
@@ -30,7 +31,7 @@ def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
     if dtype == torch.int8 and not set(VNNI) <= set(flags):
         return None
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
-    kernels = compiled("wide", products, *flags)
+    kernels = team.threaded("wide", products, *flags)
     if kernels and dtype == torch.int8:
         kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
     return kernels
@@ -137,7 +138,7 @@ def _multiply(
     weight = frozen.tiles, frozen.units, frozen.lengths, bias
     activation = factor, *(*slopes, None, None)[:2]
     buffers = addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation, *backward)
-    sizes = tokens, inputs, outputs, rank, room, bool(backward), torch.get_num_threads(), is_counted
+    sizes = tokens, inputs, outputs, rank, room, bool(backward), team.each(), is_counted
     library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve)))
     return low
 
