@@ -9,7 +9,6 @@ import mmap
 import threading
 import weakref
 from collections import deque
-from contextlib import suppress
 
 import numpy as np
 import torch
@@ -18,7 +17,7 @@ from torch import Tensor
 LEAST_BYTES = 2**18
 SIZE_BITS = 4  # that a buffer's size keeps, so that trips of like lengths share buffers
 SLACK = 1.25  # all the buffers, over the most that were ever in use
-TYPES = {torch.float32: "f4", torch.float16: "f2", torch.int32: "i4", torch.int16: "i2", torch.int8: "i1"}
+TYPES = {torch.float32: "f4", torch.float16: "f2", torch.int16: "i2", torch.int8: "i1"}
 
 
 class Buffers:
@@ -58,12 +57,9 @@ class Buffers:
 
 def mapped(size: int) -> mmap.mmap:
     try:
-        buffer = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        return mmap.mmap(-1, size, mmap.MAP_PRIVATE)
     except OSError as error:
         raise MemoryError from error
-    with suppress(OSError):  # a kernel may have none
-        buffer.madvise(mmap.MADV_HUGEPAGE)  # else each token's row is on a page of its own
-    return buffer
 
 
 empty = Buffers().empty

@@ -55,7 +55,7 @@ class Frozen:
     def __init__(self, weight: Tensor, dtype: torch.dtype) -> None:
         (self.outputs, self.inputs), self.dtype = weight.shape, dtype
         shape = self.outputs // SIDE, self.inputs * dtype.itemsize // 4, SIDE
-        self.tiles = empty(*shape, dtype=torch.int32)
+        self.tiles = torch.empty(shape, dtype=torch.int32)
         self.units, self.lengths = torch.ones(2, self.outputs)
         (self._lay_out_int8 if dtype == torch.int8 else self._lay_out_int16)(weight)
 
