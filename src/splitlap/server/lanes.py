@@ -42,7 +42,7 @@ NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
 SHARE_OF_MEMORY = 0.25  # for the passes under way, or a narrow model's copies
 PASS_BYTES = 0.7  # for a value, times the cube root of the model's bytes, which follows its depth
-MOST_LANES = 4  # in one process. Each holds one more trip, and the budget only a few graphs
+FEWEST_LANES, CORES_A_LANE = 4, 4  # in one process. Each holds one more trip, with its graph
 PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
@@ -69,7 +69,7 @@ def count_lanes(folder: Path, values: int, cores: int) -> int:
     if values <= NARROW_VALUES:  # each process has a copy in fp32
         return cores if 2 * size * cores <= room else 1
     pass_bytes = PASS_BYTES * values * size ** (1 / 3)
-    return max(1, min(cores, MOST_LANES, int(room / pass_bytes)))
+    return max(1, min(cores, max(FEWEST_LANES, cores // CORES_A_LANE), int(room / pass_bytes)))
 
 
 class Loaded:

@@ -36,16 +36,16 @@ def _defining(macro: str, variants: list[Flags]) -> list[Flags]:
 
 
 KERNELS = {
-    "causal": Kernel(("-fopenmp",), [*EVERY, HALVED]),
-    "draw": Kernel(("-fopenmp", "-fno-math-errno", "-lm"), EVERY),
+    "causal": Kernel((), [*EVERY, HALVED]),
+    "draw": Kernel(("-fno-math-errno", "-lm"), EVERY),
     "encoder": Kernel(("-ffp-contract=off", "-lm"), [AVX2, AVX512, VNNI]),
     "head": Kernel(
-        ("-fopenmp", "-fno-math-errno", "-lm"),
+        ("-fopenmp-simd", "-fno-math-errno", "-lm"),
         _defining("-DROUNDED", EVERY) + _defining("-UROUNDED", EVERY),
     ),
     "narrow": Kernel((), [()]),
     "quantiser": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [(), *PORTABLE.values()]),
-    "rowwise": Kernel(("-fopenmp", "-fno-math-errno"), EVERY),
+    "rowwise": Kernel(("-fopenmp-simd", "-fno-math-errno"), EVERY),
     "team": Kernel(("-fopenmp",), [()]),
     "wide": Kernel(
         ("-fopenmp", "-mf16c"),

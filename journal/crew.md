@@ -1,0 +1,1 @@
+# One crew for all of a server's passes
