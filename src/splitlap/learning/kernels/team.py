@@ -25,15 +25,18 @@ def each() -> int:
 
 @cache
 def _address_of_each() -> int:
-    library: Any = compiled("team")
-    return ctypes.cast(library.each, ctypes.c_void_p).value or 0
+    return ctypes.cast(_library().each, ctypes.c_void_p).value or 0
+
+
+def _library() -> Any:
+    return compiled("team")
 
 
 class Crew:
     """Threads that help with the kernels of whichever passes are under way."""
 
     def __init__(self, cores: int) -> None:
-        self._library: Any = compiled("team")
+        self._library = _library()
         self._library.new_crew.restype = ctypes.c_void_p
         self._own, self._cores = ctypes.c_void_p(self._library.new_crew(cores)), cores
         for number in range(cores - 1):
