@@ -42,7 +42,7 @@ NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
 SHARE_OF_MEMORY = 0.25  # for the passes under way, or a narrow model's copies
 PASS_BYTES = 0.7  # for a value, times the cube root of the model's bytes, which follows its depth
-MOST_LANES = 4  # in one process. Each holds one more trip, and the budget only a few graphs
+FEWEST_LANES, CORES_A_LANE = 4, 4  # in one process. Each holds one more trip, with its graph
 PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
@@ -69,7 +69,7 @@ def count_lanes(folder: Path, values: int, cores: int) -> int:
     if values <= NARROW_VALUES:  # each process has a copy in fp32
         return cores if 2 * size * cores <= room else 1
     pass_bytes = PASS_BYTES * values * size ** (1 / 3)
-    return max(1, min(cores, MOST_LANES, int(room / pass_bytes)))
+    return max(1, min(cores, max(FEWEST_LANES, cores // CORES_A_LANE), int(room / pass_bytes)))
 
 
 class Loaded:
@@ -79,6 +79,10 @@ class Loaded:
         self.device, self.heap = device, HeapTrimmer()
         self._block: ServerBlock | None = None
         self._loaded_for: tuple[Model, bool] | None = None
+
+    @property
+    def in_integers(self) -> bool:
+        return bool((block := self._block) and not block.dtype.is_floating_point)
 
     def block(self, folder: Path, job: Job) -> ServerBlock:
         """Returns a block for one lane. It loads the model if this job needs another."""
@@ -296,7 +300,7 @@ class Lanes:
         if count == 1 or sizes.values > NARROW_VALUES:  # a graph cannot leave its process
             while self._forked:
                 self._forked.pop().line.close()
-        loaded = Loaded(self._device)
+        loaded = self._loaded = Loaded(self._device)
         self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
         self._shares = CoreShares(self._cores, one_each=bool(self._forked))
         self._room = threading.Semaphore(self.count)
@@ -330,7 +334,7 @@ class Lanes:
                     self._free.put(lane)
 
     def _run(self, task: Task, weights: Tensor) -> Done:
-        with self._room_for(task), self._shares.for_pass() as used:
+        with self._room_for(task), self._shares.for_pass(self._loaded.in_integers) as used:
             lane, peak, size = self._free.get(), _peak_kib(), sum(x.cost for x in task.items)
             with self._counting:
                 self._running_since[lane] = time.monotonic()
