@@ -176,9 +176,10 @@ def by_turns(sizes, turns, seed=0, held_out=1, **settings):
 @pytest.mark.parametrize("seed", range(12))
 def test_however_little_two_shifts_have_done_no_unbalanced_model_is_handed_over(seed):
     draws = Random(seed)
-    sizes = [draws.choice([200, 3000])] * draws.randint(2, 4)
+    sizes = [draws.choice([400, 3000])] * draws.randint(2, 4)
     shifts = draws.sample([[0], range(1, len(sizes))], 2)
-    turns = [(shifts[n % 2], draws.choice([40, 80])) for n in range(draws.randint(2, 3))]
+    order = [*shifts, shifts[0]][: draws.randint(2, 3)]
+    turns = [(there, len(there) * draws.choice([45, 60])) for there in order]  # over 10 s each
     trips = sum(count for _, count in turns)
     limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
     status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status

@@ -88,11 +88,13 @@ class Shifts(Struct, frozen=True):
         there = [_text(work, each & here) for each in members]
         working = [shift for shift in (0, 1) if 2 * there[shift] > texts[shift]]
         half = (_text(work, work) + unknown) / 2
+        crowd = _text(work, present)
+        connected = [_text(work, each.intersection(present)) for each in members]
         if not here:
             current = self.current
         elif working or 2 * sum(there) > _text(work, here):
             current = max(working or (0, 1), key=there.__getitem__)
-        elif idle := [x for x in (0, 1) if 2 * _text(work, members[x] & {*present}) > texts[x]]:
+        elif idle := [x for x in (0, 1) if 2 * connected[x] > min(texts[x], crowd)]:
             current = idle[0]  # it has finished, and the newcomers are only late
         elif any(texts):
             current = int(texts[1] < texts[0])

@@ -101,7 +101,9 @@ class Attendance:
     def _note_regulars(self) -> None:
         """Adds those of this turn, which may cover far less than a tenth of their text."""
         stayed = {client: self._visit_seconds.get(client, 0) for client in self.present}
-        least = MIXED * max(stayed.values(), default=0)
+        # A box that is switched off seems to stay a moment longer.
+        longest, moment = max(stayed.values(), default=0), BRIEF_ABSENCE_SECONDS
+        least = min(longest - moment, max(MIXED * longest, 1.5 * moment))
         self._regulars.update(client for client in stayed if stayed[client] >= least)
 
     def save(self, progressed: Collection[str]) -> dict[str, float]:

@@ -108,7 +108,9 @@ class Balancer:
             kept = tuple(sorted(self._evaluator.history.to_keep - {0}))
             self._measures.balance = replace(self._balance, kept=kept)
             self._rows.clear()
-        index = self._index = max(len(self._rows[office]) for office in here)
+        # The rounds go on through the blends, and take up each office where it left off.
+        reached = {len(self._rows[office]) for office in here}
+        index = self._index = min(reached, key=lambda each: (each <= self._index, each))
         offices = tuple(sorted(each for each in here if len(self._rows[each]) == index))
         order = t.StartEvaluation(last=True, latecomers=offices)
         if index < len(BLENDS):
