@@ -176,9 +176,10 @@ def by_turns(sizes, turns, seed=0, held_out=1, **settings):
 @pytest.mark.parametrize("seed", range(12))
 def test_however_little_two_shifts_have_done_no_unbalanced_model_is_handed_over(seed):
     draws = Random(seed)
-    sizes = [draws.choice([200, 3000])] * draws.randint(2, 4)
+    sizes = [draws.choice([400, 3000])] * draws.randint(2, 4)
     shifts = draws.sample([[0], range(1, len(sizes))], 2)
-    turns = [(shifts[n % 2], draws.choice([40, 80])) for n in range(draws.randint(2, 3))]
+    order = [*shifts, shifts[0]][: draws.randint(2, 3)]
+    turns = [(there, len(there) * draws.choice([45, 60])) for there in order]  # over 10 s each
     trips = sum(count for _, count in turns)
     limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
     status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status
@@ -308,6 +309,14 @@ def test_an_office_that_restarts_in_a_moment_makes_no_second_shift():
         attendance.weigh(dict.fromkeys(SIZES, (80, 100)), 1)
         assert (attendance.shifts.are_two, attendance.anchored) == (bool(anchored), anchored)
         assert (attendance.keep == 1) == (not anchored)
+
+
+def test_anchors_outlast_a_moment_in_which_both_shifts_are_connected():
+    attendance, _ = attend(SIZES, "bcd")
+    attendance.present = set(SIZES)
+    attendance.count(set(), 1)
+    attendance.weigh(dict.fromkeys("bcd", (90, 100)) | {"a": (100, 100)}, 1)
+    assert attendance.anchored == 0
 
 
 def attend(sizes, *turns):
