@@ -59,4 +59,4 @@ Five of six layers at four offices, with English in one shift and German in the 
 | A 64th | 0.159 and 0.680: 71% | held-out loss 4.175 |
 | Whole | 0.195 and 0.926: 95% | held-out loss 4.005 |
 
-The whole rate outdates the anchors, and [lost the lone answer](shifts.md#anchors) in longer jobs. So the 64th stays, and such a job should keep one layer.
+The whole rate outdates the anchors, and [lost the lone answer](shifts.md#anchors) in longer jobs. At this cut it left three offices at 0%, even after a third turn. So the 64th stays, and such a job should keep one layer.
