@@ -55,6 +55,7 @@ def counters() -> torch.Tensor:
 async def measure(lanes: Lanes, folder: Path, job: Job, given: argparse.Namespace) -> None:
     sizes = Sizes(job, describe(folder, job).width, "cpu")
     await lanes.load(folder, job, sizes)
+    use_cores(min(8, len(os.sched_getaffinity(0))))
     (theirs, weights), codec = initial_weights(folder, job), sizes.codec
     tokenizer, office = Tokenizer.from_file(f"{folder}/tokenizer.json"), ClientBlock(folder, job)
     passages = (tokenizer.encode(text).ids[: TOKENS + 1] for text in texts(given.corpus))
@@ -64,6 +65,7 @@ async def measure(lanes: Lanes, folder: Path, job: Job, given: argparse.Namespac
     output = codec.decode(output_kind(True), [item.output])
     (item.gradient,) = codec.encode(3, office.answer(output, ids[:, 1:], True))
     del office
+    use_cores(1)
     spans: list[tuple[float, float]] = []
 
     async def send_trips(after: float) -> None:

@@ -90,6 +90,15 @@ def test_a_norm_is_the_familys_own(family):
     assert relative_error(with_gradient(kernel, inputs), with_gradient(norm, inputs)) < 1e-6
 
 
+@pytest.mark.usefixtures("kernels")
+def test_a_layer_norm_is_torchs():
+    norm = torch.nn.LayerNorm(37, 0.1).requires_grad_(False)
+    norm.weight.normal_(), norm.bias.normal_()
+    kernel, inputs = fused(norm), 3 + torch.randn(2, 5, 37)
+    assert kernel is not norm
+    assert relative_error(with_gradient(kernel, inputs), with_gradient(norm, inputs)) < 1e-6
+
+
 def test_a_norm_that_only_has_the_name_is_left_alone():
     norm = type("CentredRMSNorm", (torch.nn.LayerNorm,), {})(8)
     assert fused(norm) is norm

@@ -17,7 +17,7 @@ each_build = partial(pytest.fixture, params=instruction_sets(), ids=lambda flags
 
 def use(module, kernels, monkeypatch):
     if kernels is None:
-        pytest.skip("needs a C compiler, and VNNI for int8")
+        pytest.skip("needs a C compiler")
     monkeypatch.setattr(module, "library", lambda *_: kernels)
 
 
@@ -28,6 +28,8 @@ def dtype(request):
 
 @each_build()
 def wide_build(request, dtype, monkeypatch):
+    if request.param in (builds.AVX2, builds.AVX512):  # whose sums of bytes must fit int16
+        monkeypatch.setitem(TOLERANCES, torch.int8, 0.019)
     use(wide, wide.built(request.param, dtype), monkeypatch)
 
 
@@ -80,6 +82,16 @@ def test_no_sum_overflows_where_a_token_lines_up_with_the_weight(filled, dtype):
     weight[:filled, :filled] = -1
     tokens = torch.cat([weight[:1], -weight[:1]])
     assert_projects(dtype, (tokens, 0.01 * down, up), weight, bias, tokens)
+
+
+@pytest.mark.usefixtures("wide_build")
+@pytest.mark.parametrize("rank", [1, 3, 256])
+def test_no_sum_overflows_where_the_tokens_are_the_weights_own_rows_and_columns(rank, dtype):
+    (_, down, up), _, bias, _ = layer(8, 256, 256, 4)
+    weight = torch.randn(256, rank) @ torch.randn(rank, 256)
+    outputs, d_x, _, _ = projected(dtype, (weight, 0 * down, up), weight, bias, weight.T)
+    for got, true in (outputs - bias, weight @ weight.T), (d_x, weight.T @ weight):
+        assert (got - true).abs().max() < 0.06 * true.max()  # one overflow is 0.125 or more
 
 
 @pytest.mark.usefixtures("wide_build")

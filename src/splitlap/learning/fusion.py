@@ -50,6 +50,8 @@ def fused(module: nn.Module) -> nn.Module:
     if rowwise.library() is None:
         return module
     _divert_rotation(inspect.getmodule(module))
+    if type(module) is nn.LayerNorm and module.bias is not None and module.bias.ndim == 1:
+        return Norm(module.weight, module.eps, module.bias)
     return _fused_norm(module) if type(module).__name__.endswith("RMSNorm") else module
 
 
@@ -168,13 +170,15 @@ def worked_out(tensor: Tensor) -> Tensor:
     return tensor.worked_out() if isinstance(tensor, Deferred) else tensor
 
 
-class RmsNorm(nn.Module):
-    def __init__(self, gain: Tensor, epsilon: float) -> None:
+class Norm(nn.Module):
+    """An RMS norm, or with a bias a layer norm."""
+
+    def __init__(self, gain: Tensor, epsilon: float, bias: Tensor | None = None) -> None:
         super().__init__()
-        self.gain, self.epsilon = gain, epsilon
+        self.gain, self.bias, self.epsilon = gain, bias, epsilon
 
     def forward(self, inputs: Tensor) -> Tensor:
-        return rowwise.normalise(worked_out(inputs), self.gain, self.epsilon)
+        return rowwise.normalise(worked_out(inputs), self.gain, self.bias, self.epsilon)
 
 
 def _fused_norm(norm: nn.Module) -> nn.Module:
@@ -185,7 +189,7 @@ def _fused_norm(norm: nn.Module) -> nn.Module:
     if len(inspect.signature(norm.forward).parameters) != 1:
         return norm
     x = _random(1, 2, len(weight)) * epsilon**0.5
-    kinds = (RmsNorm(weight + offset, epsilon) for offset in (0, 1))
+    kinds = (Norm(weight + offset, epsilon) for offset in (0, 1))
     return next((each for each in kinds if _agree(each(x), norm(x))), norm)
 
 

@@ -67,6 +67,8 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
         return torch.float32
     # An office with one layer would not win back the time that it takes to run all the others.
     int8 = depth > 1 and allows_integers(base, device, torch.int8)
+    # Without VNNI, an office's known answer would be near the error at which it is refused.
+    int8 = int8 and (depth == len(base.layers) or wide.has_vnni())
     told = kept_catalogue(base.folder, depth)  # if it lacks the layers above its own
     if int8 and (told.int8 if told else probe.spares_predictions(torch.int8)):
         return torch.int8

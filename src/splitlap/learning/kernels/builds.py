@@ -49,7 +49,7 @@ KERNELS = {
     "team": Kernel(("-fopenmp",), [()]),
     "wide": Kernel(
         ("-fopenmp", "-mf16c"),
-        _defining("-DBYTES", [VNNI, WINOGRAD]) + _defining("-UBYTES", EVERY),
+        _defining("-DBYTES", EVERY) + _defining("-UBYTES", EVERY),
     ),
 }
 

@@ -26,12 +26,6 @@ typedef struct {
     _Atomic int lacks_memory;
 } Attention;
 
-INLINE ints lane_numbers(void) {
-    ints numbers;
-    UNROLLED(lane, LANES) numbers[lane] = lane;
-    return numbers;
-}
-
 // A cell is the 32 bits that one lane multiplies: PACKED neighbours along the summed axis.
 // `along` makes cells of neighbours in a row, and `across` of those in a column.
 #ifdef HALVED

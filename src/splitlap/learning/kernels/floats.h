@@ -6,6 +6,12 @@ typedef float floats __attribute__((vector_size(4 * LANES), aligned(4)));
 
 #define LOG2_E 1.44269504f
 
+INLINE ints lane_numbers(void) {
+    ints numbers = {0};
+    UNROLLED(lane, LANES) numbers[lane] = lane;
+    return numbers;
+}
+
 INLINE floats all(float x) { return WIDE(set1_ps)(x); }
 INLINE floats choose(ints which, floats yes, floats no) {
     return (floats)((which & (ints)yes) | (~which & (ints)no));

@@ -1,4 +1,4 @@
-// Rotary positions and RMS norms, forward and backward, each in one sweep through memory.
+// Rotary positions and norms, forward and backward, each in one sweep through memory.
 // torch takes from five to nine.
 
 #include "team.h"
@@ -35,9 +35,10 @@ static void rotate_positions(const void *problem, long first, long last) {
 
 void rotate(const Rotation *r) { r->each(rotate_positions, r, r->sequences * r->length); }
 
-// y = gain x / rms(x). With d_y, it is instead the gradient of x.
+// y = gain x / rms(x). With a bias, x is first centred, and the bias is added.
+// With d_y, y is instead the gradient of x.
 typedef struct {
-    const float *x, *gain, *d_y;
+    const float *x, *gain, *bias, *d_y;
     float *y;
     long rows, width;
     Each *each;
@@ -46,22 +47,29 @@ typedef struct {
 
 static void normalise_rows(const void *problem, long first, long last) {
     const Norm *n = problem;
-    const float *x = n->x, *gain = n->gain, *d_y = n->d_y, epsilon = n->epsilon;
+    const float *x = n->x, *gain = n->gain, *bias = n->bias, *d_y = n->d_y, epsilon = n->epsilon;
     float *y = n->y;
     for (long width = n->width, at = first * width; at < last * width; at += width) {
-        float squares = 0, along = 0;
+        float mean = 0, squares = 0, along = 0, total = 0;
+        if (bias) {
+#pragma omp simd reduction(+ : mean)
+            for (long i = 0; i < width; i++) mean += x[at + i];
+            mean /= width;
+        }
 #pragma omp simd reduction(+ : squares)
-        for (long i = 0; i < width; i++) squares += x[at + i] * x[at + i];
+        for (long i = 0; i < width; i++) squares += (x[at + i] - mean) * (x[at + i] - mean);
         float scale = 1 / __builtin_sqrtf(squares / width + epsilon);
         if (!d_y) {
-            for (long i = 0; i < width; i++) y[at + i] = x[at + i] * scale * gain[i];
+            for (long i = 0; i < width; i++)
+                y[at + i] = (x[at + i] - mean) * scale * gain[i] + (bias ? bias[i] : 0);
             continue;
         }
-#pragma omp simd reduction(+ : along)
-        for (long i = 0; i < width; i++) along += x[at + i] * gain[i] * d_y[at + i];
-        along *= scale * scale / width;
+#pragma omp simd reduction(+ : along, total)
         for (long i = 0; i < width; i++)
-            y[at + i] = (gain[i] * d_y[at + i] - along * x[at + i]) * scale;
+            along += (x[at + i] - mean) * gain[i] * d_y[at + i], total += gain[i] * d_y[at + i];
+        along *= scale * scale / width, total = bias ? total / width : 0;
+        for (long i = 0; i < width; i++)
+            y[at + i] = (gain[i] * d_y[at + i] - total - along * (x[at + i] - mean)) * scale;
     }
 }
 

@@ -21,7 +21,7 @@ class _Rotation(ctypes.Structure):
 
 
 class _Norm(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 4), ("sizes", c_long * 3), ("epsilon", c_float))
+    _fields_ = (("buffers", c_void_p * 5), ("sizes", c_long * 3), ("epsilon", c_float))
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
@@ -60,25 +60,27 @@ class Rotate(torch.autograd.Function):
         return _rotated(d_y, ctx.cos, ctx.sin, True), None, None
 
 
-def _normalised(x: Tensor, gain: Tensor, epsilon: float, d_y: Tensor | None) -> Tensor:
+def _normalised(
+    x: Tensor, gain: Tensor, bias: Tensor | None, epsilon: float, d_y: Tensor | None
+) -> Tensor:
     assert gain.shape == x.shape[-1:] and x.dtype == gain.dtype == torch.float32
     x, y = x.contiguous(), empty(*x.shape)
     sizes = x.shape[:-1].numel(), len(gain), team.each()
-    library().normalise(ctypes.byref(_Norm(addresses(x, gain, d_y, y), sizes, epsilon)))
+    library().normalise(ctypes.byref(_Norm(addresses(x, gain, bias, d_y, y), sizes, epsilon)))
     return y
 
 
 class Normalise(torch.autograd.Function):
     @staticmethod
-    def forward(ctx: Any, x: Tensor, gain: Tensor, epsilon: float) -> Tensor:
-        ctx.gain, ctx.epsilon = gain, epsilon
+    def forward(ctx: Any, x: Tensor, gain: Tensor, bias: Tensor | None, epsilon: float) -> Tensor:
+        ctx.norm = gain, bias, epsilon
         ctx.save_for_backward(x)
-        return _normalised(x, gain, epsilon, None)
+        return _normalised(x, gain, bias, epsilon, None)
 
     @staticmethod
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
-        (x,) = ctx.saved_tensors
-        return _normalised(x, ctx.gain, ctx.epsilon, d_y.contiguous()), None, None
+        (x,), (gain, bias, epsilon) = ctx.saved_tensors, ctx.norm
+        return _normalised(x, gain, bias, epsilon, d_y.contiguous()), None, None, None
 
 
 rotate: Callable[..., Tensor] = Rotate.apply

@@ -1,12 +1,12 @@
 // A frozen linear layer in int16 with its LoRA pair in fp32, for AVX2 and AVX-512, on many cores.
-// With -DBYTES it is in int8, for VNNI. wide.py lays the weight out and checks the sizes.
+// With -DBYTES it is in int8. wide.py lays the weight out and checks the sizes.
 //
 // No int32 sum can overflow: each is over one chunk, in which rows and columns of int16 are no
 // longer than LONGEST. So the sums are exact, and no result depends on the number of threads.
 
 #include <omp.h>
 
-#include "floats.h"
+#include "bytes.h"
 
 enum { ROWS = LANES / 2 };
 
@@ -15,11 +15,14 @@ enum { ROWS = LANES / 2 };
 #ifdef BYTES
 enum { DEEP = 64, LARGEST = 127, ZERO = 128 };
 #undef WINOGRAD
+#ifndef __AVX512VNNI__
+#define GROUPED
+#endif
 #else
 enum { DEEP = 32, LARGEST = 16383, ZERO = 0, LONGEST = 46000 };
 #endif
 enum { SIDE = 32, BAND = 8, CELLS = 16, DEEPEST = 32, CHUNK = DEEP * DEEPEST };
-enum { VECTORS = SIDE / LANES, LINE = 64 };
+enum { VECTORS = SIDE / LANES, MIXED = DEEP / LANES, LINE = 64 };
 enum { PANELS = 2, BANDS = 64, FEWEST_BANDS = 8 };  // a task's outputs in SIDEs, and its tokens
 
 // A cell is the 32 bits that one lane multiplies: two or four neighbours along the summed axis.
@@ -69,7 +72,9 @@ static long parts(long whole, long part) { return (whole + part - 1) / part; }
 #define LOAD(cells) STEP("vmovaps %1", "m"(cells))
 #define ADD(a, b) STEP("vpaddw %2, %1", "v"(a), "v"(b))
 INLINE words multiply_add(words sum, words a, words b) {
-#ifdef BYTES
+#ifdef GROUPED
+    __asm__ volatile("vpaddw %1, %0, %0" : "+v"(sum) : "v"(STEP("vpmaddubsw %2, %1", "v"(a), "v"(b))));
+#elif defined(BYTES)
     __asm__ volatile("vpdpbusd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
 #elif defined(__AVX512VNNI__)
     __asm__ volatile("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
@@ -78,6 +83,13 @@ INLINE words multiply_add(words sum, words a, words b) {
 #endif
     return sum;
 }
+
+// Without VNNI, products of bytes add up in int16, over a group: one half of each of GROUP cells.
+// Nothing overflows, since no group of a token or of the weight is longer than these limits, and
+// no two neighbours in the weight add up to more than LARGEST_PAIR.
+enum { GROUP = SIDE / 4, LONGEST_OF_TOKEN = 190, LONGEST_OF_WEIGHT = 172, LARGEST_PAIR = 128 };
+enum { ROUNDING = 2 };  // the most that it adds to a group's length
+#define LEAST_PEAK 4.7f  // of a weight's row, over its RMS, so that few pairs across rows are too large
 
 // Winograd's inner product: a0 b0 + a1 b1 = (a0 + b1)(a1 + b0) - a0 a1 - b0 b1, and the excess
 // terms belong to a row or a column alone. It trades a multiplication for two additions, which a
@@ -104,50 +116,47 @@ INLINE void multiply(words sums[ROWS][2], const Strip *a, int row, const Tile *b
 }
 
 #ifdef BYTES
-INLINE float flip(int i) { return __builtin_parity(i & i >> 1 & 0x15) ? -1 : 1; }
-
-// A Hadamard transform of DEEP values, which spreads an outlier over them all. The signs on either
-// side of it spread their mean too, which it would otherwise gather in the first.
-INLINE void mix(floats to[4], const floats from[4]) {
-    const ints lanes = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-    floats x[4], flips;
-    UNROLLED(lane, LANES) flips[lane] = flip(lane);
-    UNROLLED(v, 4) x[v] = from[v] * (flips * flip(v * LANES));
-    floats a = x[0] + x[1], b = x[0] - x[1], c = x[2] + x[3], d = x[2] - x[3];
-    to[0] = a + c, to[1] = b + d, to[2] = a - c, to[3] = b - d;
-    UNROLLED(round, 4) {
-        floats signs = __builtin_convertvector(1 - 2 * (lanes >> round & 1), floats);
-        UNROLLED(v, 4) to[v] = to[v] * signs + __builtin_shuffle(to[v], lanes ^ 1 << round);
-    }
-    UNROLLED(v, 4) to[v] *= flips * flip(v * LANES);
+// The least peak for which no group among these SIDE values is longer than `longest`, squared.
+INLINE floats peak_for_groups(const floats x[VECTORS], float longest) {
+    floats squares = {0};
+#ifdef GROUPED
+    UNROLLED(v, VECTORS) squares += x[v] * x[v];
+    UNROLLED(round, LANE_BITS) if (round != 1) squares += swapped(squares, 1 << round);
+#endif
+    return squares * (LARGEST * LARGEST / ((longest - ROUNDING) * (longest - ROUNDING)));
 }
 
 // Mixes and rounds one chunk of one token. Its unit is NaN if any value is not finite.
 static void count(const Product *p, long from, Strip *strips, Scale *scale, int row,
                   const floats *x, long depth) {
     const floats *lengths = (floats *)(p->lengths + from), *units = (floats *)(p->units + from);
-    floats mixed[DEEPEST][4];
-    bits top = {0};  // as integers, among which a NaN is the largest
+    floats mixed[DEEPEST][MIXED], top = {0};
     for (long k = 0; k < depth; k++) {
-        floats each[4];
-        UNROLLED(v, 4) each[v] = x[4 * k + v];
-        if (p->backward) UNROLLED(v, 4) each[v] *= lengths[4 * k + v];
-        mix(each, each);
-        if (p->backward) UNROLLED(v, 4) each[v] *= units[4 * k + v];
-        UNROLLED(v, 4) mixed[k][v] = each[v];
-        UNROLLED(v, 4) top = _mm512_max_epi32(top, (bits)((ints)each[v] & INT32_MAX));
+        floats each[MIXED];
+        UNROLLED(v, MIXED) each[v] = x[MIXED * k + v];
+        if (p->backward) UNROLLED(v, MIXED) each[v] *= lengths[MIXED * k + v];
+        mix(each);
+        if (p->backward) UNROLLED(v, MIXED) each[v] *= units[MIXED * k + v];
+        UNROLLED(v, MIXED) top = larger(top, mixed[k][v] = each[v]);
     }
-    float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(top)))[0];
-    float gain = LARGEST / (peak + 1e-20f) + 0 * peak;
-    for (long k = 0; k < depth; k++) UNROLLED(v, 4)
-        ((__m128i *)strips[k].at[row])[v] =
-            _mm512_cvtepi32_epi8(_mm512_cvtps_epi32(mixed[k][v] * gain + (float)ZERO));
+    float peak = peak_of(top), gain = LARGEST / (peak + 1e-20f) + 0 * peak;
+#ifdef GROUPED
+    top = all(LARGEST * LARGEST);
+    for (long k = 0; k < depth * MIXED; k += VECTORS) {
+        floats each[VECTORS];
+        UNROLLED(v, VECTORS) each[v] = ((floats *)mixed)[k + v] * gain;
+        top = larger(top, peak_for_groups(each, LONGEST_OF_TOKEN));
+    }
+    gain *= LARGEST / root(peak_of(top));
+#endif
+    for (long k = 0; k < depth; k++) UNROLLED(v, MIXED)
+        ((bytes *)strips[k].at[row])[v] = to_bytes(mixed[k][v] * gain) ^ (int8_t)ZERO;
     scale->unit[row] = 1 / gain;
     scale->excess[row] = 0;
 }
 
 INLINE floats counts_of(const uint32_t *cells, int vector) {
-    return _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(((__m128i *)cells)[vector])) - (float)ZERO;
+    return from_bytes(((bytes *)cells)[vector] ^ (int8_t)ZERO);
 }
 #else
 static uint32_t excess_of_row(const Strip *strips, long depth, int row) {
@@ -180,7 +189,7 @@ static void count(const Product *p, long from, Strip *strips, Scale *scale, int 
     }
     UNROLLED(v, VECTORS - 1) squares[0] += squares[v + 1];
     UNROLLED(lane, LANES) total += squares[0][lane];
-    if (!(total <= (float)LONGEST * LONGEST)) gain *= LONGEST / _mm_sqrt_ss(_mm_set_ss(total))[0];
+    if (!(total <= (float)LONGEST * LONGEST)) gain *= LONGEST / root(total);
     for (long k = 0; k < depth; k++) UNROLLED(v, VECTORS)
         ((halves *)strips[k].at[row])[v] =
             __builtin_convertvector((ints)WIDE(cvtps_epi32)(x[k * VECTORS + v] * gain), halves);
@@ -193,8 +202,14 @@ INLINE floats counts_of(const uint32_t *cells, int vector) {
 }
 #endif
 
-#ifdef BYTES
+#ifdef GROUPED
 // Swaps inputs and outputs of half a tile, which is 8 by 8 squares of 4 by 4 weights.
+static void transpose(void *to, const void *from) {
+    const __m128i within = _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+    UNROLLED(i, 8) UNROLLED(j, 8)
+        ((__m128i *)to)[8 * j + i] = _mm_shuffle_epi8(((__m128i *)from)[8 * i + j], within);
+}
+#elif defined(BYTES)
 static void transpose(void *to, const void *from) {
     const bits *source = from, within = _mm512_broadcast_i32x4(
         _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15));
@@ -237,8 +252,7 @@ INLINE long slope_index(const Product *p, long token, unsigned long column) {
 INLINE void keep_slope(const Product *p, int which, long index, floats slope) {
 #ifdef BYTES
     if (!p->slopes[1]) {
-        bits levels = _mm512_cvtps_epi32(slope * SLOPE_LEVELS);
-        ((__m128i *)p->slopes[0])[index] = _mm512_cvtsepi32_epi8(levels);
+        ((bytes *)p->slopes[0])[index] = to_bytes(slope * SLOPE_LEVELS);
         return;
     }
 #endif
@@ -248,10 +262,7 @@ INLINE void keep_slope(const Product *p, int which, long index, floats slope) {
 
 INLINE floats kept_slope(const Product *p, int which, long index) {
 #ifdef BYTES
-    if (!p->slopes[1]) {
-        bits levels = _mm512_cvtepi8_epi32(((__m128i *)p->slopes[0])[index]);
-        return _mm512_cvtepi32_ps(levels) * (1 / SLOPE_LEVELS);
-    }
+    if (!p->slopes[1]) return from_bytes(((bytes *)p->slopes[0])[index]) * (1 / SLOPE_LEVELS);
 #endif
     return WIDE(cvtph_ps)(((half_bits *)p->slopes[which])[index]);
 }
@@ -313,6 +324,7 @@ typedef struct {
     const Tile *tiles;
     Tile turned[DEEPEST];
     words excess[VECTORS];
+    words starts[DEEPEST * CELLS / GROUP][VECTORS];  // if GROUPED: each group's excess, negated
     floats sums[BANDS][BAND][VECTORS];
 } Panel;
 
@@ -334,8 +346,16 @@ static void prepare_panel(const Product *p, Panel *panel, long index, long from,
         const Tile *b = panel->tiles + k;
         UNROLLED(i, PAIRED) UNROLLED(v, VECTORS)
             excess[v] = multiply_add(excess[v], b->at[3 * i][v], b->at[3 * i + 1][v]);
+#ifdef GROUPED
+        UNROLLED(group, SQUARES) UNROLLED(v, VECTORS) {
+            words sum = {0};
+            UNROLLED(i, GROUP) sum = multiply_add(sum, zeros, b->at[group * GROUP + i][v]);
+            panel->starts[SQUARES * k + group][v] = (words)WIDE(sub_epi16)((bits){0}, (bits)sum);
+        }
+#else
         if (ZERO) UNROLLED(i, CELLS) UNROLLED(v, VECTORS)
             excess[v] = multiply_add(excess[v], zeros, b->at[i][v]);
+#endif
     }
     UNROLLED(v, VECTORS) panel->excess[v] = excess[v];
 }
@@ -345,14 +365,29 @@ typedef struct { const char *tiles, *strips; long square_step; } Ahead;
 
 // Neither inlined nor unrolled, or gcc shuffles the sums between registers.
 __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const Strip *a, int row,
-                                                     const Tile *b, int vector, long depth,
+                                                     const Panel *panel, int vector, long depth,
                                                      const Ahead *ahead) {
     words sums[ROWS][2] = {0};
+    const Tile *b = panel->tiles;
+#ifdef GROUPED
+    EACH whole[r][v] = sums[r][v];
+#endif
     const char *tiles = ahead->tiles, *strips = ahead->strips;
     long step = ahead->square_step, half = SQUARES == 2 ? step : SQUARE / 2;
     for (long k = 0; k < depth; k++, tiles += SQUARES * step, strips += sizeof(Strip)) {
         UNROLLED(i, 2) __builtin_prefetch(tiles + i * half, 0, 2);
         UNROLLED(i, sizeof(Strip) / PANELS / LINE) __builtin_prefetch(strips + i * LINE, 0, 2);
+#ifdef GROUPED
+        ROLLED for (long group = 0; group < SQUARES; group++) {
+            EACH sums[r][v] = panel->starts[SQUARES * k + group][vector + v];
+            const Strip *cells = (Strip *)&a[k].at[row][group * GROUP];
+            const Tile *half = (Tile *)&b[k].at[group * GROUP][vector];
+            UNROLLED(i, GROUP) multiply(sums, cells, 0, half, 0, i, 0);
+            EACH ((volatile words *)whole[r])[v] +=
+                (words)WIDE(madd_epi16)((bits)sums[r][v], WIDE(set1_epi16)(1));
+        }
+    }
+#else
         ROLLED for (long i = 0; i < 3 * PAIRED; i += 3) {
             multiply(sums, a + k, row, b + k, vector, i, 1);
             multiply(sums, a + k, row, b + k, vector, i + 2, 0);
@@ -361,6 +396,7 @@ __attribute__((noinline)) static void multiply_chunk(words whole[ROWS][2], const
             multiply(sums, a + k, row, b + k, vector, i, 0);
     }
     EACH whole[r][v] = sums[r][v];
+#endif
 }
 
 INLINE void multiply_band(const Product *p, Panel *panel, long index, long band, long chunk,
@@ -373,9 +409,14 @@ INLINE void multiply_band(const Product *p, Panel *panel, long index, long band,
         __builtin_prefetch(p->y + at, 1, 2);
         if (p->d_factor) __builtin_prefetch(p->d_factor + at, 1, 2);
     }
+    if (last && p->backward && !row && !vector) UNROLLED(which, 2) if (p->slopes[which]) {
+        long size = ZERO && !p->slopes[1] ? 1 : 2, at = slope_index(p, token, column) * LANES;
+        for (long i = 0; i < BAND * SIDE * size; i += LINE)
+            __builtin_prefetch((char *)p->slopes[which] + at * size + i, 0, 2);
+    }
 
     words whole[ROWS][2];
-    multiply_chunk(whole, p->strips + band * depth + from, row, panel->tiles, vector,
+    multiply_chunk(whole, p->strips + band * depth + from, row, panel, vector,
                    least(DEEPEST, depth - from), ahead);
     const Scale *scale = p->scales + band * chunks + chunk;
     floats(*kept)[VECTORS] = panel->sums[band % BANDS] + row;
@@ -398,16 +439,16 @@ INLINE void put(const Product *p, long token, long column, floats sum) {
 static void finish_band(const Product *given, Panel *panels, Task task, long band) {
     const Product own = *given, *p = &own;  // which no store can change
 #ifdef BYTES
-    const floats *units = (floats *)p->units + 2 * task.first;
-    const floats *lengths = (floats *)p->lengths + 2 * task.first;
+    const floats *units = (floats *)p->units + VECTORS * task.first;
+    const floats *lengths = (floats *)p->lengths + VECTORS * task.first;
     const float unit = 1;
     for (int r = 0; r < BAND; r++) {
-        floats each[4];
-        UNROLLED(v, 4) each[v] = panels[v / 2].sums[band % BANDS][r][v % 2];
-        if (!p->backward) UNROLLED(v, 4) each[v] *= units[v];
-        mix(each, each);
-        if (!p->backward) UNROLLED(v, 4) each[v] *= lengths[v];
-        UNROLLED(v, 4) panels[v / 2].sums[band % BANDS][r][v % 2] = each[v];
+        floats each[MIXED];
+        UNROLLED(v, MIXED) each[v] = panels[v / VECTORS].sums[band % BANDS][r][v % VECTORS];
+        if (!p->backward) UNROLLED(v, MIXED) each[v] *= units[v];
+        mix(each);
+        if (!p->backward) UNROLLED(v, MIXED) each[v] *= lengths[v];
+        UNROLLED(v, MIXED) panels[v / VECTORS].sums[band % BANDS][r][v % VECTORS] = each[v];
     }
 #else
     const float unit = *p->units;
@@ -499,10 +540,10 @@ static void learn(const Product *p, int is_up, long k) {
     else correlate(p, p->kept_strips, p->kept_scales, p->low, p->outputs, k, sums);
     for (long j = 0; j < p->rank; j++) {
 #ifdef BYTES
-        if (is_up) UNROLLED(v, 4) sums[j][v] /= ((floats *)p->units)[4 * k + v];
-        mix(sums[j], sums[j]);
-        UNROLLED(v, 4) sums[j][v] *= 1.0f / DEEP;
-        if (is_up) UNROLLED(v, 4) sums[j][v] /= ((floats *)p->lengths)[4 * k + v];
+        if (is_up) UNROLLED(v, MIXED) sums[j][v] /= ((floats *)p->units)[MIXED * k + v];
+        mix(sums[j]);
+        UNROLLED(v, MIXED) sums[j][v] *= 1.0f / DEEP;
+        if (is_up) UNROLLED(v, MIXED) sums[j][v] /= ((floats *)p->lengths)[MIXED * k + v];
 #endif
         float *to = is_up ? p->d_up + k * DEEP * p->rank + j : p->d_down + j * p->outputs + k * DEEP;
         for (long i = 0; i < DEEP; i++) to[is_up ? i * p->rank : i] = ((float *)sums[j])[i];
@@ -550,10 +591,32 @@ void project(const Product *p) {
 enum { FP32, FP16, BF16 };
 
 INLINE floats stored(const void *weight, long kind, long at) {
-    if (kind == FP32) return _mm512_loadu_ps((float *)weight + at);
-    __m256i narrow = _mm256_loadu_si256((__m256i *)((int16_t *)weight + at));
-    if (kind == FP16) return _mm512_cvtph_ps(narrow);
-    return (floats)((words)_mm512_cvtepu16_epi32(narrow) << 16);
+    if (kind == FP32) return *(floats *)((float *)weight + at);
+    half_bits narrow;
+    __builtin_memcpy(&narrow, (int16_t *)weight + at, sizeof(narrow));
+    if (kind == FP16) return WIDE(cvtph_ps)(narrow);
+    return (floats)((words)WIDE(cvtepu16_epi32)(narrow) << 16);
+}
+
+INLINE void shorten(floats *counts, floats length, float longest) {
+    floats share = fewest(all(1), longest / length);
+    *counts = WIDE(cvtepi32_ps)(WIDE(cvttps_epi32)(*counts * share));
+}
+
+// A row's unit keeps its own pairs and groups within their limits. Going backward they lie across
+// SIDE rows, and the few that pass a limit there are shortened.
+INLINE void limit_across(floats counts[SIDE]) {
+    for (int r = 0; r < SIDE; r += 2) {
+        floats sum = larger(all(0), counts[r] + counts[r + 1]);
+        if (any(sum > (float)LARGEST_PAIR)) UNROLLED(i, 2) shorten(counts + r + i, sum, LARGEST_PAIR);
+    }
+    for (floats *half = counts; half <= counts + 2; half += 2) {
+        floats squares = {0};
+        UNROLLED(cell, GROUP) UNROLLED(i, 2) squares += half[4 * cell + i] * half[4 * cell + i];
+        if (!any(squares > (float)LONGEST_OF_WEIGHT * LONGEST_OF_WEIGHT)) continue;
+        UNROLLED(cell, GROUP) UNROLLED(i, 2)
+            shorten(half + 4 * cell + i, WIDE(sqrt_ps)(squares), LONGEST_OF_WEIGHT);
+    }
 }
 
 // Lays out the DEEP outputs from `top` on. Their rows are first made about equally long, or mixing
@@ -563,18 +626,18 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
     long across = inputs / LANES;
     float total = 1e-30f;
     for (long r = 0; r < DEEP; r++) {
-        floats squares = {0}, each[4];
-        for (long k = 0; k < across; k += 4) {
-            UNROLLED(v, 4) each[v] = stored(weight, kind, (top + r) * inputs + (k + v) * LANES);
-            mix(each, each);
-            UNROLLED(v, 4) rows[k + v][r] = each[v], squares += each[v] * each[v];
+        floats squares = {0}, each[MIXED];
+        for (long k = 0; k < across; k += MIXED) {
+            UNROLLED(v, MIXED) each[v] = stored(weight, kind, (top + r) * inputs + (k + v) * LANES);
+            mix(each);
+            UNROLLED(v, MIXED) rows[k + v][r] = each[v], squares += each[v] * each[v];
         }
-        total += lengths[top + r] = _mm512_reduce_add_ps(squares);
+        total += lengths[top + r] = sum_of(squares);
     }
     float gains[DEEP];
-    bits peaks[DEEP] = {0};
+    floats peaks[DEEP] = {0};
     for (long r = 0; r < DEEP; r++) {
-        float length = _mm_sqrt_ss(_mm_set_ss(DEEP * lengths[top + r] / total))[0];
+        float length = root(DEEP * lengths[top + r] / total);
         lengths[top + r] = length > 0.5f ? length : 0.5f;
         gains[r] = flip(r) / (lengths[top + r] * DEEP * DEEP);
     }
@@ -586,19 +649,35 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
                 floats a = column[r], b = column[r + gap];
                 column[r] = a + b, column[r + gap] = a - b;
             }
-        for (long r = 0; r < DEEP; r++)
-            peaks[r] = _mm512_max_epi32(peaks[r], (bits)((ints)column[r] & INT32_MAX));
+        for (long r = 0; r < DEEP; r++) peaks[r] = larger(peaks[r], column[r]);
     }
     for (long r = 0; r < DEEP; r++) {
-        float peak = ((floats)_mm512_set1_epi32(_mm512_reduce_max_epi32(peaks[r])))[0];
-        units[top + r] = (peak + 1e-15f) / LARGEST, gains[r] = flip(r) / units[top + r];
-    }
-    for (long k = 0; k < across; k++)
-        for (long r = 0; r < DEEP; r++) {
-            __v4si cells = (__v4si)_mm512_cvtepi32_epi8(_mm512_cvtps_epi32(rows[k][r] * gains[r]));
-            uint32_t(*to)[SIDE] = (void *)(tiles + (top + r) / SIDE * (inputs / DEEP));
-            UNROLLED(i, 4) to[4 * k + i][r % SIDE] = cells[i];
+#ifdef GROUPED
+        floats pairs = {0}, groups = {0}, squares = {0}, each[VECTORS];
+        for (long k = 0; k < across; k += VECTORS) {
+            UNROLLED(v, VECTORS) each[v] = rows[k + v][r];
+            UNROLLED(v, VECTORS) pairs = larger(pairs, each[v] + swapped(each[v], 1));
+            UNROLLED(v, VECTORS) squares += each[v] * each[v];
+            groups = larger(groups, peak_for_groups(each, LONGEST_OF_WEIGHT));
         }
+        peaks[r] = larger(peaks[r], all(LEAST_PEAK * root(sum_of(squares) / inputs)));
+        peaks[r] = larger(larger(peaks[r], pairs), WIDE(sqrt_ps)(groups));
+#endif
+        units[top + r] = (peak_of(peaks[r]) + 1e-15f) / LARGEST, gains[r] = flip(r) / units[top + r];
+    }
+    for (long k = 0; k < across; k++) {
+        floats *counts = rows[k];
+        for (long r = 0; r < DEEP; r++)
+            counts[r] = WIDE(cvtepi32_ps)(WIDE(cvtps_epi32)(counts[r] * gains[r]));
+#ifdef GROUPED
+        UNROLLED(i, SQUARES) limit_across(counts + i * SIDE);
+#endif
+        for (long r = 0; r < DEEP; r++) {
+            union { bytes all; uint32_t at[LANES / 4]; } cells = {to_bytes(counts[r])};
+            uint32_t(*to)[SIDE] = (void *)(tiles + (top + r) / SIDE * (inputs / DEEP));
+            UNROLLED(i, LANES / 4) to[LANES / 4 * k + i][r % SIDE] = cells.at[i];
+        }
+    }
 }
 
 // Rounds a weight [outputs, inputs] of that `kind`. Each thread has DEEP rows of scratch.

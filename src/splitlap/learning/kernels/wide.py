@@ -1,4 +1,4 @@
-"""Calls wide.c from autograd. It is optional: it needs a C compiler and AVX2, or VNNI for int8."""
+"""Calls wide.c from autograd. It is optional: it needs a C compiler and AVX2."""
 
 import ctypes
 import math
@@ -28,8 +28,6 @@ GELU = (1.5950158, 0.0740113, -0.000703034)  # a fit, to within 3e-5
 
 
 def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
-    if dtype == torch.int8 and not set(VNNI) <= set(flags):
-        return None
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
     kernels = team.threaded("wide", products, *flags)
     if kernels and dtype == torch.int8:
@@ -42,6 +40,11 @@ def library(dtype: torch.dtype) -> Any:
     """The kernels, or None where they cannot run."""
     builds = instruction_sets()
     return built(builds[-1], dtype) if builds else None
+
+
+def has_vnni() -> bool:
+    """Without it, int8 has 1.4 times the error, since its sums must fit int16."""
+    return VNNI in instruction_sets()
 
 
 def suits(shapes: Iterable[tuple[int, int]], dtype: torch.dtype) -> bool:
