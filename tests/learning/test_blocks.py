@@ -237,7 +237,7 @@ def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
 @pytest.mark.parametrize("cut", [1, 2])
 def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, monkeypatch):
     if wide.library(dtype) is None:
-        pytest.skip("needs a C compiler and AVX2, or VNNI for int8")
+        pytest.skip("needs a C compiler and AVX2")
     monkeypatch.setattr(
         "splitlap.learning.precision.LARGEST_DIVERGENCE", 1 if dtype == torch.int8 else -1
     )
@@ -249,7 +249,8 @@ def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, m
     )
     job = job_for(tmp_path, length=37, precision="auto", client_layers=cut)
     blocks = ClientBlock(tmp_path, job), ServerBlock(tmp_path, job)
-    assert (blocks[0].dtype, blocks[1].dtype) == (torch.int16 if cut == 1 else dtype, dtype)
+    at_office = dtype if cut > 1 and wide.has_vnni() else torch.int16
+    assert (blocks[0].dtype, blocks[1].dtype) == (at_office, dtype)
     inputs = *moved_weights(tmp_path, job), *random_batch(0, length=37)
     results = trip(*blocks, *inputs), Unsplit(tmp_path, job).loss_and_gradients(*inputs)
     learnt = Learnt(blocks[0].layout, job)

@@ -91,7 +91,7 @@ def test_no_sum_overflows_where_the_tokens_are_the_weights_own_rows_and_columns(
     weight = torch.randn(256, rank) @ torch.randn(rank, 256)
     outputs, d_x, _, _ = projected(dtype, (weight, 0 * down, up), weight, bias, weight.T)
     for got, true in (outputs - bias, weight @ weight.T), (d_x, weight.T @ weight):
-        assert (got - true).abs().max() < 0.06 * true.max()  # one overflow is 0.125 or more
+        assert (got - true).abs().max() < 2 * TOLERANCES[dtype] * true.max()
 
 
 @pytest.mark.usefixtures("wide_build")

@@ -173,6 +173,7 @@ def test_the_servers_run_the_int8_probe_for_an_office(serve, tmp_path, monkeypat
     job = job_for(model, client_layers=2, precision="auto", lora_rank=16)
     if not precision.allows_integers(Base(model, job), torch.device("cpu"), torch.int8):
         pytest.skip("needs the int8 kernel")
+    monkeypatch.setattr(precision.wide, "has_vnni", lambda: True)
     monkeypatch.setattr(precision, "NARROWEST_FOR_16_BITS", 64)
     monkeypatch.setattr(precision, "LARGEST_DIVERGENCE", allowed)
     assert {ClientBlock(each, job).dtype for each in (model, serve(model).fetch(2))} == {dtype}

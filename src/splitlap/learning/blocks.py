@@ -178,12 +178,10 @@ class ServerBlock:
         """
         graph = graph or self.trace(weights, activations)
         gradients = self.refresh(graph.outputs.detach(), gradients, mask, expected_sent)
-        flat, returned = graph.backward(gradients, need_weights)
+        flat, returned = graph.backward(gradients, need_weights, len(weights))
         assert returned is not None
         if witness and flat is not None:
             witness(flat)
-        if flat is not None and len(flat) < len(weights):
-            flat = torch.constant_pad_nd(flat, (len(weights) - len(flat), 0))
         return flat, returned
 
     @torch.no_grad()

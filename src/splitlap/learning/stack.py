@@ -19,6 +19,7 @@ from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
+from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
 from splitlap.learning.rounding import rounded
@@ -92,14 +93,25 @@ class Graph:
     leaves: list[Tensor]
     nbytes: int
 
-    def backward(self, gradient: Tensor, need_weights: bool) -> tuple[Tensor | None, Tensor | None]:
-        """The flat gradient of the weights, and the gradient of the inputs if they want one."""
+    def backward(
+        self, gradient: Tensor, need_weights: bool, size: int = 0
+    ) -> tuple[Tensor | None, Tensor | None]:
+        """The flat gradient of the weights, and the gradient of the inputs if they want one.
+
+        Zeros come first in the flat one, as many as make it that `size`.
+        """
         leaves = self.leaves if need_weights else []
         inputs = [self.inputs] if self.inputs.requires_grad else []
         wanted = [leaf for leaf in leaves if leaf.requires_grad]
         found = iter(torch.autograd.grad(self.outputs, wanted + inputs, gradient))
         parts = [(next(found) if x.requires_grad else torch.zeros_like(x)).ravel() for x in leaves]
-        return torch.cat(parts).float() if parts else None, next(found, None)
+        if not parts:
+            return None, next(found, None)
+        size = max(size, own := sum(map(len, parts)))
+        flat = empty(size) if gradient.is_cpu else torch.empty(size, device=gradient.device)
+        flat[:-own] = 0
+        torch.cat(parts, out=flat[-own:])
+        return flat, next(found, None)
 
 
 class Stack:

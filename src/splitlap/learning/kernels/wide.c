@@ -89,7 +89,6 @@ INLINE words multiply_add(words sum, words a, words b) {
 // no two neighbours in the weight add up to more than LARGEST_PAIR.
 enum { GROUP = SIDE / 4, LONGEST_OF_TOKEN = 190, LONGEST_OF_WEIGHT = 172, LARGEST_PAIR = 128 };
 enum { ROUNDING = 2 };  // the most that it adds to a group's length
-#define LEAST_PEAK 4.7f  // of a weight's row, over its RMS, so that few pairs across rows are too large
 
 // Winograd's inner product: a0 b0 + a1 b1 = (a0 + b1)(a1 + b0) - a0 a1 - b0 b1, and the excess
 // terms belong to a row or a column alone. It trades a multiplication for two additions, which a
@@ -598,25 +597,33 @@ INLINE floats stored(const void *weight, long kind, long at) {
     return (floats)((words)WIDE(cvtepu16_epi32)(narrow) << 16);
 }
 
-INLINE void shorten(floats *counts, floats length, float longest) {
-    floats share = fewest(all(1), longest / length);
-    *counts = WIDE(cvtepi32_ps)(WIDE(cvttps_epi32)(*counts * share));
+// Returns the square of what it took off.
+INLINE floats shorten(floats *counts, floats length, float longest) {
+    floats before = *counts, shorter = before * fewest(all(1), longest / length);
+    *counts = WIDE(cvtepi32_ps)(WIDE(cvttps_epi32)(shorter));
+    return (before - shorter) * (before - shorter);
 }
 
-// A row's unit keeps its own pairs and groups within their limits. Going backward they lie across
-// SIDE rows, and the few that pass a limit there are shortened.
-INLINE void limit_across(floats counts[SIDE]) {
+// Rounds SIDE rows of some columns. A row's gain keeps its own pairs and groups within their
+// limits. Going backward they lie across rows, so those are shortened. Returns that squared error.
+static float round_rows(floats counts[SIDE], const floats rows[SIDE], const float gains[SIDE]) {
+    floats lost = {0};
+    for (int r = 0; r < SIDE; r++) counts[r] = WIDE(cvtepi32_ps)(WIDE(cvtps_epi32)(rows[r] * gains[r]));
+#ifdef GROUPED
     for (int r = 0; r < SIDE; r += 2) {
         floats sum = larger(all(0), counts[r] + counts[r + 1]);
-        if (any(sum > (float)LARGEST_PAIR)) UNROLLED(i, 2) shorten(counts + r + i, sum, LARGEST_PAIR);
+        if (!any(sum > (float)LARGEST_PAIR)) continue;
+        UNROLLED(i, 2) lost += shorten(counts + r + i, sum, LARGEST_PAIR);
     }
     for (floats *half = counts; half <= counts + 2; half += 2) {
         floats squares = {0};
         UNROLLED(cell, GROUP) UNROLLED(i, 2) squares += half[4 * cell + i] * half[4 * cell + i];
         if (!any(squares > (float)LONGEST_OF_WEIGHT * LONGEST_OF_WEIGHT)) continue;
         UNROLLED(cell, GROUP) UNROLLED(i, 2)
-            shorten(half + 4 * cell + i, WIDE(sqrt_ps)(squares), LONGEST_OF_WEIGHT);
+            lost += shorten(half + 4 * cell + i, WIDE(sqrt_ps)(squares), LONGEST_OF_WEIGHT);
     }
+#endif
+    return sum_of(lost);
 }
 
 // Lays out the DEEP outputs from `top` on. Their rows are first made about equally long, or mixing
@@ -653,30 +660,30 @@ static void lay_out_rows(const void *weight, long kind, Tile *tiles, float *unit
     }
     for (long r = 0; r < DEEP; r++) {
 #ifdef GROUPED
-        floats pairs = {0}, groups = {0}, squares = {0}, each[VECTORS];
+        floats pairs = {0}, groups = {0}, each[VECTORS];
         for (long k = 0; k < across; k += VECTORS) {
             UNROLLED(v, VECTORS) each[v] = rows[k + v][r];
             UNROLLED(v, VECTORS) pairs = larger(pairs, each[v] + swapped(each[v], 1));
-            UNROLLED(v, VECTORS) squares += each[v] * each[v];
             groups = larger(groups, peak_for_groups(each, LONGEST_OF_WEIGHT));
         }
-        peaks[r] = larger(peaks[r], all(LEAST_PEAK * root(sum_of(squares) / inputs)));
         peaks[r] = larger(larger(peaks[r], pairs), WIDE(sqrt_ps)(groups));
 #endif
         units[top + r] = (peak_of(peaks[r]) + 1e-15f) / LARGEST, gains[r] = flip(r) / units[top + r];
     }
-    for (long k = 0; k < across; k++) {
-        floats *counts = rows[k];
-        for (long r = 0; r < DEEP; r++)
-            counts[r] = WIDE(cvtepi32_ps)(WIDE(cvtps_epi32)(counts[r] * gains[r]));
-#ifdef GROUPED
-        UNROLLED(i, SQUARES) limit_across(counts + i * SIDE);
-#endif
-        for (long r = 0; r < DEEP; r++) {
-            union { bytes all; uint32_t at[LANES / 4]; } cells = {to_bytes(counts[r])};
-            uint32_t(*to)[SIDE] = (void *)(tiles + (top + r) / SIDE * (inputs / DEEP));
-            UNROLLED(i, LANES / 4) to[LANES / 4 * k + i][r % SIDE] = cells.at[i];
+    // Where shortening loses more than half of what rounding does, it tries larger units.
+    for (long first = 0; first < DEEP;) {
+        uint32_t(*to)[SIDE] = (void *)(tiles + (top + first) / SIDE * (inputs / DEEP));
+        float lost = 0;
+        for (long k = 0; k < across; k++) {
+            floats counts[SIDE];
+            lost += round_rows(counts, rows[k] + first, gains + first);
+            for (long r = 0; r < SIDE; r++) {
+                union { bytes all; uint32_t at[LANES / 4]; } cells = {to_bytes(counts[r])};
+                UNROLLED(i, LANES / 4) to[LANES / 4 * k + i][r] = cells.at[i];
+            }
         }
+        if (!(lost > SIDE * inputs / 24.0f)) first += SIDE;
+        else for (long r = first; r < first + SIDE; r++) units[top + r] *= 1.1f, gains[r] /= 1.1f;
     }
 }
 
