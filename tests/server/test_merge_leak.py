@@ -72,11 +72,11 @@ class Cooperative:
             self.merger.accumulate(self.learnt.evened(self.client.backward(tape, own)), LENGTH, 1)
         return self.merger.step(batch=64, progress=0) - old
 
-    def scores(self, change):
+    def scores(self, change, of_a):
         """Of each rare token, by the second and by the fourth moment of its trace."""
         public, total = self.client.layout.views(self.weights[0]), 0
         for name, matrix in self.learnt.layout.views(change).items():
-            is_attacked = matrix.any() and (is_a(name) or not self.job.model.learns_a)
+            is_attacked = matrix.any() and is_a(name) == of_a
             if matrix.dim() == 1 or not is_attacked:
                 continue
             inputs = self.inputs[name.removesuffix(".weight").partition(".lora_")[0]]
@@ -91,14 +91,15 @@ class Cooperative:
             total += (both - both.mean(1, True)) / (both.std(1, keepdim=True) + 1e-3 * both[:, :1])
         return total
 
-    def best_attack(self, merged, after=None):
+    def best_attack(self, merged, after=None, of_a=False):
         """The mean percentile of a victim's rare tokens, in merges of `merged` micro-batches."""
         found = []
         for _ in range(VICTIMS):
             if after is not None:
                 self.begin(after)
             ids = self.text(merged)
-            places = self.scores(self.merge(ids)).argsort(1).argsort(1) / (VOCABULARY - COMMON)
+            scores = self.scores(self.merge(ids), of_a)
+            places = scores.argsort(1).argsort(1) / (VOCABULARY - COMMON)
             victim = ids[0, :-1]
             found.append(places[:, victim[victim >= COMMON] - COMMON])
         return float(torch.cat(found, 1).mean(1).max())
@@ -131,9 +132,11 @@ def test_a_jobs_first_merges_show_no_more(model, after):
     assert cooperative.best_attack(cooperative.job.fewest_merged, after) < CHANCE
 
 
-def test_no_step_of_a_shows_them_either(model):
+def test_where_a_learns_neither_its_steps_nor_the_merges_of_b_show_them(model):
     cooperative = Cooperative(*model, 2, a_learns=True)
-    assert cooperative.best_attack(int(cooperative.job.tokens_to_hide(256) / LENGTH) + 1) < CHANCE
+    hidden = int(cooperative.job.tokens_to_hide(256) / LENGTH) + 1
+    assert cooperative.best_attack(cooperative.job.fewest_merged) < CHANCE
+    assert cooperative.best_attack(hidden, of_a=True) < CHANCE
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA under SOAP is hidden")
@@ -149,4 +152,4 @@ def test_the_attack_reads_a_lone_micro_batch_that_is_not_hidden(model, monkeypat
     monkeypatch.setattr(Job, "tokens_to_hide", lambda *_: 1)
     monkeypatch.setattr(Learnt, "evened", Learnt.take)
     monkeypatch.setattr("splitlap.learning.optimizer.levelled", lambda change: change)
-    assert Cooperative(*model, 1 + a_learns, a_learns).best_attack(1) > 0.8
+    assert Cooperative(*model, 1 + a_learns, a_learns).best_attack(1, of_a=a_learns) > 0.8
