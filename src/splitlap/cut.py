@@ -31,8 +31,8 @@ LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late
 LEAST_GAIN = 1.1  # the timings are rough
 OFFICE_DUTY, SERVER_DUTY = 0.8, 0.85  # of their time that they are counted on to compute
 SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
-MEMORY_HEADROOM = 1.18  # phi-1_5's layers took up to 16% more than their estimate
-COPIES_HELD = 24  # by an office, of B's bytes: blocks, gradients and its own steps
+MEMORY_HEADROOM = 1.35  # for the holes that graphs and copies leave in the heap
+COPIES_HELD = 22  # by an office, of B's bytes: blocks, gradients and its own steps
 COPIES_FOR_A, INPUT_BYTES = 4, 2  # more where A learns, and for each input that a graph then keeps
 TOKENS_A_MERGE = 3072  # of all offices: a deep block learns only if it is merged this promptly
 MERGES_A_JOB = 20_000  # a longer job's merges are rarer than that
@@ -228,9 +228,10 @@ class Pace:
         """As many as fit into its memory. 0 if those that the job asks for do not."""
         job, speed, learnt = self.job, office.profile.speed, self.facts.learnt_a_rank
         copies = COPIES_HELD + self.learns_a * COPIES_FOR_A
-        layer = speed.layer_bytes + 4 * copies * learnt * job.model.rank
+        copy = 4 * cut * learnt * job.model.rank
         graph = cut * (speed.graph_bytes + self.learns_a * INPUT_BYTES * learnt * trip_tokens(job))
-        room = office.spare_bytes / MEMORY_HEADROOM - cut * layer
+        graph += 2 * copy  # its own weights
+        room = (office.spare_bytes - cut * speed.layer_bytes) / MEMORY_HEADROOM - copies * copy
         if job.train.longest > job.train.length:
             room -= graph * job.train.longest / job.train.length
         fitting = int(room / max(1, graph))

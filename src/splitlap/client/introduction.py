@@ -19,13 +19,16 @@ from splitlap.learning.base import Base
 from splitlap.learning.speed import measure_speed
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol import messages as m
-from splitlap.records.reading import Size
+from splitlap.recipe import trip_tokens
+from splitlap.records.reading import FIRST_PART, Size
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.probe import measure_mbps
 
 NEARBY_SECONDS = 0.02  # a link this short is hardly ever the limit, and is not worth timing
 TIMED_TRIPS = 28  # a link that carries these in two flights is not the limit either
 LEAST_TIMED_BYTES, TIMED_SHARE = 2**21, 0.015  # of an epoch, since all wait for the longest timing
+# An office with more tokens than these may still be looking for names while it trains.
+UNDIVIDED_TOKENS, DETECTOR_BYTES = FIRST_PART // 4, 600 * 2**20
 
 _log = logging.getLogger(__name__)
 
@@ -45,6 +48,9 @@ async def introduce(
         speed, (per_epoch, tokens, long_chats), rate = await asyncio.gather(
             timing, size, _upload_rate(channel, trip_bytes, size)
         )
+    is_large = per_epoch * trip_tokens(job) > UNDIVIDED_TOKENS
+    if speed.fixed_bytes and is_large and not options.privacy.keep_names:
+        speed = replace(speed, fixed_bytes=speed.fixed_bytes + DETECTOR_BYTES)
     with suppress(ChannelClosed):
         own = OfficeProfile(
             per_epoch, speed, rate, channel.rtt, tokens=tokens, long_chats=long_chats

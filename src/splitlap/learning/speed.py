@@ -1,6 +1,7 @@
 """Times and sizes one layer and the head on this machine, on made-up tokens, to choose a cut."""
 
 import hashlib
+import math
 import os
 import time
 from pathlib import Path
@@ -9,7 +10,7 @@ import psutil
 import torch
 
 from splitlap.job import Job
-from splitlap.learning.base import Base
+from splitlap.learning.base import Base, projections
 from splitlap.learning.blocks import ClientBlock
 from splitlap.profiles import Box, Speed
 
@@ -24,7 +25,6 @@ def made_up_tokens(job: Job, block: ClientBlock) -> torch.Tensor:
 
 def measure_speed(folder: Path, job: Job) -> Speed:
     """`job` is not resolved yet, so its block has one layer."""
-    layer_weights = sum(each.numel() for each in Base(folder, job).layers[0].parameters())
     block = ClientBlock(folder, job)
     tokens = made_up_tokens(job, block)
     weights, layer, fixed = torch.full((block.layout.size,), 1e-3), [], []
@@ -37,9 +37,18 @@ def measure_speed(folder: Path, job: Job) -> Speed:
         used.append(min(torch.get_num_threads(), (time.process_time() - spent) / layer[-1]))
         block.answer(activation, tokens, draft=False)
         fixed.append(time.perf_counter() - began - layer[-1])
-    layer_bytes = layer_weights * block.dtype.itemsize
+    layer_bytes = _weight_bytes(Base(folder, job), block.dtype)
     held = psutil.Process().memory_info().rss - layer_bytes - tape.nbytes
     graph_bytes = tape.nbytes - activation.nbytes  # a layer's output is the next one's input
     name = hashlib.sha256(BOOT_ID.read_bytes() + os.fsencode(os.uname().nodename)).hexdigest()[:16]
     box = Box(name, tuple(sorted(os.sched_getaffinity(0))), max(used))
     return Speed(min(layer), min(fixed), layer_bytes, graph_bytes, max(0, held), box=box)
+
+
+def _weight_bytes(base: Base, dtype: torch.dtype) -> int:
+    """Sizes the largest layer. Only projections are rounded, so a mixture's experts take fp32."""
+    return max(
+        4 * sum(each.numel() for each in layer.parameters())
+        - (4 - dtype.itemsize) * sum(map(math.prod, projections(layer).values()))
+        for layer in base.layers
+    )
