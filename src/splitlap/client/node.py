@@ -454,6 +454,7 @@ class Office:
                 compute_seconds=self.learner.trip_seconds,
                 lacks_history=self.learner.snapshot.manifest.lacks_history,
                 too_long=self.learner.snapshot.report.too_long,
+                leaves_in_seconds=self.dialler.options.hours.seconds_left(time.time()),
                 texts=self.learner.texts,
             )
         )
