@@ -221,15 +221,15 @@ def test_only_a_large_models_gradients_may_lag_and_less_at_a_higher_rate():
         resolved("train.steady_boost=1", f"train.learning_rate={x}").train.lag_bound
         for x in (4e-4, 1.2e-3, 3e-3)
     ]
-    assert lags == [3, 1, 0] and resolved().train.lag_bound == 1
+    assert lags == [6, 2, 0] and resolved().train.lag_bound >= 2
     assert resolved("train.learning_rate=6e-4").train.lag_bound == resolved().train.lag_bound
-    assert resolved("train.learning_rate=1e-4").train.lag_bound == 0
+    assert resolved("train.learning_rate=1e-4").train.lag_bound == 1
     assert not resolved(shape=PYTHIA).train.lag_bound
     assert not resolved("train.mode=sync").train.lag_bound
 
 
 def test_a_lag_needs_several_servers_and_enough_versions():
-    slow = "train.batch=32", "train.learning_rate=5e-4", "train.steady_boost=1"
+    slow = "train.batch=32", "train.learning_rate=1e-3", "train.steady_boost=1"
     lags = [resolved(*slow, offices=16, trips=32 * n).train.max_lag for n in (16, 100, 1000)]
     assert lags == [0, 1, 2]
     assert resolved(*slow, offices=1).train.max_lag == 0

@@ -216,7 +216,8 @@ class Study:
                 inbox[due].add(own, 0, cut)
                 inbox[due].ages.append(due - held)
                 inbox[next_merge].add(own, cut, layers)
-            change = upper.change(total, server_step(job, progress, self.batch * length, 1))
+            step = server_step(job, progress, self.batch * length, 1, fmean(options.lags))
+            change = upper.change(total, step)
             if (merge := inbox.pop(version, None)) and (count := len(merge.ages)):
                 sizes = count * length, count / self.batch, fmean(merge.ages)
                 step = shared_step(job, progress, *sizes, self.base.width)

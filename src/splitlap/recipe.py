@@ -52,7 +52,8 @@ UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a deca
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
-LAGGED_RATE = 1.25e-3  # the rate times the lag. At twice that, phi-1_5 overshoots
+LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md
+MOST_SHORTENING = 2  # of the servers' steps for a lag. Twice that where their block is one layer
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
@@ -210,9 +211,19 @@ def _max_lag(job: Job, facts: Facts) -> int:
     A lone server waits for no other.
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
-    rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
-    lag = int(min(STALENESS, LAGGED_RATE / rate, _versions(job, facts) / LAGGED_VERSIONS))
+    borne = MOST_SHORTENING * (1 + _depth(job, facts)) * _harmless_lag(job)
+    lag = int(min(STALENESS, borne, _versions(job, facts) / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
+
+
+def _harmless_lag(job: Job) -> float:
+    rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
+    return LAGGED_RATE / rate
+
+
+def share_for_lag(job: Job, lag: float) -> float:
+    """Shortens SOAP's step on gradients with this mean lag, so that it does not overshoot."""
+    return 1 / max(1, lag / _harmless_lag(job)) if job.train.optimizer == "soap" else 1
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:

@@ -28,6 +28,7 @@ from splitlap.learning.layout import Layout, first_layers_a, is_a
 from splitlap.learning.rare_steps import RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
 from splitlap.learning.threads import executor
+from splitlap.recipe import share_for_lag
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
 BETAS = (0.9, 0.999)
@@ -61,10 +62,10 @@ class Step:
     tokens: float = 0  # in a merge
 
 
-def server_step(job: Job, progress: float, tokens: float, batches: float) -> Step:
+def server_step(job: Job, progress: float, tokens: float, batches: float, lag: float = 0) -> Step:
     """The sum has `tokens`, and is `batches` of a batch. A short version takes a step as short."""
     own = job.train.server_learning_rate
-    rate = job.rate if own is None else own
+    rate = (job.rate if own is None else own) * share_for_lag(job, lag)
     noisy = min(tokens / batches, NOISY_TOKENS)
     damping = STIFFNESS * rate * noisy if job.train.optimizer == "soap" else 0
     return Step(1 / tokens, rate * schedule(job.train, progress) * min(1, batches), damping)

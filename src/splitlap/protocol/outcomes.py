@@ -29,3 +29,4 @@ class Accumulate(Effect):
     trips: list[tuple[str, int]]  # each one's office and tokens
     padding: float  # in micro-batches
     is_lent: bool = False  # then note only its checksum, since the lender adds it
+    lag: int = 0

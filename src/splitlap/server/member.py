@@ -384,7 +384,8 @@ class Member:
 
     def _accumulate(self, done: Done, joined: s.Accumulate) -> None:
         own = done.gradient[len(done.gradient) - len(self.replica.weights) :]
-        self.replica.accumulate(own, joined.tokens, joined.count, padding=joined.padding)
+        lags = joined.count * joined.lag
+        self.replica.accumulate(own, joined.tokens, joined.count, lags, padding=joined.padding)
 
     def _settle(
         self, ours: dict[str, Settlement], merge: PartialMerge, terms: list[Term]

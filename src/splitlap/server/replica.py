@@ -142,7 +142,7 @@ class Replica:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
         `padding` is how many micro-batches' worth of them is not text.
-        Only a merge heeds the rest. `age_sum` is the sum of their ages in server versions.
+        `age_sum` sums their lags, or for a merge their ages. Only a merge heeds the rest.
         """
         self._gradient += gradient_sum.to(self._gradient.device)
         self._counts += tokens, count, age_sum, padding, prose_padding
@@ -164,7 +164,7 @@ class Replica:
         if self._shared_width is None:
             if not tokens:
                 return self.weights
-            step = server_step(self._job, progress, tokens, count / batch)
+            step = server_step(self._job, progress, tokens, count / batch, age_sum / count)
         elif filled < self._job.fewest_merged or not tokens:  # a server may have run some layers
             self._waiting = total
             return self.weights

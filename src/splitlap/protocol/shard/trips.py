@@ -113,7 +113,7 @@ class Trips:
                 trips[trip] = outcome
         # The pass has one summed gradient, so all of it joins or none. The rest run again.
         pipeline = self.pipeline
-        outdated = not pipeline.can_use(task.version)
+        lag, outdated = pipeline.version - task.version, not pipeline.can_use(task.version)
         if not all(t.alive and pipeline.is_fresh(t) and (t.replay or not outdated) for t in trips):
             for trip in trips:
                 self.graphs.let_go(trip)
@@ -124,7 +124,7 @@ class Trips:
             each = [(trip.session.client, trip.tokens) for trip in trips]
             padding = sum(each.padding for each in trips.values() if not each.is_prose)
             tokens = sum(trip.tokens for trip in trips)
-            task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender))
+            task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender), lag)
             self.core.emit(task.joined)
             self.done += len(trips)
         for trip, outcome in trips.items():
@@ -140,7 +140,7 @@ class Trips:
                 side="server",
                 computed_at=trip.computed_at,
                 applied_at=self.pipeline.version,
-                lag=pipeline.version - task.version,
+                lag=lag,
                 tokens=trip.tokens,
                 **({"lender": task.lender} if task.lender else {}),
             )

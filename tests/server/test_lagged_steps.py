@@ -1,0 +1,37 @@
+"""A step of the server block is shorter when its gradients lag by more than the rate bears."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from tier_helpers import on_tier
+
+from splitlap.job import Job, Model, Train
+from splitlap.learning.layout import Layout
+from splitlap.protocol.outcomes import Accumulate
+from splitlap.server.member import Member
+from splitlap.server.replica import Replica
+
+LAYOUT = Layout(("up",), ((24, 4),))
+GRADIENT = 1e-4 * torch.randn(LAYOUT.size, generator=torch.Generator().manual_seed(0))
+
+
+def step_length(lags, optimizer="soap"):
+    """Each server has one trip, with its own lag."""
+    job = Job(Model("unused"), train=Train(learning_rate=1.25e-3, optimizer=optimizer))
+
+    def work(collective):
+        replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None)
+        joined = Accumulate(1, 1, [], 0, lag=lags[collective.rank])
+        member, done = SimpleNamespace(replica=replica), SimpleNamespace(gradient=GRADIENT)
+        Member._accumulate(member, done, joined)
+        return float(replica.step(len(lags), 0).norm())
+
+    (length,) = set(on_tier(len(lags), work))
+    return length
+
+
+@pytest.mark.parametrize(("lags", "share"), [((0, 2), 1), ((2, 2), 1 / 2), ((2, 4), 1 / 3)])
+def test_the_rate_times_the_tiers_mean_lag_stays_within_its_bound(lags, share):
+    assert step_length(lags) == pytest.approx(share * step_length((0, 0)), rel=0.01)
+    assert step_length(lags, "sgd") == step_length((0, 0), "sgd")
