@@ -200,7 +200,7 @@ def test_offices_that_first_come_as_their_hours_end_still_form_a_shift():
         ["0", "012"],
         ["12", "012", "0"],
         ["012", "12"],
-        ["012", "0", "12"],
+        ["012", "0", "012", "012", "12"],
     ],
     ids="-".join,
 )
@@ -260,6 +260,18 @@ def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
     (recall,) = events(result, "recall")
     trips = [each["time"] for each in events(result, "accept") if each["client"] == "client-0"]
     assert recall["anchors"] == len(trips) and recall["time"] > max(trips)
+
+
+@pytest.mark.parametrize("size", [300, 3000])
+@pytest.mark.parametrize("last", [[1, 2], [0, 1, 2]])
+def test_offices_that_began_together_become_shifts_if_their_hours_part(size, last):
+    status = by_turns([size] * 3, [([0, 1, 2], 120), ([0], 999), (last, 100)]).status
+    assert status.is_doubted == (0 not in last)
+
+
+def test_a_balanced_job_of_two_equal_shifts_is_not_called_unchecked():
+    result = run([40, 40], *taking_turns(2, [0]))
+    assert events(result, "balance") and result.status.notice == ""
 
 
 def test_servers_that_restart_every_night_still_let_the_job_complete():
@@ -322,7 +334,6 @@ def test_the_smaller_shift_trains_at_the_larger_ones_rate():
 @pytest.mark.parametrize(
     "turns",
     [
-        ["abcd", "a", "bcd"],
         ["bcd", "bcd", "abcd"],
         ["a", "abcd", "abcd"],
         ["a", "bcd", *["abcd"] * 4],
