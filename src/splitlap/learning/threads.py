@@ -37,6 +37,10 @@ def keep_freed_memory() -> None:
     mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped
 
 
+def trim_heap() -> None:
+    ctypes.CDLL(None).malloc_trim(0)
+
+
 class HeapTrimmer:
     """Hands the heap's free pages back now and then, at the price of faulting the usual ones in.
 
@@ -49,7 +53,7 @@ class HeapTrimmer:
     def after_pass(self) -> None:
         if (now := time.monotonic()) - self._trimmed_at >= TRIM_SECONDS:
             self._trimmed_at = now
-            ctypes.CDLL(None).malloc_trim(0)
+            trim_heap()
 
 
 def share_one_heap() -> None:
