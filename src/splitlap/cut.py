@@ -1,4 +1,4 @@
-"""Chooses `model.client_layers = "auto"`: the cuts that reach a good model soonest.
+"""Chooses `model.client_layers`, unless it is a number: the cuts that reach a good model soonest.
 
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
@@ -13,33 +13,40 @@ from collections.abc import Iterator
 from math import ceil, inf
 from typing import NamedTuple
 
-from splitlap.job import MOST_WINDOW, Job, OwnCut, filled
+from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import with_lengths
-from splitlap.profiles import Facts, OfficeProfile
+from splitlap.profiles import Facts, Layer, OfficeProfile
 from splitlap.recipe import (
     EFFICIENCY,
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
+    learnt_an_epoch,
     suits_a,
     trip_tokens,
 )
 
 NARROWEST = 512  # a server batches a narrower model's passes, which makes them cheaper there
-TOKENS_FOR_ALL_LAYERS = 0.5  # more, if the offices had every layer
+# A job that leaves the key unset gets "auto" only if it is as wide and as long as these, and this
+# share of its tokens has a loss. Others are unscored, or gain little: see journal/recipe-on-phi.md.
+SCORED_WIDTH, LONG_TOKENS, LONG_SECONDS, PROSE_SHARE = 2048, 30e6, 3600, 0.9
+TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by whether A learns
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 LEAST_GAIN = 1.1  # the timings are rough
-OFFICE_DUTY, SERVER_DUTY = 0.8, 0.85  # of their time that they are counted on to compute
+# The shares of their time that machines and links are counted on for. An office needs the most in
+# hand, since the job waits for it if it cannot catch up after a pause, or with quicker servers.
+OFFICE_DUTY, LINK_DUTY, SERVER_DUTY = 0.65, 0.8, 0.85
 SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
 MEMORY_HEADROOM = 1.35  # for the holes that graphs and copies leave in the heap
 COPIES_HELD = 22  # by an office, of B's bytes: blocks, gradients and its own steps
-COPIES_FOR_A, INPUT_BYTES = 4, 2  # more where A learns, and for each input that a graph then keeps
+COPIES_FOR_A = 4  # more where A learns
 TOKENS_A_MERGE = 3072  # of all offices: a deep block learns only if it is merged this promptly
 MERGES_A_JOB = 20_000  # a longer job's merges are rarer than that
 CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, and worked on
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
-WINDOW_HEADROOM, QUEUEING = 1.5, 1.5  # the second is a trip's time at a server, over its passes'
+WINDOW_HEADROOM, LEAST_HEADROOM = 2, 1.25  # over Little's law, and the least that memory must hold
+QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one with a single layer
 RATE_STEP = 1.03  # between the paces that are tried
 SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
 
@@ -50,9 +57,25 @@ class Choice(NamedTuple):
 
 
 def has_choice(job: Job, width: int, layers: int) -> bool:
-    """Whole layers are too large to merge often."""
-    is_open = job.model.client_layers == "auto" and job.model.adapter == "lora"
-    return is_open and width >= NARROWEST and layers > 2
+    """Tells whether the machines must be timed. Whole layers are too large to merge often."""
+    asked = job.model.client_layers
+    is_open = asked == "auto" or (asked is None and _may_be_scored(job.train, width))
+    return is_open and job.model.adapter == "lora" and width >= NARROWEST and layers > 2
+
+
+def _may_be_scored(train: Train, width: int) -> bool:
+    """Tells whether the job's keys allow for the kind of job that `_is_scored` looks for."""
+    is_short = (train.max_tokens or inf) < LONG_TOKENS or (train.max_seconds or inf) < LONG_SECONDS
+    has_recipe = train.bound > 0 and train.refreshes and train.optimizer in (None, "soap")
+    return has_recipe and width >= SCORED_WIDTH and not is_short
+
+
+def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
+    """Tells whether deep cuts are known to win: in a long job of prose, at offices that overlap."""
+    size, trips = trip_tokens(job), sum(each.per_epoch for each in facts.offices)
+    is_prose = learnt_an_epoch(job, facts) >= PROSE_SHARE * size * trips
+    is_long = pace.learns_a and pace.trips * size >= LONG_TOKENS
+    return is_long and is_prose and not (facts.assistant or facts.in_shifts)
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
@@ -62,7 +85,7 @@ def choose_cut(job: Job, facts: Facts) -> Job:
     job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
     pace = Pace(job, facts)
     (rate, cuts), common = pace.best()
-    if max(cuts) == 1:
+    if max(cuts) == 1 or not (job.model.client_layers or _is_scored(job, facts, pace)):
         return filled(job, {"model.client_layers": 1})
     own = pace.own_cuts(Choice(rate, cuts), unlisted=common)
     chosen = {
@@ -91,6 +114,8 @@ def _offices(job: Job, facts: Facts) -> list[Office]:
     for profile, size in zip(facts.offices, sizes, strict=True):
         slowness, free = boxes[profile.speed.box.name] if profile.speed.box else (1, inf)
         allowed = job.clients.memory_mib * 2**20 - profile.speed.fixed_bytes
+        if not profile.speed.layer_bytes:  # it reported before the job left a choice
+            allowed = 0
         offices.append(Office(profile, size / total, slowness, min(free, allowed)))
     return offices
 
@@ -122,9 +147,11 @@ class Pace:
     def __init__(self, job: Job, facts: Facts) -> None:
         self.job, self.facts, self.offices = job, facts, _offices(job, facts)
         self.learns_a, self._trips_a_merge = False, TOKENS_A_MERGE / trip_tokens(job)
+        self._bears_int8 = all(each.int8 for each in facts.servers)
+        self._lanes = sum(each.lanes for each in facts.servers)
         self._paces = {1: self._tier_seconds(1)}
         self._shallow = min(1 / self._paces[1], *(self._job_rate(x, 1) for x in self.offices))
-        trips = job_trips(job, facts, self._shallow)
+        self.trips = trips = job_trips(job, facts, self._shallow)
         asked, deepest = job.model.learns_a, filled(job, {"model.client_layers": facts.layers - 1})
         self.learns_a = suits_a(deepest, facts, trips) if asked is None else asked
         self._trips_a_merge = max(self._trips_a_merge, trips / MERGES_A_JOB)
@@ -166,7 +193,8 @@ class Pace:
         pairs = zip(self.offices, cuts, strict=True)
         in_flight = rate * sum(x.share * self._trip_seconds(x, cut) for x, cut in pairs)
         lost = LOST_TURNS * in_flight / max(1, job_trips(self.job, self.facts, rate))
-        return rate / (1 + TOKENS_FOR_ALL_LAYERS * max(cuts) / self.facts.layers + lost)
+        lost += TOKENS_FOR_ALL_LAYERS[self.learns_a] * max(cuts) / self.facts.layers
+        return rate / (1 + lost)
 
     def _quickest_up_to(self, deepest: int) -> Choice:
         """Raises the rate while servers keep up, and takes layers from offices that lag."""
@@ -182,7 +210,7 @@ class Pace:
         return best
 
     def _window(self, office: Office, cut: int, rate: float) -> int:
-        """By Little's law. More would only make gradients later."""
+        """Sizes it generously, since a busy server's credit bounds the trips in flight anyway."""
         needed = WINDOW_HEADROOM * rate * office.share * self._trip_seconds(office, cut)
         return max(1, min(self._most_in_flight(office, cut), ceil(needed)))
 
@@ -193,7 +221,8 @@ class Pace:
         """For one trip. An office is sent the news of the merges since its last."""
         layers = self.facts.layers - cut
         seconds = (x.fixed_seconds + layers * x.layer_seconds for x in self.facts.servers)
-        missed = min(MERGES_A_BLOCK, max(1, len(self.offices) / OFFICES_A_MERGE))
+        between = max(OFFICES_A_MERGE, self._trips_a_merge)
+        missed = min(MERGES_A_BLOCK, max(1, len(self.offices) / between))
         carrying = (1 + missed) * self._change_bytes(cut) / SERVER_BYTES_A_SECOND
         return 1 / sum(1 / max(1e-6, each / SERVER_DUTY, carrying) for each in seconds)
 
@@ -203,10 +232,10 @@ class Pace:
 
     def _job_rate(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
-        link_duty = EFFICIENCY if self.job.train.has_limit else OFFICE_DUTY  # an epoch's is steady
+        link_duty = EFFICIENCY if self.job.train.has_limit else LINK_DUTY  # an epoch's is steady
         longest = max(computing / OFFICE_DUTY, uploading / link_duty)
         by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
-        return min(1 / longest, by_window) / office.share
+        return min(1 / longest, by_window / LEAST_HEADROOM) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
@@ -215,23 +244,29 @@ class Pace:
         contribution = (1 + self.learns_a) * self._change_bytes(cut)
         sent = trip_tokens(self.job) * self.facts.width * (first + third) / 8
         sent += contribution / max(1, office.share * self._trips_a_merge)
-        computing = speed.fixed_seconds + cut * speed.layer_seconds
+        computing = speed.fixed_seconds + cut * self._layer(office, cut).seconds
         computing += CHANGE_SECONDS * contribution / CHANGE_BYTES
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
     def _trip_seconds(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
-        serving = QUEUEING * sum(x.lanes for x in self.facts.servers) * self._paces[cut]
-        return computing + 2 * (uploading + office.profile.rtt_seconds) + serving
+        serving = self._lanes * (self._paces[cut] + QUEUEING * self._paces[1])
+        missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
+        news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
+        return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving
+
+    def _layer(self, office: Office, cut: int) -> Layer:
+        speed = office.profile.speed
+        return speed.int8 if speed.int8 and self._bears_int8 and cut > 1 else speed.layer
 
     def _most_in_flight(self, office: Office, cut: int) -> int:
         """As many as fit into its memory. 0 if those that the job asks for do not."""
-        job, speed, learnt = self.job, office.profile.speed, self.facts.learnt_a_rank
-        copies = COPIES_HELD + self.learns_a * COPIES_FOR_A
-        copy = 4 * cut * learnt * job.model.rank
-        graph = cut * (speed.graph_bytes + self.learns_a * INPUT_BYTES * learnt * trip_tokens(job))
-        graph += 2 * copy  # its own weights
-        room = (office.spare_bytes - cut * speed.layer_bytes) / MEMORY_HEADROOM - copies * copy
+        job, layer, learnt = self.job, self._layer(office, cut), self.facts.learnt_a_rank
+        copy, copies = 4 * cut * learnt * job.model.rank, COPIES_HELD + self.learns_a * COPIES_FOR_A
+        input_bytes = self.learns_a * (1 if layer is office.profile.speed.int8 else 2)
+        # A trip also holds the weights that it set out on, and for A's gradient each input.
+        graph = cut * (layer.graph_bytes + input_bytes * learnt * trip_tokens(job)) + 2 * copy
+        room = (office.spare_bytes - cut * layer.weight_bytes) / MEMORY_HEADROOM - copies * copy
         if job.train.longest > job.train.length:
             room -= graph * job.train.longest / job.train.length
         fitting = int(room / max(1, graph))

@@ -20,16 +20,29 @@ class Box(Struct, frozen=True):
     free_bytes: Amount = 0
 
 
+class Layer(Struct, frozen=True):
+    """What one layer costs for a micro-batch, at one precision."""
+
+    seconds: Amount = 0  # forward and backward
+    weight_bytes: Amount = 0
+    graph_bytes: Amount = 0  # that it keeps for the backward pass
+
+
 class Speed(Struct, frozen=True):
     """For one micro-batch. All 0 if the job leaves no choice that it bears on."""
 
-    layer_seconds: Amount = 0  # one layer, forward and backward
+    layer_seconds: Amount = 0
     fixed_seconds: Amount = 0  # the head and the codec
-    layer_bytes: Amount = 0  # one layer's weights
-    graph_bytes: Amount = 0  # what one layer keeps for the backward pass
+    layer_bytes: Amount = 0
+    graph_bytes: Amount = 0
     fixed_bytes: Amount = 0  # the process, the embedding and the head
     lanes: Annotated[int, Meta(ge=1, le=4096)] = 1  # of a server. Its times are for all together
     box: Box | None = None
+    int8: Layer | None = None  # if the machine has it. A server's also says that the model bears it
+
+    @property
+    def layer(self) -> Layer:
+        return Layer(self.layer_seconds, self.layer_bytes, self.graph_bytes)
 
 
 class OfficeProfile(Struct, frozen=True):
@@ -73,3 +86,4 @@ class Facts(Struct, frozen=True):
     assistant: bool = False  # it has general skills to lose
     delicate: bool = False  # noise in tensor 1 biases its gradients, unless that has 8 bits
     longest_input: int = 0  # tokens that the model reads at once. 0: it names no limit
+    in_shifts: bool = False  # the offices' hours do not overlap

@@ -276,10 +276,10 @@ def _held_out_batches(job: Job, facts: Facts) -> int:
 def _answer_tokens(job: Job, facts: Facts) -> int:
     """Returns the tokens to learn in the job's mean micro-batch. SGD stays a plain sum."""
     trips = sum(office.per_epoch for office in facts.offices)
-    return 0 if job.train.optimizer == "sgd" else round(_learnt_an_epoch(job, facts) / trips)
+    return 0 if job.train.optimizer == "sgd" else round(learnt_an_epoch(job, facts) / trips)
 
 
-def _learnt_an_epoch(job: Job, facts: Facts) -> float:
+def learnt_an_epoch(job: Job, facts: Facts) -> float:
     return sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
 
 
@@ -307,7 +307,7 @@ def job_trips(job: Job, facts: Facts, trips_a_second: float) -> float:
     train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
     trips = float(train.epochs * per_epoch)
     if train.max_tokens:
-        trips = min(trips, train.max_tokens * per_epoch / _learnt_an_epoch(job, facts))
+        trips = min(trips, train.max_tokens * per_epoch / learnt_an_epoch(job, facts))
     if train.max_seconds:
         trips = min(trips, train.max_seconds * trips_a_second)
     return trips

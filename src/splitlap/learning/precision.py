@@ -75,12 +75,15 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
     return torch.bfloat16 if bf16 else torch.float32
 
 
-def int8_spares_office(base: Base, layers: int) -> bool:
-    """Runs the int8 probe for an office with that many layers. No, if this machine cannot."""
+def int8_spares_office(base: Base, layers: int, fewest: int | None = None) -> bool:
+    """Runs the int8 probe for an office with that many layers. No, if this machine cannot.
+
+    With `fewest`, it must pass at every cut from that one up.
+    """
     if layers == 1 or base.width < NARROWEST_FOR_16_BITS or not _has_kernel(base, torch.int8):
         return False
     probe = _Probe(base, Stem(base), range(layers), torch.device("cpu"))
-    return probe.spares_predictions(torch.int8)
+    return probe.spares_predictions(torch.int8, fewest)
 
 
 def is_delicate(folder: Path, job: Job) -> bool:
@@ -116,14 +119,21 @@ class _Probe:
                 return False
         return True
 
-    def spares_predictions(self, dtype: torch.dtype) -> bool:
-        """The two blocks share the allowance, by their layers."""
-        layers, inputs = len(self._base.layers), self._exact[self._span.start]
-        both = torch.cat([self._exact[-1], self._states(self._span, dtype, inputs)[-1]])
-        above = range(self._span.stop, layers)
-        exact, rounded = self._predict(self._states(above, torch.float32, both)[-1])
-        divergence = (exact.exp() * (exact - rounded)).sum(-1).mean()
-        return bool(divergence <= LARGEST_DIVERGENCE * len(self._span) / layers)
+    def spares_predictions(self, dtype: torch.dtype, fewest: int | None = None) -> bool:
+        """Rounds the span's layers, and with `fewest` also each start of it that has so many.
+
+        The two blocks share the allowance, by their layers.
+        """
+        layers, start = len(self._base.layers), self._span.start
+        counts = range(fewest or len(self._span), len(self._span) + 1)
+        states = self._states(self._span, dtype, self._exact[start])
+        hidden = self._exact[start + counts[0]]
+        for count, stop in pairwise([*counts, layers - start]):
+            above = range(start + count, start + stop)
+            hidden = self._states(above, torch.float32, torch.cat([hidden, states[count]]))[-1]
+        exact, rounded = self._predict(hidden).tensor_split([1])
+        divergences = (exact.exp() * (exact - rounded)).sum(-1).mean(1).cpu()
+        return bool((divergences <= LARGEST_DIVERGENCE * torch.tensor(counts) / layers).all())
 
     def _predict(self, hidden: Tensor) -> Tensor:
         """Log-probabilities among the common tokens."""

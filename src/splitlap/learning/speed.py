@@ -1,54 +1,95 @@
 """Times and sizes one layer and the head on this machine, on made-up tokens, to choose a cut."""
 
+import gc
 import hashlib
-import math
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import psutil
 import torch
+from msgspec.structs import replace
+from torch import Tensor, nn
 
 from splitlap.job import Job
 from splitlap.learning.base import Base, projections
 from splitlap.learning.blocks import ClientBlock
-from splitlap.profiles import Box, Speed
+from splitlap.learning.precision import allows_integers, int8_spares_office
+from splitlap.learning.stack import Stack, Stem
+from splitlap.learning.threads import trim_heap, use_cores
+from splitlap.profiles import Box, Layer, Speed
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+CPU = torch.device("cpu")
 TRIALS = 3  # the quickest counts, since the first warms up and others may share the machine
 
 
-def made_up_tokens(job: Job, block: ClientBlock) -> torch.Tensor:
+def made_up_tokens(job: Job, block: ClientBlock) -> Tensor:
     shape = (job.train.micro_batch, job.train.length)
     return torch.randint(block.vocabulary, shape, generator=torch.Generator().manual_seed(0))
 
 
 def measure_speed(folder: Path, job: Job) -> Speed:
-    """`job` is not resolved yet, so its block has one layer."""
-    block = ClientBlock(folder, job)
-    tokens = made_up_tokens(job, block)
-    weights, layer, fixed = torch.full((block.layout.size,), 1e-3), [], []
-    used = []
+    """Measures an office. `job` is not resolved yet, so its block has one layer."""
+    base, block = Base(folder, job), ClientBlock(folder, job)
+    stem, tokens = Stem(base), made_up_tokens(job, block)
+    inputs = stem.embed(tokens)
+    fixed, _ = _timed(lambda: block.answer(inputs, tokens, draft=False))
+    layer, used = _measure_layer(base, stem, inputs, block.dtype)
+    has_int8 = not block.dtype.is_floating_point and allows_integers(base, CPU, torch.int8)
+    int8 = _measure_layer(base, stem, inputs, torch.int8)[0] if has_int8 else None
+    gc.collect()
+    trim_heap()
+    held = max(0, psutil.Process().memory_info().rss - _weight_bytes(base.layers[0], block.dtype))
+    name = hashlib.sha256(BOOT_ID.read_bytes() + os.fsencode(os.uname().nodename)).hexdigest()[:16]
+    box = Box(name, tuple(sorted(os.sched_getaffinity(0))), used)
+    sizes = layer.weight_bytes, layer.graph_bytes, held
+    return Speed(layer.seconds, fixed, *sizes, box=box, int8=int8)
+
+
+def measure_server(folder: Path, job: Job, cores: int) -> Speed:
+    """Measures a server on the calling thread's cores, in int8 if every cut may use that.
+
+    It finds that out on all its `cores`, which the thread then keeps.
+    """
+    speed, base = measure_speed(folder, job), Base(folder, job)
+    use_cores(cores)
+    if speed.int8 and int8_spares_office(base, len(base.layers) - 1, fewest=2):
+        return replace(speed, layer_seconds=speed.int8.seconds)
+    return replace(speed, int8=None)
+
+
+def _measure_layer(
+    base: Base, stem: Stem, inputs: Tensor, dtype: torch.dtype
+) -> tuple[Layer, float]:
+    """Runs the first layer as the others run, with its inputs' gradient. Also counts its cores."""
+    layout = base.layer_layout(0)
+    stack = Stack(base, stem, range(1), layout, dtype, CPU, learns_a=False)
+    weights, graph_bytes = torch.full((layout.size,), 1e-3), []
+
+    def trip() -> None:
+        graph = stack.trace(weights, inputs.detach().requires_grad_(), kept=True)
+        graph_bytes.append(graph.nbytes - inputs.nbytes)  # those are the output of the one below
+        graph.backward(inputs, need_weights=True)
+
+    seconds, used = _timed(trip)
+    largest = max(_weight_bytes(layer, dtype) for layer in base.layers)
+    return Layer(seconds, largest, max(graph_bytes)), used
+
+
+def _timed(work: Callable[[], object]) -> tuple[float, float]:
+    """Returns its fewest seconds in a few trials, and the most cores that it kept busy."""
+    seconds, used = [], []
     for _ in range(TRIALS):
         began, spent = time.perf_counter(), time.process_time()
-        activation, tape = block.forward(weights, tokens)
-        block.backward(tape, activation)
-        layer.append(time.perf_counter() - began)
-        used.append(min(torch.get_num_threads(), (time.process_time() - spent) / layer[-1]))
-        block.answer(activation, tokens, draft=False)
-        fixed.append(time.perf_counter() - began - layer[-1])
-    layer_bytes = _weight_bytes(Base(folder, job), block.dtype)
-    held = psutil.Process().memory_info().rss - layer_bytes - tape.nbytes
-    graph_bytes = tape.nbytes - activation.nbytes  # a layer's output is the next one's input
-    name = hashlib.sha256(BOOT_ID.read_bytes() + os.fsencode(os.uname().nodename)).hexdigest()[:16]
-    box = Box(name, tuple(sorted(os.sched_getaffinity(0))), max(used))
-    return Speed(min(layer), min(fixed), layer_bytes, graph_bytes, max(0, held), box=box)
+        work()
+        seconds.append(time.perf_counter() - began)
+        used.append(min(torch.get_num_threads(), (time.process_time() - spent) / seconds[-1]))
+    return min(seconds), max(used)
 
 
-def _weight_bytes(base: Base, dtype: torch.dtype) -> int:
-    """Sizes the largest layer. Only projections are rounded, so a mixture's experts take fp32."""
-    return max(
-        4 * sum(each.numel() for each in layer.parameters())
-        - (4 - dtype.itemsize) * sum(map(math.prod, projections(layer).values()))
-        for layer in base.layers
-    )
+def _weight_bytes(layer: nn.Module, dtype: torch.dtype) -> int:
+    """Sizes a layer. Only its projections are rounded, so a mixture's experts take fp32."""
+    rounded = sum(outputs * inputs for outputs, inputs in projections(layer).values())
+    return dtype.itemsize * rounded + 4 * (sum(x.numel() for x in layer.parameters()) - rounded)

@@ -10,27 +10,32 @@ from collections.abc import Container
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.layout import Learnt
 from splitlap.learning.positions import longest_input
 from splitlap.learning.precision import is_delicate
-from splitlap.learning.speed import measure_speed
+from splitlap.learning.speed import measure_server
 from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
-from splitlap.protocol.status import Status
+from splitlap.protocol.shifts import LEAST_ANCHORED
+from splitlap.protocol.status import Sighting, Status
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.storage import profiles
 from splitlap.storage.commit import STATUS_FILE
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.sightings import read_sightings
 
 LOOK_SECONDS, LONGEST_SECONDS = 0.1, 1.0  # between looks at the registry
+WEEK, HOURS_STEP = 7 * 24 * 60, 30  # minutes
 
 
 class Gathering:
@@ -79,10 +84,11 @@ class Gathering:
             values = job.train.micro_batch * job.train.length * base.width
             lanes = count_lanes(base.folder, values, cores)
             with executor("timing", cores // lanes) as threads:
-                one = await asyncio.wrap_future(threads.submit(measure_speed, base.folder, job))
+                measuring = threads.submit(measure_server, base.folder, job, cores)
+                one = await asyncio.wrap_future(measuring)
             passes = COST_WITHOUT_GRAPHS if values <= NARROW_VALUES else 1  # those keep none
             seconds = passes * one.layer_seconds / lanes, one.fixed_seconds / lanes
-            speed = Speed(*seconds, lanes=lanes, box=one.box)
+            speed = Speed(*seconds, lanes=lanes, box=one.box, int8=one.int8)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
         self._speed = speed
 
@@ -116,6 +122,7 @@ class Gathering:
         speeds = list(servers.values())
         invited = len(known) + len(awaited)
         facts = gathered_facts(base, job, known, invited, speeds, len(roster.servers))
+        facts = replace(facts, in_shifts=work_in_shifts(known, read_sightings(self.registry)))
         resolved = resolve(choose_cut(job, facts), facts)
         profiles.store_resolved(self.registry, job, resolved)
         return True
@@ -129,6 +136,18 @@ class Gathering:
             profiles.note_server(self.registry, name, self._speed)
             return True
         return bool(lost)
+
+
+def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting]) -> bool:
+    """Tells whether, all through the week, enough text is out of hours to need anchors."""
+    absent = dict.fromkeys(range(0, WEEK, HOURS_STEP), 0)
+    for office in offices:
+        if (sighting := seen.get(office.name)) and sighting.hours:
+            for minute in absent:
+                if (minute + sighting.utc_offset // 60) % WEEK not in sighting.hours:
+                    absent[minute] += office.per_epoch
+    least = min(absent.values())
+    return least >= LEAST_ANCHORED * (sum(each.per_epoch for each in offices) - least)
 
 
 def gathered_facts(

@@ -345,7 +345,8 @@ def _merge_bytes(model: Model, office: Office) -> tuple[float, float]:
     """
     machines, merges = model.machines, model.leader.merges
     one = office.depth.block * machines.costs.contribution_bytes
-    return one * min(merges, office.done), one * min(merges, office.done * machines.news_a_block)
+    news = machines.news_share * min(merges, office.done * machines.news_a_block)
+    return one * min(merges, office.done), one * news
 
 
 def _stages(model: Model, office: Office) -> dict[Stage, float]:

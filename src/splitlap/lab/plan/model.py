@@ -63,6 +63,7 @@ class Machines:
     tier_delay: float = 0  # one way
     merge: float = 0  # what a merge adds to a version's close
     news_a_block: int = 8  # the whole client block is as long as this many merges' news
+    news_share: float = 1  # of a contribution's bytes. A is in every one, but in few merges' news
 
     @property
     def pace(self) -> float:
@@ -289,7 +290,10 @@ class Office:
         kind = type(message)
         size = self.model.machines.sizes[TENSORS.index(kind)] if kind in TENSORS else SMALL_BYTES
         if isinstance(message, m.Block | m.Contribution):
-            one = self.model.machines.costs.contribution_bytes
+            machines = self.model.machines
+            one = machines.costs.contribution_bytes * (
+                machines.news_share if kind is m.Block else 1
+            )
             size += round(one * self.depth.block * len(message.payload) / len(PAYLOAD))
         self._arrivals[line] = max(self._arrivals[line], line.send(self.model.clock.now, size))
         return self._arrivals[line]

@@ -21,7 +21,7 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
-from splitlap.learning.speed import made_up_tokens, measure_speed
+from splitlap.learning.speed import made_up_tokens, measure_server, measure_speed
 from splitlap.learning.threads import use_cores
 from splitlap.profiles import Speed
 from splitlap.recipe import trip_tokens
@@ -65,7 +65,8 @@ class Bench:
             use_cores(len(self._cores))
             values = trip_tokens(job) * describe(model, job).width
             lanes = count_lanes(model, values, len(self._cores))
-            return office, replace(measure_speed(model, job), lanes=lanes, box=None)
+            server = measure_server(model, job, len(self._cores))
+            return office, replace(server, lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: int) -> Timing:
         """`job` is resolved."""
@@ -94,6 +95,7 @@ class Bench:
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
         costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
+        news_share = Learnt(block.layout, job, with_a=False).layout.size / learnt.size
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
             costs,
@@ -105,7 +107,8 @@ class Bench:
             step_work / len(self._cores),
             job.local.tier_rtt_ms / 2000,
             merge,
-            round(block_bytes / costs.contribution_bytes),
+            round(block_bytes / costs.contribution_bytes / news_share),
+            news_share,
         )
         checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
         return Timing(machines, block_bytes, sizes.held_out_codec.size(1), checkpoint_bytes)
