@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import replace
 from itertools import cycle
+from statistics import fmean
 
 import pytest
 from msgspec import structs
@@ -16,8 +17,10 @@ from splitlap.protocol.leader.broker import Broker
 from splitlap.protocol.shard.borrowing import Borrowing
 from splitlap.protocol.shard.effects import Accumulate
 from splitlap.protocol.shard.lending import Lending
+from splitlap.protocol.shard.trips import Trips
 
 SERVERS, TRIP_SECONDS = 4, 1
+FOUR_LANES = replace(COSTS, lanes=4)
 
 
 def scenario(*sizes, budget_trips=2**14, **keys):
@@ -32,6 +35,24 @@ def scenario(*sizes, budget_trips=2**14, **keys):
 def test_a_large_office_outruns_one_server(keys, gain):
     result = simulate(scenario(600, 40, 40, 40, batch=12, **keys))
     assert result.status.seconds < 600 * TRIP_SECONDS / gain
+
+
+def test_a_borrower_leaves_the_lenders_own_offices_their_share(monkeypatch):
+    accepted, accept = Counter(), Trips.accept
+
+    def counting(trips, session, *trip):
+        accepted[session.client] += 1
+        accept(trips, session, *trip)
+
+    monkeypatch.setattr(Trips, "accept", counting)
+    sizes = 40_000, 20_000, 20_000, 20_000
+    job = scenario(*sizes, batch=48, max_lag=3, max_staleness=32)
+    train = structs.replace(job.job.train, window=23)
+    world = World(replace(job, job=structs.replace(job.job, train=train), costs=FOUR_LANES))
+    while world.referee.counts["accept"] < 2000:
+        world.clock.step()
+    sent = [accepted[office.name] / size for office, size in zip(job.offices, sizes, strict=True)]
+    assert world.referee.counts["loan"] and sent[0] == pytest.approx(fmean(sent[1:]), rel=0.1)
 
 
 def test_nothing_is_lent_or_settled_where_moves_can_even_the_load(monkeypatch):

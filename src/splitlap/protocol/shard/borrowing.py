@@ -50,6 +50,7 @@ class Borrowing:
         self._taken: defaultdict[str, dict[int, Accumulate]] = defaultdict(dict)  # by lender
         self._shunned_until: dict[str, float] = {}
         self._next_number = 0
+        self._next_turn = 0.0  # among this server's forward passes, at which it may lend another
 
     @property
     def spares_own_lanes(self) -> bool:
@@ -81,7 +82,7 @@ class Borrowing:
     def next_lender(self) -> str | None:
         """Returns where another pass would finish first, unless all borrowed lanes are in use."""
         most = LOANS_A_LANE * self.costs.lanes * (self.terms.reach - 1)
-        if len(self._open) >= most and not self.spares_own_lanes:
+        if (len(self._open) >= most or self._has_had_its_share()) and not self.spares_own_lanes:
             return None
         ours, lenders = self.trips_at(), self.terms.lenders
         able = (name for name in lenders if name not in self._shunned_until)
@@ -93,6 +94,9 @@ class Borrowing:
         number, work.lender, keeps_graph = self._next_number, lender, work.spare_bytes > 0
         loan = Loan(number, work.kind, work.version, size, keeps_graph, graph and graph.number)
         self._next_number += 1
+        if work.kind == "forward" and (reach := self.servers_worth) > 1:
+            turn = max(self._next_turn, work.trips[0].turn - self.costs.lanes * reach)
+            self._next_turn = turn + len(work.trips) * reach / (reach - 1)
         self._open[number] = ToLender(lender, loan, work, now + self._patience(lender))
         self.core.emit(self._open[number])
 
@@ -129,6 +133,14 @@ class Borrowing:
         places = {trip: trip.graph.lender for trip in self._with_graphs()}
         places |= {trip: each.lender for each in self._open.values() for trip in each.work.trips}
         return dict(Counter(places.values()))
+
+    def _has_had_its_share(self) -> bool:
+        """Tells whether it has lent as many of its forward passes as its reach calls for.
+
+        Lenders run a loan before their own passes, so more would hold their offices back.
+        """
+        turn = max((trip.turn for trip in self.pipeline.forwarded), default=inf)
+        return not self.terms.is_slow and turn + self.costs.lanes < self._next_turn
 
     def _with_graphs(self) -> list[Trip]:
         trips = self.pipeline.forwarded if self._next_number else ()
