@@ -7,10 +7,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from splitlap.client.hours import Hours
 from splitlap.cut import choose_cut
 from splitlap.job import Job, Model, with_settings
-from splitlap.profiles import Box, Facts, OfficeProfile, Speed
+from splitlap.profiles import Box, Facts, Layer, OfficeProfile, Speed
+from splitlap.protocol.status import Sighting
 from splitlap.recipe import resolve
+from splitlap.server.gathering import work_in_shifts
 
 MIB = 2**20
 AUTO = Job(Model("any", client_layers="auto"))
@@ -18,14 +21,17 @@ OFFICE = Speed(0.1, 0.15, 96 * MIB, 26 * MIB, 900 * MIB)
 PROCESSORS, QUICK = Speed(0.06, 0.1), Speed()
 
 
-def chosen(*settings, offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048, job=AUTO):
+def facts_of(offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048, office=OFFICE):
     sizes = [round(10**5 * (number + 1) ** -0.7) for number in range(offices)]
     profiles = tuple(
-        OfficeProfile(size, OFFICE, mbps * 1e6 / 8, 0.19, f"office-{number}")
+        OfficeProfile(size, office, mbps * 1e6 / 8, 0.19, f"office-{number}")
         for number, size in enumerate(sizes)
     )
-    facts = Facts(width, 24, 18432, profiles, (speed,) * servers)
-    return choose_cut(with_settings(job, settings), facts)
+    return Facts(width, 24, 18432, profiles, (speed,) * servers)
+
+
+def chosen(*settings, job=AUTO, **machines):
+    return choose_cut(with_settings(job, settings), facts_of(**machines))
 
 
 @pytest.mark.parametrize("machines", [{"speed": QUICK}, {"mbps": 1}, {"width": 128}])
@@ -56,9 +62,61 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
     assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
 
 
-def test_a_job_that_does_not_ask_for_auto_gets_one_layer_however_busy_its_servers():
+def test_auto_is_the_default_for_a_long_job_of_prose_on_a_wide_model():
     job = chosen(job=Job(Model("any")))
-    assert (job.model.client_layers, job.model.cuts) == (1, None)
+    assert job == chosen() and job.model.cut > 1
+
+
+def with_offices(**fields):
+    return {"offices": tuple(replace(each, **fields) for each in facts_of().offices)}
+
+
+@pytest.mark.parametrize(
+    ("settings", "facts"),
+    [
+        (["train.max_tokens=20000000"], {}),
+        (["train.max_seconds=1800"], {}),
+        (["train.optimizer=adam"], {}),
+        (["model.learns_a=false"], {}),
+        ([], {"width": 1024}),
+        ([], {"assistant": True}),
+        ([], {"in_shifts": True}),
+        ([], with_offices(per_epoch=100)),
+        ([], with_offices(per_epoch=5000, tokens=5000 * 200)),
+    ],
+)
+def test_any_other_job_must_ask_for_it(settings, facts):
+    jobs = (with_settings(job, settings) for job in (Job(Model("any")), AUTO))
+    default, asked = (choose_cut(job, replace(facts_of(), **facts)).model for job in jobs)
+    assert (default.client_layers, default.cuts) == (1, None) and asked.cut > 1
+
+
+def test_offices_work_in_shifts_if_no_hour_in_any_zone_has_nearly_all_of_the_text():
+    offices, nights = list(facts_of(offices=100).offices), Hours.parse("20:00-06:00").minutes
+
+    def with_some_away(numbers, hours_east):
+        seen = {x.name: Sighting(hours=nights) for x in offices}
+        seen |= {
+            f"office-{n}": Sighting(hours=nights, utc_offset=3600 * hours_east) for n in numbers
+        }
+        return work_in_shifts(offices, seen)
+
+    assert with_some_away([0, 1], 12)
+    assert not (with_some_away([0, 1], 3) or with_some_away([99], 12))
+    assert not work_in_shifts(offices, {})
+
+
+def test_offices_that_were_not_measured_keep_one_layer():
+    facts = Facts(2048, 24, 18432, (OfficeProfile(1000),) * 7, (PROCESSORS,))
+    assert choose_cut(AUTO, facts).model.cut == 1
+
+
+def test_layers_are_sized_in_int8_only_if_the_office_and_every_server_allow_it():
+    int8 = Layer(0.07, 48 * MIB, 20 * MIB)
+    office, server = replace(OFFICE, int8=int8), replace(PROCESSORS, int8=int8)
+    assert chosen(office=office, speed=server).model.cut > chosen().model.cut
+    mixed = replace(facts_of(office=office), servers=(server,) * 15 + (PROCESSORS,))
+    assert choose_cut(AUTO, mixed) == chosen(speed=server) == chosen()
 
 
 def test_a_cut_that_the_job_sets_stays():
@@ -71,22 +129,21 @@ def test_under_a_limit_one_busy_server_gets_one_deep_cut():
     assert job.model.cuts is None
 
 
-@pytest.mark.parametrize("memory", [2048, 4096, 8192])
+@pytest.mark.parametrize("memory", [2048, 3072, 4096, 8192])
 def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory):
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
-    assert cuts[0].layers <= cuts[-1].layers == job.model.cut
-    assert (cuts[0].layers < job.model.cut) == (memory > 2048)  # a few layers do not pay
+    assert 1 < cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert cuts[0].layers < job.model.cut or memory < 4096  # where one cut for all does as well
     assert job.cut_of("a newcomer").layers <= job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
-@pytest.mark.parametrize("memory", [2048, 4096, 8192])
+@pytest.mark.parametrize("memory", [2048, 3072, 4096, 8192])
 def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]
-    assert (cuts[0].layers > 1) == (memory > 2048)
-    assert cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert cuts[0].layers < cuts[-1].layers == job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
@@ -105,7 +162,9 @@ def test_slow_links_keep_the_cut_shallow_since_merges_cross_them():
 
 def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry():
     job = chosen("clients.memory_mib=16384", servers=2, speed=Speed(0.004, 0.01))
-    assert job.model.cut <= 6
+    trips_a_second = 1 / (0.01 + (24 - job.model.cut) * 0.004)  # at each server
+    news, merges_a_trip = job.model.cut * 18432 * 16 / 2, 1 / 128
+    assert 400 * news * merges_a_trip * trips_a_second < 1e9 / 8 / 3
 
 
 def test_the_largest_office_keeps_up_with_the_tier_whose_servers_lend_it_passes():

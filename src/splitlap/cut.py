@@ -33,11 +33,9 @@ SCORED_WIDTH, LONG_TOKENS, LONG_SECONDS, PROSE_SHARE = 2048, 30e6, 3600, 0.9
 TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by whether A learns
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 LEAST_GAIN = 1.1  # the timings are rough
-# The shares of their time that machines and links are counted on for. An office needs the most in
-# hand, since the job waits for it if it cannot catch up after a pause, or with quicker servers.
-OFFICE_DUTY, LINK_DUTY, SERVER_DUTY = 0.65, 0.8, 0.85
+SERVER_DUTY = 0.85  # of its time that a server is counted on to compute
 SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
-MEMORY_HEADROOM = 1.35  # for the holes that graphs and copies leave in the heap
+MEMORY_HEADROOM = 1.4  # for the holes that graphs and copies leave in the heap
 COPIES_HELD = 22  # by an office, of B's bytes: blocks, gradients and its own steps
 COPIES_FOR_A = 4  # more where A learns
 TOKENS_A_MERGE = 3072  # of all offices: a deep block learns only if it is merged this promptly
@@ -45,10 +43,23 @@ MERGES_A_JOB = 20_000  # a longer job's merges are rarer than that
 CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, and worked on
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
-WINDOW_HEADROOM, LEAST_HEADROOM = 2, 1.25  # over Little's law, and the least that memory must hold
-QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one with a single layer
+QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one that is before it
 RATE_STEP = 1.03  # between the paces that are tried
 SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
+
+
+class Margins(NamedTuple):
+    """What an office keeps in hand."""
+
+    duty: float  # the share of its time that it is counted on to compute
+    link_duty: float
+    window: float  # over what Little's law gives
+    least_window: float  # likewise, which its memory must hold
+
+
+# An epoch waits for its last office, so each must be able to catch up after its owner's work, or
+# with servers that are quicker than they were timed. A link's load is steadier there.
+UNDER_A_LIMIT, OVER_AN_EPOCH = Margins(0.8, EFFICIENCY, 1.5, 1), Margins(0.65, 0.8, 2, 1.25)
 
 
 class Choice(NamedTuple):
@@ -147,6 +158,7 @@ class Pace:
     def __init__(self, job: Job, facts: Facts) -> None:
         self.job, self.facts, self.offices = job, facts, _offices(job, facts)
         self.learns_a, self._trips_a_merge = False, TOKENS_A_MERGE / trip_tokens(job)
+        self._margins = UNDER_A_LIMIT if job.train.has_limit else OVER_AN_EPOCH
         self._bears_int8 = all(each.int8 for each in facts.servers)
         self._lanes = sum(each.lanes for each in facts.servers)
         self._paces = {1: self._tier_seconds(1)}
@@ -210,8 +222,8 @@ class Pace:
         return best
 
     def _window(self, office: Office, cut: int, rate: float) -> int:
-        """Sizes it generously, since a busy server's credit bounds the trips in flight anyway."""
-        needed = WINDOW_HEADROOM * rate * office.share * self._trip_seconds(office, cut)
+        """By Little's law, with room to catch up."""
+        needed = self._margins.window * rate * office.share * self._trip_seconds(office, cut)
         return max(1, min(self._most_in_flight(office, cut), ceil(needed)))
 
     def _mean_pace(self, cuts: list[int]) -> float:
@@ -232,10 +244,9 @@ class Pace:
 
     def _job_rate(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
-        link_duty = EFFICIENCY if self.job.train.has_limit else LINK_DUTY  # an epoch's is steady
-        longest = max(computing / OFFICE_DUTY, uploading / link_duty)
+        longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
         by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
-        return min(1 / longest, by_window / LEAST_HEADROOM) / office.share
+        return min(1 / longest, by_window / self._margins.least_window) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
@@ -250,7 +261,8 @@ class Pace:
 
     def _trip_seconds(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
-        serving = self._lanes * (self._paces[cut] + QUEUEING * self._paces[1])
+        before = self._paces[cut if self.job.train.has_limit else 1]
+        serving = self._lanes * (self._paces[cut] + QUEUEING * before)
         missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
         news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
         return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving

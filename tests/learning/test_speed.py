@@ -1,8 +1,44 @@
+import pytest
+import torch
 from tiny_models import job_for, write_model
 
-from splitlap.learning.speed import measure_speed
+from splitlap.learning import precision
+from splitlap.learning.base import Base
+from splitlap.learning.kernels import wide
+from splitlap.learning.speed import measure_server, measure_speed
 
 
 def test_a_model_with_few_tokens_can_be_timed(tmp_path):
     write_model(tmp_path, "llama", vocab_size=32)
     assert measure_speed(tmp_path, job_for(tmp_path)).layer_bytes > 0
+
+
+@pytest.fixture
+def in_integers(monkeypatch):
+    if wide.library(torch.int8) is None:
+        pytest.skip("needs a C compiler and VNNI")
+    monkeypatch.setattr(precision, "NARROWEST_FOR_16_BITS", 0)
+    monkeypatch.setattr(precision, "LARGEST_LAYER_ERROR", 1)
+    monkeypatch.setattr(torch.cpu, "_init_amx", lambda: False)
+    return {"hidden_size": 64, "intermediate_size": 128, "num_key_value_heads": 4}
+
+
+def test_a_mixtures_experts_are_sized_in_fp32_at_any_precision(tmp_path, in_integers):
+    write_model(tmp_path, "mixtral", num_local_experts=4, **in_integers)
+    speed = measure_speed(tmp_path, job_for(tmp_path, precision="auto"))
+    attention, experts = 4 * 64 * 64, 4 * 3 * 64 * 128
+    assert speed.layer_bytes == pytest.approx(2 * attention + 4 * experts, rel=0.01)
+    assert speed.int8.weight_bytes == speed.layer_bytes - attention
+
+
+def test_a_server_reports_int8_only_if_an_office_would_get_it_at_every_cut(
+    tmp_path, in_integers, monkeypatch
+):
+    write_model(tmp_path, "llama", num_hidden_layers=6, **in_integers)
+    job, found = job_for(tmp_path, precision="auto"), set()
+    for allowance in torch.logspace(-4.5, -2, 11).tolist():
+        monkeypatch.setattr(precision, "LARGEST_DIVERGENCE", allowance)
+        each = {precision.int8_spares_office(Base(tmp_path, job), cut) for cut in range(2, 6)}
+        assert bool(measure_server(tmp_path, job, torch.get_num_threads()).int8) == all(each)
+        found.add(frozenset(each))
+    assert {frozenset([False]), frozenset([True])} <= found
