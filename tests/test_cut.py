@@ -80,7 +80,6 @@ def with_offices(**fields):
         (["model.learns_a=false"], {}),
         ([], {"width": 1024}),
         ([], {"assistant": True}),
-        ([], {"in_shifts": True}),
         ([], with_offices(per_epoch=100)),
         ([], with_offices(per_epoch=5000, tokens=5000 * 200)),
     ],
@@ -94,16 +93,17 @@ def test_any_other_job_must_ask_for_it(settings, facts):
 def test_offices_work_in_shifts_if_no_hour_in_any_zone_has_nearly_all_of_the_text():
     offices, nights = list(facts_of(offices=100).offices), Hours.parse("20:00-06:00").minutes
 
-    def with_some_away(numbers, hours_east):
+    def with_some_away(numbers, hours_east, awaited=0):
         seen = {x.name: Sighting(hours=nights) for x in offices}
         seen |= {
             f"office-{n}": Sighting(hours=nights, utc_offset=3600 * hours_east) for n in numbers
         }
-        return work_in_shifts(offices, seen)
+        return work_in_shifts(offices, seen, awaited)
 
     assert with_some_away([0, 1], 12)
     assert not (with_some_away([0, 1], 3) or with_some_away([99], 12))
-    assert not work_in_shifts(offices, {})
+    assert with_some_away([], 0, awaited=10) and not work_in_shifts(offices, {}, 10)
+    assert choose_cut(AUTO, replace(facts_of(), in_shifts=True)).model.cut == 1
 
 
 def test_offices_that_were_not_measured_keep_one_layer():

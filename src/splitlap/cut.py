@@ -82,16 +82,17 @@ def _may_be_scored(train: Train, width: int) -> bool:
 
 
 def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
-    """Tells whether deep cuts are known to win: in a long job of prose, at offices that overlap."""
+    """Tells whether deep cuts are known to win: in a long job of prose."""
     size, trips = trip_tokens(job), sum(each.per_epoch for each in facts.offices)
     is_prose = learnt_an_epoch(job, facts) >= PROSE_SHARE * size * trips
     is_long = pace.learns_a and pace.trips * size >= LONG_TOKENS
-    return is_long and is_prose and not (facts.assistant or facts.in_shifts)
+    return is_long and is_prose and not facts.assistant
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
     """Fills in the cut. A deep one also sets the keys that cost memory for each layer."""
-    if not has_choice(job, facts.width, facts.layers):
+    # Under another shift's anchors, the offices' layers hardly learn.
+    if facts.in_shifts or not has_choice(job, facts.width, facts.layers):
         return filled(job, {"model.client_layers": 1})
     job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
     pace = Pace(job, facts)

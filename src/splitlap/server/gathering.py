@@ -122,7 +122,8 @@ class Gathering:
         speeds = list(servers.values())
         invited = len(known) + len(awaited)
         facts = gathered_facts(base, job, known, invited, speeds, len(roster.servers))
-        facts = replace(facts, in_shifts=work_in_shifts(known, read_sightings(self.registry)))
+        seen = read_sightings(self.registry)
+        facts = replace(facts, in_shifts=work_in_shifts(known, seen, len(awaited)))
         resolved = resolve(choose_cut(job, facts), facts)
         profiles.store_resolved(self.registry, job, resolved)
         return True
@@ -138,16 +139,19 @@ class Gathering:
         return bool(lost)
 
 
-def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting]) -> bool:
-    """Tells whether, all through the week, enough text is out of hours to need anchors."""
-    absent = dict.fromkeys(range(0, WEEK, HOURS_STEP), 0)
+def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting], awaited: int) -> bool:
+    """Tells whether, all through the week, enough text is out of hours to need anchors.
+
+    Where any office keeps hours, those still `awaited` are taken to keep others.
+    """
+    absent, total = dict.fromkeys(range(0, WEEK, HOURS_STEP), 0), sum(x.per_epoch for x in offices)
     for office in offices:
         if (sighting := seen.get(office.name)) and sighting.hours:
             for minute in absent:
                 if (minute + sighting.utc_offset // 60) % WEEK not in sighting.hours:
                     absent[minute] += office.per_epoch
-    least = min(absent.values())
-    return least >= LEAST_ANCHORED * (sum(each.per_epoch for each in offices) - least)
+    least, unknown = min(absent.values()), any(absent.values()) * awaited * total / len(offices)
+    return least + unknown >= LEAST_ANCHORED * (total - least)
 
 
 def gathered_facts(
