@@ -27,7 +27,7 @@ import torch
 from torch import Tensor
 
 from benchmarks.bench import trip_length
-from splitlap.job import Job, Model, with_settings
+from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head
 from splitlap.learning.layout import Layout, Learnt
@@ -103,7 +103,8 @@ class Study:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.job = job = with_settings(
-            Job(model=Model(name="EleutherAI/pythia-14m")), options.settings
+            Job(Model("EleutherAI/pythia-14m"), train=Train(max_lag=max(options.lags))),
+            options.settings,
         )
         folder, length = resolve_model(job.model.name), trip_length(job)
         tokens = read_tokens(options.corpus, folder)

@@ -8,6 +8,7 @@ from tier_helpers import on_tier
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.layout import Layout
+from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.protocol.outcomes import Accumulate
 from splitlap.server.member import Member
 from splitlap.server.replica import Replica
@@ -35,3 +36,16 @@ def step_length(lags, optimizer="soap"):
 def test_the_rate_times_the_tiers_mean_lag_stays_within_its_bound(lags, share):
     assert step_length(lags) == pytest.approx(share * step_length((0, 0)), rel=0.01)
     assert step_length(lags, "sgd") == step_length((0, 0), "sgd")
+
+
+def steady_steps(max_lag, lag):
+    """Returns their lengths over the rate, in a large batch whose gradient keeps its sign."""
+    job = Job(Model("unused"), train=Train(learning_rate=1e-3, optimizer="soap", max_lag=max_lag))
+    optimizer, step = BlockOptimizer(LAYOUT, job), server_step(job, 0, 2**16, 1, lag)
+    return [optimizer.change(2**23 * GRADIENT, step).norm() / step.rate for _ in range(12)]
+
+
+def test_a_gradient_that_may_lag_is_damped_though_it_is_steady_and_warms_up_for_longer():
+    exact, may_lag, lagging = steady_steps(0, 0), steady_steps(1, 0), steady_steps(1, 1)
+    assert exact[-1] > 2 * may_lag[-1] > 4 * lagging[-1]
+    assert exact[0] > 3 * may_lag[0]

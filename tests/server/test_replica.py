@@ -137,7 +137,7 @@ def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width
         )
         for _ in range(30):
             if collective.rank == collective.size - 1:
-                replica.accumulate((replica.weights - target) / 100, 1, 8, age_sum=2)
+                replica.accumulate((replica.weights - target) / 100, 1, 8, age_sum=2 * bool(width))
             replica.step(batch=8, progress=0, share=0.5)
         return replica.weights, replica.optimizer_state()
 

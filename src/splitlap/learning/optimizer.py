@@ -31,6 +31,7 @@ from splitlap.learning.threads import executor
 from splitlap.recipe import share_for_lag
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
+WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most
 BETAS = (0.9, 0.999)
 SOAP_MOMENTUM = 0.6
 CLIP_NORM = 1.0
@@ -65,9 +66,10 @@ class Step:
 def server_step(job: Job, progress: float, tokens: float, batches: float, lag: float = 0) -> Step:
     """The sum has `tokens`, and is `batches` of a batch. A short version takes a step as short."""
     own = job.train.server_learning_rate
-    rate = (job.rate if own is None else own) * share_for_lag(job, lag)
-    noisy = min(tokens / batches, NOISY_TOKENS)
+    rate = job.rate if own is None else own
+    noisy = min(tokens / batches, NOISY_TOKENS * (1 + lag) ** 2)
     damping = STIFFNESS * rate * noisy if job.train.optimizer == "soap" else 0
+    rate *= share_for_lag(job, lag)
     return Step(1 / tokens, rate * schedule(job.train, progress) * min(1, batches), damping)
 
 
@@ -205,8 +207,8 @@ def _rules(
     for (shape, phase, _), names in alike.items():
         most = max(1, STACKED_WEIGHTS // math.prod(shape))
         for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
-            boost = train.steady_boost or 1
-            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost)
+            boost, lags = train.steady_boost or 1, train.lag_bound > 0
+            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost, lags)
     return rules
 
 
@@ -251,6 +253,7 @@ class BlockOptimizer:
         self._frozen = set(first_layers_a(layout) if has_a else ())
         soap = shared or job.train.optimizer == "soap"
         self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
+        self._warm_up += 0 if shared else WARM_UP_FOR_EACH_LAG * job.train.lag_bound
 
     def change(
         self,

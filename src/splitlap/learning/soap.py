@@ -8,7 +8,7 @@ out: their diagonals are the sums of the variances.
 A direction's curvature is about its gradient's variance. Where that is high Adam's step would
 overshoot, so `damping` times it is added to the divisor, which makes the step Newton's. A fresh
 gradient that keeps its sign shows no curvature, so its mean is taken out first. A late one, which
-goes without momentum, keeps its sign while it overshoots.
+lags or goes without momentum, keeps its sign while it overshoots.
 
 A steady gradient has few directions. Adam moves every weight along it by the rate, but SOAP moves
 only those directions, so at a rate that suits Adam it learns far less. With a `boost`, the variance
@@ -37,10 +37,17 @@ class Soap:
     """For a matrix, or a stack of them. `phase` spreads the dear steps of many over time."""
 
     def __init__(
-        self, shape: tuple[int, ...], momentum: float, phase: int, device: str, boost: int = 1
+        self,
+        shape: tuple[int, ...],
+        momentum: float,
+        phase: int,
+        device: str,
+        boost: int = 1,
+        lags: bool = False,
     ) -> None:
         widest = min(WIDEST_TILE, LONGEST_TILE * min(shape[-2:]))
         self._shape, self._beta, self._phase, self._boost = shape, momentum, phase, boost
+        self._is_fresh = bool(momentum) and not lags
         high, wide = (max(n for n in range(1, widest + 1) if side % n == 0) for side in shape[-2:])
         self._grid = math.prod(shape[:-1]) // high, high, shape[-1] // wide, wide
         tiles = self._grid[0] * self._grid[2]
@@ -94,7 +101,7 @@ class Soap:
 
     def _divisor(self, steps: int, damping: float) -> Tensor:
         spread = square = self.state["variance"]
-        if self._beta:
+        if self._is_fresh:
             mean, trust = self.state["mean"], max(0, 1 - MEAN_STEPS / steps)
             spread = square.addcmul(mean, mean, value=-trust).clamp_min_(0)
         return square.sqrt().add_(spread, alpha=damping).add_(EPSILON)

@@ -138,9 +138,11 @@ class Borrowing:
         """Tells whether it has lent as many of its forward passes as its reach calls for.
 
         Lenders run a loan before their own passes, so more would hold their offices back.
+        With no lag they have time to spare, since they wait for each version.
         """
         turn = max((trip.turn for trip in self.pipeline.forwarded), default=inf)
-        return not self.terms.is_slow and turn + self.costs.lanes < self._next_turn
+        is_rationed = self.pipeline.max_lag > 0 and not self.terms.is_slow
+        return is_rationed and turn + self.costs.lanes < self._next_turn
 
     def _with_graphs(self) -> list[Trip]:
         trips = self.pipeline.forwarded if self._next_number else ()
