@@ -51,3 +51,8 @@ So it gave 1.5x. The servers were still the limit, and no machine of offices was
 That may be the lead that the data plan allows, which a slice this short cannot tell. The weights are random, so what these cuts lose in learning is not counted.
 
 Commit 6416470 made `"auto"` the default, and 2eb058a took that back. Its one run on real weights compared unequal batches, and had no contributions as late as these.
+
+## With a crew of threads, and deep cuts by default
+
+One machine now shows no idle cores, and `plan` gives 0.8 days. Two questions need offices with their own cores: do real servers keep that pace beside the exchange, and do the large offices keep up with them?
+A quarter of the job answers both. Only if it does well is the whole job worth its machines, to show whether sixteen servers can exchange twice as often as before.
