@@ -18,6 +18,8 @@ _LABELS = {
     "train.window": "window",
     "wire.bits": "bits",
     "train.merge_every": "versions a merge",
+    "train.text": "text",
+    "train.replay": "replay",
 }
 
 
@@ -25,6 +27,8 @@ def choices(job: Job) -> Choices:
     """`model.cuts` has a row for each office, so only its least is shown."""
     values = {key: attrgetter(key)(job) for key in DERIVED if key != "model.cuts"}
     values[FEWEST_LAYERS] = min((each.layers for each in job.model.cuts or ()), default=None)
+    if job.train.text == "new":
+        values |= {"train.text": "new", "train.replay": job.train.replay}
     return {key: value for key, value in values.items() if value not in (None, "auto")}
 
 

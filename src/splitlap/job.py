@@ -53,6 +53,7 @@ DERIVED = (
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
+SHORT_DIGEST = 12  # characters
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
 JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
@@ -83,6 +84,16 @@ class OwnCut(Section, frozen=True):
     cost: Positive = 1  # of its trip to a server, over the mean
 
 
+class Taught(Section, frozen=True, array_like=True):
+    """An office's account in the last job in which it trained a model, or one of its ancestors."""
+
+    client: str
+    start: str  # the beginning of that job's `start_digest`
+    snapshot: str  # the beginning of its digest
+    reread: str  # the digest of its last reread, if any
+    saved: tuple[Annotated[int, Meta(ge=0, le=2**56)], ...]  # first epoch: starts and stops
+
+
 class Model(Section, frozen=True):
     name: str
     revision: str | None = None
@@ -98,6 +109,7 @@ class Model(Section, frozen=True):
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
+    start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
 
     @property
     def cut(self) -> int:
@@ -123,6 +135,10 @@ class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
+    # "new" gains the cost of all that the starting model has learnt. It is off since the old text
+    # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
+    text: Literal["all", "new"] = "all"
+    replay: Annotated[float, Meta(ge=0, le=100)] = 0.25
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
@@ -268,10 +284,13 @@ class Job(Section, frozen=True):
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
         job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
+        if self.model.start_taught:
+            taught = tuple(each for each in self.model.start_taught if each.client == client)
+            job = replace(job, model=replace(job.model, start_taught=taught))
         if not self.model.cuts:
             return job
         own = self.cut_of(client)
-        model = replace(self.model, client_layers=own.layers, cuts=None)
+        model = replace(job.model, client_layers=own.layers, cuts=None)
         return replace(job, model=model, train=replace(self.train, window=own.window))
 
     @property
@@ -334,6 +353,7 @@ def continued(saved: Job, new: Job) -> Job:
         safe = min(WINDOW, max(2, saved.train.batch or WINDOW))
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
+    model = replace(model, start_taught=saved.model.start_taught)
     return filled(replace(new, model=model), kept)
 
 
@@ -361,6 +381,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
+    fixed += ["train.text", "train.replay"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and before != after:

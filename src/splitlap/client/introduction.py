@@ -47,7 +47,7 @@ async def introduce(
         )
     with suppress(ChannelClosed):
         own = OfficeProfile(
-            per_epoch, speed, rate, channel.rtt, tokens=tokens, long_chats=long_chats
+            per_epoch or 1, speed, rate, channel.rtt, tokens=tokens or 1, long_chats=long_chats
         )
         channel.send(m.Introduce(own))
         dialler.commentary.say("The job begins when its other offices have come.", gap=3600)

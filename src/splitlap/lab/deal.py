@@ -6,9 +6,10 @@ import logging
 import os
 import tempfile
 from array import array
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 
 import msgspec
@@ -19,8 +20,10 @@ from numpy.typing import NDArray
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.outputs import is_for_runs, require_apart
+from splitlap.learning.card import earlier_run
 from splitlap.records.contents import Stamp, differences, stamps
-from splitlap.records.documents import Text
+from splitlap.records.documents import Document, Text
+from splitlap.records.edited_chats import answers
 from splitlap.records.excluded_later import excluded_among
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.families import Families
@@ -61,7 +64,9 @@ def prepare_offices(
         if offices:
             return offices
         make("dealt")
-        return _dealt_folders(Deal(str(data), job.local.clients, job.local.skew), out, runs)
+        deal = Deal(str(data), job.local.clients, job.local.skew)
+        earlier = earlier_run(job) if job.train.text == "new" else None
+        return _dealt_folders(deal, out, runs, earlier)
     except msgspec.DecodeError as error:
         raise UserError(f"{out / 'dealt/deal.json'} is damaged ({error}). Restore it.") from error
     except OSError as error:
@@ -158,13 +163,13 @@ def _sort_out(data: Path, out: Path) -> tuple[dict[str, Path], Path, list[Path]]
     return offices, runs[0] if runs else out, [path for path in entries if not path.is_dir()]
 
 
-def _dealt_folders(deal: Deal, out: Path, ignore: Path) -> dict[str, Path]:
+def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) -> dict[str, Path]:
     dealt = out / "dealt"
     stamp = dealt / "deal.json"
     if not (out / "nodes").exists() or not stamp.exists():
         stamp.unlink(missing_ok=True)
         files = stamps(Path(deal.data), ignore, {})
-        _deal(deal, dealt, ignore)
+        _deal(deal, dealt, ignore, _holders(earlier) if earlier else {})
         write_file(dealt / FILES, msgspec.json.encode(files))
         write_file(stamp, msgspec.json.encode(deal))  # last, so that an interrupted deal is redone
     elif replace(msgspec.json.decode(stamp.read_bytes(), type=Deal), data=deal.data) != deal:
@@ -194,15 +199,42 @@ def _groups(families: Families, names: list[bytes]) -> NDArray[np.int64]:
     return np.array([numbers[lot] for lot in lots])
 
 
-def _deal(deal: Deal, dealt: Path, ignore: Path) -> None:
+def _digests(document: Document) -> list[bytes]:
+    if isinstance(document, Text):
+        return [line.piece.digest for line in lines_of(document.text)]
+    return [answer.piece for _, answer in answers(document)]
+
+
+def _holders(run: Path) -> dict[bytes, int]:
+    """Finds the client of each line and answer that an earlier run dealt to only one."""
+    holders = defaultdict(set)
+    for share in run.glob(f"dealt/client-*/{SHARE}"):
+        for name in chain.from_iterable(read_documents(share, Report(), _digests)):
+            holders[name].add(int(share.parent.name.removeprefix("client-")))
+    return {name: min(own) for name, own in holders.items() if len(own) == 1}
+
+
+def _sent_back(owners: NDArray[np.int64], votes: dict[int, Counter[int]]) -> NDArray[np.int64]:
+    """Moves each family to the client with most votes. One that is left with none keeps one."""
+    moved = owners.copy()
+    for family, own in votes.items():
+        moved[family] = max(sorted(own), key=own.__getitem__, default=owners[family])
+    while len(empty := np.setdiff1d(owners, moved)):
+        moved[np.argmax(owners == empty[0])] = empty[0]
+    return moved
+
+
+def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> None:
+    """A family goes back to the client among `holders` that knows what was learnt of it."""
     report, lengths, families = Report(), array("q"), Families()
-    seen: dict[bytes, None] = {}
+    seen: dict[bytes, list[int]] = {}
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
         for document in read_documents(Path(deal.data), report, lambda each: each, ignore):
             line = msgspec.json.encode(document)
             if (digest := hashlib.sha256(line).digest()) not in seen:
-                seen[digest] = None
+                own = _digests(document) if holders else ()
+                seen[digest] = [holders[name] for name in own if name in holders]
                 lines = lines_of(document.text) if isinstance(document, Text) else []
                 families.enter(digest, document, lines, is_known=True)
                 lengths.append(scratch.write(line + b"\n"))
@@ -219,7 +251,11 @@ def _deal(deal: Deal, dealt: Path, ignore: Path) -> None:
         sizes = np.frombuffer(lengths, np.int64)
         groups = groups if groups.max() + 1 >= clients else np.arange(len(sizes))
         starts = np.cumsum(sizes) - sizes
-        owners = assign(np.bincount(groups, sizes).astype(np.int64), clients, deal.skew)[groups]
+        owners = assign(np.bincount(groups, sizes).astype(np.int64), clients, deal.skew)
+        votes = defaultdict[int, Counter[int]](Counter)
+        for group, had in zip(groups, seen.values(), strict=True) if holders else ():
+            votes[group].update(client for client in had if client < clients)
+        owners = _sent_back(owners, votes)[groups]
         for earlier in dealt.glob(f"client-*/{SHARE}"):
             earlier.unlink()
         dealt.mkdir(mode=0o700, exist_ok=True)

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job
+from splitlap.job import Job, Taught
 from splitlap.text import printable
 
 PROVENANCE_FILE = "training.json"
@@ -56,11 +56,14 @@ class Provenance(msgspec.Struct, frozen=True):
     settings: dict[str, Any]
     older_split: bool = False  # release 0.1.0 chose the held-out text, so `evaluate` cannot find it
     snapshots: tuple[str, ...] = ()  # digests of the offices' text, where it was never reread
+    taught: tuple[Taught, ...] | None = None  # None from `fetch`, and from release 0.2.0
+    run: str = ""  # the folder of the local run that it is from, unless it lies in that
 
 
 def settings_of(job: Job) -> dict[str, Any]:
     """Without what names other offices, or folders of text."""
-    table = msgspec.to_builtins(replace(job, model=replace(job.model, cuts=None)))
+    model = replace(job.model, cuts=None, start_taught=msgspec.UNSET)
+    table = msgspec.to_builtins(replace(job, model=model))
     keys = {f"{part}.{k}": v for part in ("model", "train", "wire") for k, v in table[part].items()}
     return {"seed": job.seed} | {key: value for key, value in keys.items() if value is not None}
 
@@ -80,6 +83,15 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
     )
     card.write_text(text + OLDER_LAYOUT * facts.older_split, "utf-8")
     card.with_name(PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
+
+
+def earlier_run(job: Job) -> Path | None:
+    """Returns the folder that has the offices' records, if a local run made the starting model."""
+    if not job.model.start_from:
+        return None
+    start = Path(job.model.start_from)
+    facts = read_provenance(start) if start.is_dir() else None
+    return Path(facts.run) if facts and facts.run else start.parent
 
 
 def read_provenance(export: Path) -> Provenance | None:

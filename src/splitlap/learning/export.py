@@ -11,7 +11,7 @@ from torch import Tensor
 from transformers import GenerationConfig
 
 from splitlap.errors import UserError
-from splitlap.job import Job
+from splitlap.job import Job, Taught
 from splitlap.learning import older_readers, stock
 from splitlap.learning.base import Base
 from splitlap.learning.card import Provenance, settings_of, write_card
@@ -34,6 +34,8 @@ def export(
     older_split: bool = False,
     with_base: bool = False,
     snapshots: tuple[str, ...] = (),
+    taught: tuple[Taught, ...] | None = None,
+    run: Path | None = None,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -58,6 +60,8 @@ def export(
         settings_of(job),
         older_split,
         snapshots,
+        taught,
+        str(run) if run and run != out.resolve().parent else "",
     )
     try:
         with export_folder(out) as place, stock.quiet():

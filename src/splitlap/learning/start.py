@@ -54,7 +54,12 @@ def with_start(job: Job) -> Job:
     if config.base_model_name_or_path == model.name:
         model = replace(model, revision=model.revision or config.revision)
     model = replace(model, start_digest=adapter_digest(folder), start_rank=config.r)
-    model = replace(model, start_is_export=read_provenance(folder) is not None)
+    model = replace(model, start_is_export=(facts := read_provenance(folder)) is not None)
+    if facts and facts.taught is not None:
+        model = replace(model, start_taught=facts.taught)
+    if job.train.text == "new" and model.start_taught is msgspec.UNSET:
+        cause = 'does not say what it has learnt, which train.text = "new" needs'
+        raise _refusal(folder, cause, 'Write it again with `splitlap export`, or choose "all"')
     return replace(job, model=model)
 
 

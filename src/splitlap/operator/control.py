@@ -57,6 +57,7 @@ from splitlap.storage.jobs import (
     other_jobs,
 )
 from splitlap.storage.migration import read_record
+from splitlap.operator.lineage import taught_to
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import Registry, RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
@@ -437,6 +438,8 @@ def export_checkpoint(
         record.steps,
         record.older_split,
         snapshots=tuple(sorted([*as_first.values(), *splits])),
+        taught=taught_to(record, saved.job),
+        run=folder.resolve() if is_run(folder) else None,
     )
     return record.number
 

@@ -63,7 +63,7 @@ class Hello(Message, frozen=True):
     block: BlockId | None  # the shared block that it trains on
     kept: Annotated[tuple[BlockId, ...], Meta(max_length=BLOCKS_KEPT)]  # those of checkpoints
     digest: Digest
-    per_epoch: Annotated[int, Meta(ge=1, le=2**36)]
+    per_epoch: Annotated[int, Meta(ge=0, le=2**36)]  # 0 if it has nothing new, and only scores
     held_out: Number
     model: Digest
     home: Annotated[str, Meta(max_length=512)] = ""  # the address of its last server

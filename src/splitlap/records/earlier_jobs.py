@@ -10,10 +10,13 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from splitlap.job import SHORT_DIGEST, Job, Model
+from splitlap.learning.card import earlier_run
 from splitlap.records.contents import Contents, Source
 from splitlap.records.families import OWN_A_SHARED, Families, Family
+from splitlap.records.learnt import learnt_by
 from splitlap.records.lines import KEY_BYTES
-from splitlap.records.snapshot_file import ACCEPTED, Manifest, read_accepted
+from splitlap.records.snapshot_file import ACCEPTED, SNAPSHOT, Manifest, read_accepted
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import job_folders
 
@@ -28,6 +31,8 @@ class History:
     held_out: set[bytes] = field(default_factory=set)
     doubtful: set[bytes] = field(default_factory=set)  # held out, but perhaps taught before that
     is_lacking: bool = False  # no record shows that what is held out now was never taught
+    start: str = ""  # as in `Taught`
+    learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
 
     def add(self, manifest: Manifest, contents: Contents) -> None:
         held = manifest.documents(manifest.held_out)
@@ -77,6 +82,23 @@ def history_of(node: Path, job_dir: Path) -> History:
     for manifest in _manifests(each for each in _jobs(node) if each != job_dir):
         history.add(manifest, manifest.read_contents())
     return history
+
+
+def history_under(model: Model, node: Path, job_dir: Path) -> History:
+    """Also finds what the starting model has learnt. `model` is as this office sees it."""
+    history = history_of(node, job_dir) if model.start_from or model.start_digest else History()
+    history.start = (model.start_digest or "")[:SHORT_DIGEST]
+    for taught in model.start_taught or ():
+        history.learnt = learnt_by(taught, _manifests(x for x in _jobs(node) if x != job_dir))
+    return history
+
+
+def inherit_all(job: Job, nodes: Path) -> None:
+    """Takes over every office of the starting model's run, even one that this job leaves out."""
+    if run := earlier_run(job):
+        for earlier in run.glob("nodes/*"):
+            if not (nodes / earlier.name / SNAPSHOT).exists():
+                inherit(earlier, nodes / earlier.name)
 
 
 def inherit(earlier_node: Path, node: Path) -> None:

@@ -7,31 +7,25 @@ more break of the line above it.
 
 import re
 from collections.abc import Container, Iterator, Sequence
-from functools import cache
 from itertools import accumulate, pairwise
 
 import numpy as np
 
 from splitlap.records.lines import Piece
-from splitlap.records.packing import LEAD, Indices
+from splitlap.records.packing import GOES_ON, LEAD, Indices
 from splitlap.records.repeats import Stretch
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 
 ERASED = np.uint32(2**32 - 1)
+MOST_TOKENS = 2**22  # in a vocabulary
 
 
 class ProseTokens:
     def __init__(self, tokeniser: Tokeniser) -> None:
         self._ends = np.append(tokeniser.start, tokeniser.end_of_text)
         self._gap = tokeniser.end_of_text | LEAD | NO_LOSS
-
-        @cache
-        def breaks(token: int) -> int:
-            if token == ERASED or (token & NO_LOSS and not token & LEAD):
-                return 0
-            return 1 if token == self._gap else tokeniser.decode([token % int(LEAD)]).count("\n")
-
-        self._breaks, self._decode = breaks, tokeniser.decode
+        self._decode = tokeniser.decode
+        self._breaks = np.full(MOST_TOKENS, -1, np.int16)  # by id, once it has been met
 
     def mark(self, tokens: Tokens, stretches: Sequence[Stretch]) -> tuple[Tokens, list[Piece]]:
         """Takes the loss off the lines that are only read, and puts gaps between the stretches."""
@@ -64,7 +58,7 @@ class ProseTokens:
             if not (is_next and is_joined[below]) and now[end - 1] != self._gap:
                 # A sequence has no room to spare. An erased token makes way, or else a line break.
                 now[end - is_next], of[end - is_next] = self._gap, above
-        lines = np.bincount(of, self._count(now), len(pieces))
+        lines = np.bincount(of, self.count(now), len(pieces))
         return now, [piece._replace(lines=int(lines[at])) for at, piece in left.items()]
 
     def indents(self, tokens: Tokens, pieces: list[Piece]) -> Iterator[tuple[bytes, str]]:
@@ -77,12 +71,17 @@ class ProseTokens:
         if last + 1 == len(found):
             yield from ((x.digest, found[at]) for x, at in zip(pieces, firsts, strict=True))
 
-    def _count(self, tokens: Tokens) -> Indices:
-        return np.fromiter(map(self._breaks, tokens.tolist()), np.int64, len(tokens))
+    def count(self, tokens: Tokens) -> Indices:
+        """Counts the line breaks in each token."""
+        is_read = (tokens < NO_LOSS) | ((tokens & LEAD > 0) & (tokens != ERASED))
+        ids = tokens % GOES_ON * is_read
+        for new in set(ids[self._breaks[ids] < 0].tolist()):
+            self._breaks[new] = self._decode([new]).count("\n")
+        return np.where(tokens == self._gap, 1, self._breaks[ids] * is_read).astype(np.int64)
 
     def _find(self, tokens: Tokens, pieces: list[Piece]) -> Indices | None:
         """Finds each token's piece, unless the tokenizer has lost line breaks."""
-        ends, breaks = np.cumsum([piece.lines for piece in pieces]), self._count(tokens)
+        ends, breaks = np.cumsum([piece.lines for piece in pieces]), self.count(tokens)
         found: Indices = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")
         return found if breaks.sum() == ends[-1] else None
 

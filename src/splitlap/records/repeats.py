@@ -61,23 +61,7 @@ class Repeats:
     def new_stretches(self, lines: Sequence[Line], texts: Sequence[str]) -> list[Stretch]:
         """Finds the new lines, with their leads. `texts` has what may be learnt of each line."""
         new = [x if text else None for x, text in zip(self._new_pieces(lines), texts, strict=True)]
-        is_read, first = [False] * len(lines), len(lines)
-        for at in reversed(range(len(lines))):
-            first = min(first, at - lines[at].piece.lead) if new[at] else first
-            first = first if texts[at] else len(lines)
-            is_read[at] = first <= at
-        starts, found = [0, *accumulate(map(len, texts))], []
-        runs = [list(run) for read, run in groupby(range(len(lines)), is_read.__getitem__) if read]
-        for run in runs:
-            pieces = []
-            for above, at in enumerate(run):
-                is_cut = at == runs[-1][-1] < len(lines) - 1
-                text = texts[at].rstrip("\n> ") if is_cut else texts[at]
-                piece = new[at] or Piece(b"", 0, False)
-                pieces.append(piece._replace(lines=text.count("\n"), lead=min(piece.lead, above)))
-            learnt = sum(len(texts[at]) for at in run if new[at])
-            found.append(Stretch(starts[run[0]], starts[at] + len(text), pieces, learnt))
-        return found
+        return stretches_of(new, texts)
 
     def _new_pieces(self, lines: Sequence[Line]) -> list[Piece | None]:
         found = []
@@ -103,3 +87,24 @@ class Repeats:
             self.dropped += not any(new) and bool(piece.passage or not is_short)
             found += [each if is_new else None for each, is_new in zip(pieces, new, strict=True)]
         return found
+
+
+def stretches_of(new: Sequence[Piece | None], texts: Sequence[str]) -> list[Stretch]:
+    """Gathers the lines that have a piece, with their leads."""
+    is_read, first = [False] * len(new), len(new)
+    for at in reversed(range(len(new))):
+        first = min(first, at - own.lead) if (own := new[at]) else first
+        first = first if texts[at] else len(new)
+        is_read[at] = first <= at
+    starts, found = [0, *accumulate(map(len, texts))], []
+    runs = [list(run) for read, run in groupby(range(len(new)), is_read.__getitem__) if read]
+    for run in runs:
+        pieces = []
+        for above, at in enumerate(run):
+            is_cut = at == runs[-1][-1] < len(new) - 1
+            text = texts[at].rstrip("\n> ") if is_cut else texts[at]
+            piece = new[at] or Piece(b"", 0, False)
+            pieces.append(piece._replace(lines=text.count("\n"), lead=min(piece.lead, above)))
+        learnt = sum(len(texts[at]) for at in run if new[at])
+        found.append(Stretch(starts[run[0]], starts[at] + len(text), pieces, learnt))
+    return found

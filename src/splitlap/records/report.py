@@ -29,6 +29,14 @@ NO_VOTE = (
     "Nothing is held out, so this office cannot tell the job if the model gets worse. Add other "
     "documents, since most of these look like versions of one:"
 )
+NOTHING_NEW = "Nothing here is new to the starting model, so this office only scores."
+NO_NEW_TEXT = (
+    'no office has text that is new to the starting model. Add some, or set train.text = "all".'
+)
+NO_RECORD = (
+    "This office has taught the starting model, but has lost its record of what. So all its text "
+    "counts as new."
+)
 
 
 class Skipped(msgspec.Struct):
@@ -53,6 +61,9 @@ class Report(msgspec.Struct):
     waiting: list[str] = field(default_factory=list)  # documents with text for the next job
     held_families: list[str] = field(default_factory=list)  # those of several documents
     main_family: list[str] = field(default_factory=list)  # if it leaves nothing to hold out
+    # With `train.text = "new"`: the characters that are new, replayed and left out.
+    novelty: tuple[int, int, int] | None = None
+    lacks_record: bool = False  # of what it taught the starting model
 
     @property
     def documents(self) -> int:
@@ -60,7 +71,8 @@ class Report(msgspec.Struct):
 
     @property
     def needs_a_look(self) -> bool:
-        return bool(self.skipped or self.waiting or self.held_families or self.main_family)
+        notes = self.skipped, self.waiting, self.held_families, self.main_family
+        return any(notes) or self.lacks_record
 
     @property
     def too_long(self) -> TooLong:
@@ -113,7 +125,14 @@ class Report(msgspec.Struct):
         notes = {WAITING: self.waiting, HELD_WHOLE: self.held_families, NO_VOTE: self.main_family}
         for note, names in notes.items():
             lines += [note, *_listed(names, most_names)] if names else []
-        return lines
+        return lines + self._novelty()
+
+    def _novelty(self) -> list[str]:
+        if not (self.novelty and (whole := sum(self.novelty))):
+            return []
+        new, replayed, _ = (f"{each / whole:.1%}" for each in self.novelty)
+        share = f"New to the starting model: {new} of the text. Another {replayed} is replayed."
+        return [NO_RECORD if self.lacks_record else share if self.novelty[0] else NOTHING_NEW]
 
     def _names_by_reason(self) -> dict[str, list[str]]:
         names = defaultdict(list)

@@ -9,7 +9,7 @@ import mmap
 import os
 import struct
 from array import array
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from itertools import pairwise
 from pathlib import Path
@@ -18,13 +18,15 @@ from typing import IO, TypeVar
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from splitlap.job import Taught
 from splitlap.protocol.ledger import Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
 from splitlap.records.report import Report
-from splitlap.records.tokenising import NO_LOSS
+from splitlap.records.tokenising import NO_LOSS, Tokens
 from splitlap.storage.files import read_sealed
 
 FORMAT = 1
@@ -55,6 +57,7 @@ class Recipe(msgspec.Struct, frozen=True):
     seed: int
     longest_chat: int = 0  # if that is over `sequence_length`
     chat_epochs: int = 1
+    replay: float | None = None  # unless all text is taught
 
     @property
     def longest(self) -> int:
@@ -97,6 +100,8 @@ class Manifest(msgspec.Struct, frozen=True):
     longest_example: int = 0  # of the first segment's chats: any limit above it gives these tokens
     parts: Parts = Parts()  # this and the next are as in `Rereads`
     pending: int = 0
+    start: str = ""  # as in `Taught`
+    breaks: bytes = b""  # the line breaks in each span, as uint32s; release 0.2.0 kept none
 
     @property
     def rows(self) -> int:
@@ -105,6 +110,23 @@ class Manifest(msgspec.Struct, frozen=True):
     def is_overtaken(self, account: Account) -> bool:
         """Whether the lost snapshot went on teaching, from another disk, after this was made."""
         return not is_new(account.server_set, self.unlearnt)
+
+    def gave(self, taught: Taught) -> bool:
+        """Tells whether that account is of this snapshot, as it is or before later rereads."""
+        is_same = self.digest.startswith(taught.snapshot) and self.start in ("", taught.start)
+        return is_same and taught.reread in ("", *self.rereads)
+
+    def spans_in(self, edges: Sequence[int]) -> NDArray[np.bool_]:
+        """Tells which spans are in these ranges of the first epoch's micro-batches."""
+        is_in, first = np.zeros(self.rows, bool), 0
+        for part in (self.training, *self.later):
+            order = self.order(part, 0)
+            indices = first + np.arange(len(order)) // self.recipe.micro_batch
+            is_in[order[np.searchsorted(edges, indices, "right") % 2 == 1]] = True
+            for row in np.frombuffer(part.continued, "<i8"):
+                is_in[row] = is_in[row - 1]
+            first += self.micro_batches(part)
+        return is_in.take(self.owners()[:, 1] // (self.recipe.sequence_length + 1))
 
     def micro_batches(self, part: Part) -> int:
         once = part.sequences - len(np.frombuffer(part.continued, "<i8"))
@@ -163,8 +185,9 @@ def shuffled(start: int, count: int, seed: int, epoch: int) -> Indices:
 
 
 class Writer:
-    def __init__(self, file: IO[bytes]) -> None:
-        self._file = file
+    def __init__(self, file: IO[bytes], count: Callable[[Tokens], Indices] = np.zeros_like) -> None:
+        """`count` gives the line breaks in each token."""
+        self._file, self._count, self._breaks = file, count, list[int]()
         self._checksum = hashlib.sha256()
         self._rows = 0
         self._spans = array("q")
@@ -177,10 +200,11 @@ class Writer:
             row, owners = owned.astype("<u4"), owned >> OWNER
             self._write(row.tobytes())
             cuts = [0, *(np.flatnonzero(owners[1:] != owners[:-1]) + 1).tolist(), len(row)]
-            at = self._rows * len(row)
+            at, breaks = self._rows * len(row), self._count(row)
             for first, last in pairwise(cuts):
                 if owner := int(owners[first]):
                     self._spans.extend((owner, at + first, at + last))
+                    self._breaks.append(breaks[first:last].sum())
             if goes_on := bool(row[0] & GOES_ON):
                 continued.append(self._rows)
             else:
@@ -202,6 +226,7 @@ class Writer:
     def finish(self, manifest: Manifest, contents: Contents) -> None:
         spans, listed = np.array(self._spans, "<i8").tobytes(), msgspec.msgpack.encode(contents)
         whole = replace(manifest, empty=tuple(self._empty), spans=spans, contents=listed)
+        whole = replace(whole, breaks=np.array(self._breaks, "<u4").tobytes())
         encoded = msgspec.json.encode(whole)
         self._write(encoded + LENGTH.pack(len(encoded)))
         self._file.write(self._checksum.digest())

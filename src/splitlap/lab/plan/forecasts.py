@@ -36,6 +36,8 @@ from splitlap.protocol.leader.evaluator import (
 from splitlap.protocol.status import Stage
 from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.earlier_jobs import inherit_all
+from splitlap.records.report import NO_NEW_TEXT
 from splitlap.records.snapshot import open_snapshot
 from splitlap.selection import among
 from splitlap.server.gathering import gathered_facts
@@ -280,12 +282,16 @@ def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> O
 def _counted(job: Job, model: Path) -> dict[str, Holding]:
     holdings = {}
     with TemporaryDirectory(prefix="splitlap-plan-") as scratch:
-        for name, data in prepare_offices(job, Path(scratch)).items():
-            with TemporaryDirectory(dir=scratch) as folder:
-                # Pseudonyms take hours to find, and hardly change the count.
-                snapshot = open_snapshot(data, Path(folder), model, job, privacy=KEEP_NAMES)
-                per_epoch, tokens, long_chats = snapshot.measure()
-                holdings[name] = Holding(per_epoch, tokens, snapshot.held_out, long_chats)
+        offices, nodes = prepare_offices(job, Path(scratch)), Path(scratch, "nodes")
+        inherit_all(job, nodes)
+        for name, data in offices.items():
+            # Pseudonyms take hours to find, and hardly change the count.
+            own = job.for_client(name)
+            text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
+            per_epoch, tokens, long_chats = text.measure()
+            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, long_chats)
+    if not any(each.tokens for each in among(job, holdings).values()):
+        raise UserError(NO_NEW_TEXT)
     return holdings
 
 

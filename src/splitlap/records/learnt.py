@@ -1,0 +1,130 @@
+"""What a job's starting model has learnt of an office's text, and what that leaves to teach.
+
+An export has each office's account in the last job that it trained in. The office's manifest of
+that job turns the account into lines and answers, and has those that its own starting model had
+learnt. So only the model's own ancestors count, and only the steps that its checkpoints saved.
+Whatever cannot be shown to be learnt is taught.
+"""
+
+import re
+from collections.abc import Collection, Container, Iterable, Iterator
+from itertools import accumulate, groupby
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitlap.job import Taught
+from splitlap.records.contents import Source
+from splitlap.records.documents import Chat
+from splitlap.records.lines import Piece, digest
+from splitlap.records.packing import Indices
+from splitlap.records.repeats import stretches_of
+from splitlap.records.segment import Entry, Segment
+from splitlap.records.snapshot_file import Manifest
+
+EXCERPT = 2048  # characters of old prose that are replayed together: about a sequence
+
+
+class _Excerpt(NamedTuple):
+    lot: bytes
+    document: bytes
+    places: list[int]  # of its lines or answers
+    size: float
+
+
+def learnt_by(taught: Taught, manifests: Iterable[Manifest]) -> set[bytes] | None:
+    """Returns the digests of the lines and answers, or None if no manifest is of that account."""
+    own = [each for each in manifests if each.gave(taught)]
+    return {name for each in own for name in _saved(each, taught)} if own else None
+
+
+def _saved(manifest: Manifest, taught: Taught) -> Iterator[bytes]:
+    contents, spans = manifest.read_contents(), manifest.owners()
+    is_saved = manifest.spans_in(taught.saved)
+    breaks = np.frombuffer(manifest.breaks or bytes(4 * len(spans)), "<u4").astype(np.int64)
+    order = np.argsort(spans[:, 0], kind="stable")
+    owners, firsts = np.unique(spans[order, 0], return_index=True)
+    yield from contents.learnt
+    for owner, own in zip(owners, np.split(order, firsts[1:]), strict=False):
+        yield from _saved_whole(contents.sources[owner - 1], is_saved[own], breaks[own])
+
+
+def _saved_whole(source: Source, is_saved: Collection[bool], breaks: Indices) -> set[bytes]:
+    """Finds the pieces with every token saved. Takes each span of tokens, with its line breaks."""
+    every = {name for piece in source.pieces for name in piece.digests}
+    ends = np.cumsum([piece.lines for piece in source.pieces])
+    if all(is_saved) or not every:
+        return every
+    if source.is_chat or breaks.sum() != ends[-1]:  # release 0.2.0 did not count them
+        return set()
+    reached = np.searchsorted(ends[:-1], [0, *np.cumsum(breaks)], "right")
+    lost = (source.pieces[reached[at] : reached[at + 1] + 1] for at, x in enumerate(is_saved) if not x)
+    return every - {name for pieces in lost for piece in pieces for name in piece.digests}
+
+
+def unlearnt(
+    segment: Segment, entries: list[Entry], learnt: set[bytes], replay: float, seed: bytes
+) -> tuple[list[Entry], tuple[int, int, int]]:
+    """Cuts the documents down to what is new, and old excerpts of `replay` times its size.
+
+    Also returns the characters that are new, replayed and left out.
+    """
+    kept: dict[bytes, set[int]] = {}
+    old, new, replayed = list[_Excerpt](), 0.0, 0.0
+    for entry in entries:
+        own = _sizes(segment, entry)
+        kept[entry.digest] = {at for at, (x, _) in own.items() if learnt.isdisjoint(x.digests)}
+        new += sum(own[at][1] for at in kept[entry.digest])
+        sizes = {at: size for at, (_, size) in own.items() if at not in kept[entry.digest]}
+        starts = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
+        for number, run in groupby(starts.items(), lambda each: int(each[1] // EXCERPT)):
+            places, lot = [at for at, _ in run], digest(b"%b%b%d" % (seed, entry.digest, number))
+            old.append(_Excerpt(lot, entry.digest, places, sum(sizes[at] for at in places)))
+    for each in sorted(old):
+        if replayed + each.size / 2 > replay * new:
+            break
+        kept[each.document].update(each.places)
+        replayed += each.size
+    left_out = sum(each.size for each in old) - replayed
+    cut = {x.document for x in old if not kept[x.document].issuperset(x.places)}
+    taught = (each for each in entries if kept[each.digest])
+    entries = [_only(segment, x, kept[x.digest]) if x.digest in cut else x for x in taught]
+    return entries, (round(new), round(replayed), round(left_out))
+
+
+def _sizes(segment: Segment, entry: Entry) -> dict[int, tuple[Piece, float]]:
+    """Returns each line or answer that has a loss, with its characters, by its place."""
+    if entry.is_chat:
+        share = entry.size / max(1, len(entry.answers))
+        return {at: (Piece(x.piece, 0, True), share) for at, x in enumerate(entry.answers)}
+    lines = enumerate(_lines(segment, entry))
+    return {at: (piece, len(text)) for at, (piece, text) in lines if piece and piece.digest}
+
+
+def _lines(segment: Segment, entry: Entry) -> Iterator[tuple[Piece | None, str]]:
+    """Yields each piece of a document of prose with its text, and the text between stretches."""
+    document, at = segment.read(entry), 0
+    assert not isinstance(document, Chat)
+    for start, end, pieces, _ in entry.stretches:
+        breaks = [start + each.end() for each in re.finditer("\n", document.text[start:end])]
+        ends = [breaks[count - 1] for count in accumulate(x.lines for x in pieces[:-1])]
+        for piece, stop in zip([None, *pieces], [start, *ends, end], strict=True):
+            yield piece, document.text[at : (at := stop)]
+    if rest := document.text[at:]:
+        yield None, rest
+
+
+def _only(segment: Segment, entry: Entry, places: Container[int]) -> Entry:
+    """Takes the loss off all its other lines or answers."""
+    if isinstance(document := segment.read(entry), Chat):
+        turns = [at for at, message in enumerate(document.messages) if message.learnt]
+        own = {turn: x for at, (turn, x) in enumerate(zip(turns, entry.answers, strict=True)) if at in places}
+        messages = list(document.messages)
+        for turn in set(turns) - own.keys():
+            messages[turn] = replace(messages[turn], weight=0)
+        chat = Chat(tuple(messages), document.tools)
+        return segment.measured(segment.write(entry._replace(answers=(*own.values(),)), chat), chat)
+    pieces, texts = zip(*_lines(segment, entry), strict=True)
+    new = [piece if at in places else None for at, piece in enumerate(pieces)]
+    return segment.measured(entry._replace(stretches=stretches_of(new, texts)), document)

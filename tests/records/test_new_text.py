@@ -1,0 +1,204 @@
+"""A job of new text teaches all that its starting model has not learnt, and little else."""
+
+import json
+import random
+import re
+import shutil
+from collections import Counter
+from dataclasses import dataclass
+from itertools import count
+
+import pytest
+from msgspec.structs import replace
+from test_snapshot import TOKENIZER, model  # noqa: F401
+
+from splitlap.job import Job, Model, Train
+from splitlap.operator.lineage import taught_to
+from splitlap.protocol.ledger import Record, place
+from splitlap.protocol.ranges import Ranges
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.report import NO_RECORD, NOTHING_NEW
+from splitlap.records.snapshot import SNAPSHOT, open_snapshot
+from splitlap.records.tokenising import NO_LOSS, Tokeniser
+from splitlap.storage.jobs import job_folder
+
+LINE = "<{0} wrote to say that the rent is due and will be paid by {0}>."
+
+
+@dataclass(frozen=True)
+class Export:
+    model: Model = Model("unused")
+    learnt: frozenset = frozenset()  # the marks, by this test's own count
+
+
+class Office:
+    """Each line and answer has a mark at both ends, and is learnt if all its tokens were saved."""
+
+    def __init__(self, folder, base, seed=0):
+        self.draw, self.marks, self.jobs = random.Random(seed), count(), count(2)
+        self.data, self.node, self.base = folder / "data", folder / "node", base
+        self.files, self.tokeniser = {}, Tokeniser(base)
+        self.train = Train(text="new", replay=0, sequence_length=256, micro_batch=1 + seed % 2)
+
+    def add(self, files):
+        for _ in range(files):
+            name = f"{self.draw.choice(['chat', 'note', 'form'])}{next(self.marks)}"
+            self.files[name] = [next(self.marks) for _ in range(2 if "chat" in name else 9)]
+
+    def edit(self):
+        grown, cut, gone = self.draw.sample(sorted(self.files), 3)
+        self.files[grown].append(next(self.marks))
+        self.files[cut] = self.files[cut][:1] + self.files[cut][1:-1]
+        del self.files[gone]
+        self.add(self.draw.randint(1, 4))
+
+    def begin(self, start, **settings):
+        self.job = Job(start.model, train=replace(self.train, **settings))
+        self.start, self.folder = start, job_folder(self.node, f"{next(self.jobs)}-abcdef")
+        return self.read()
+
+    def read(self):
+        shutil.rmtree(self.data, ignore_errors=True)
+        self.data.mkdir()
+        for name, marks in self.files.items():
+            turns = [x for n in marks for x in (("user", "Who?"), ("assistant", f"<{n} or {n}>"))]
+            chat = {"messages": [{"role": role, "content": text} for role, text in turns]}
+            prose = {"text": "\n".join(map((LINE if "note" in name else "<{0} {0}>:").format, marks))}
+            (self.data / f"{name}.jsonl").write_text(json.dumps(chat if "chat" in name else prose))
+        how = self.base, self.job, 1, self.tokeniser, KEEP_NAMES
+        self.text = open_snapshot(self.data, self.node, *how, job_dir=self.folder, reread="changes")
+        self.text.note_accepted(self.folder)
+        return self.text
+
+    def marks_in(self, rows):
+        width, by_owner = self.text.rows.shape[1], {}
+        for owner, start, end in self.text.manifest.owners():
+            tokens = self.text.rows.reshape(-1)[start:end]
+            said = TOKENIZER.decode((tokens[tokens < NO_LOSS] % 2**28).tolist())
+            by_owner.setdefault(owner, []).append(said if start // width in rows else "<")
+        whole = "".join(x for each in by_owner.values() for x in each)
+        return Counter(map(int, re.findall(r"<(\d+) [^<>]*>", whole)))
+
+    def taught(self, numbers=None):
+        numbers = self.text.account(1).due(1) if numbers is None else numbers
+        places = (place(self.text.per_epoch, seq) for seq in numbers)
+        return self.marks_in({row for at in places for row in self.text.manifest.rows_of(*at)})
+
+    def held_out(self):
+        part = self.text.manifest.held_out
+        others = set(range(len(self.text.rows))) - {*range(part.start, part.start + part.sequences)}
+        return set(self.marks_in(range(len(self.text.rows)))) - set(self.marks_in(others))
+
+    def export(self, share=1):
+        account = self.text.account(1)
+        saved = Ranges.of(seq for seq in account.due(1) if self.draw.random() < share)
+        record = Record(accounts={"a": replace(account, server_set=saved, client_set=saved)})
+        digest, taught = self.draw.randbytes(32).hex(), taught_to(record, self.job)
+        made = Model("unused", start_digest=digest, start_is_export=True, start_taught=taught)
+        return Export(made, self.start.learnt | set(self.taught(saved)))
+
+    @property
+    def present(self):
+        return {mark for marks in self.files.values() for mark in marks}
+
+
+@pytest.fixture
+def office(tmp_path, model):  # noqa: F811
+    made = Office(tmp_path, model)
+    made.add(60)
+    made.begin(Export())
+    return made
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_any_lineage_leaves_out_only_what_it_has_learnt(tmp_path, model, seed):  # noqa: F811
+    office, exports = Office(tmp_path, model, seed), {Export(): True}
+    draw = office.draw
+    office.add(12)
+    for _ in range(7):
+        start = draw.choice([*exports][-3:])
+        text = draw.choice(["new", "new", "all"])
+        office.begin(start, text=text, chat_epochs=1 + (seed % 4 == 3))
+        for is_reread in range(draw.randint(1, 2)):
+            if is_reread:
+                office.edit()
+                office.read()
+            due, taught = office.present - start.learnt - office.held_out(), set(office.taught())
+            assert due <= taught <= office.present
+            assert taught == due or text == "all" or not exports[start]
+        share = draw.choice([1, 1, 1, 0.5, 0])
+        exports[office.export(share)] = exports[start] and share != 0.5
+        if draw.random() < 0.7:
+            office.edit()
+
+
+def test_a_job_that_stopped_half_way_leaves_about_half(office):
+    whole, start = office.taught(), office.export(0.5)
+    office.begin(start)
+    assert whole.keys() - start.learnt <= office.taught().keys()
+    assert len(office.taught().keys() & start.learnt) < 0.1 * len(start.learnt)
+
+
+def test_another_lineage_with_the_same_snapshot_does_not_count(office):
+    whole = office.taught()
+    first, little = office.export(), office.export(0.2)
+    digest = office.text.digest
+    assert office.begin(first, text="all").digest == digest
+    office.begin(little)
+    assert whole.keys() - little.learnt <= office.taught().keys()
+
+
+@pytest.mark.parametrize("replay", [0.25, 1, 100])
+def test_replay_is_a_share_of_the_new_text(office, replay):
+    start, held = office.export(), office.held_out()
+    office.add(30)
+    new, whole = office.begin(start).tokens, office.begin(start, text="all").tokens
+    tokens = office.begin(start, replay=replay).tokens
+    assert tokens == pytest.approx(min(whole, (1 + replay) * new), rel=0.1)
+    assert max(office.taught().values()) == 1
+    assert office.held_out() & held and not office.held_out() & start.learnt
+
+
+def test_an_office_with_nothing_new_only_scores_until_it_rereads(office):
+    held, text = office.held_out(), office.begin(office.export(), replay=1)
+    assert (text.per_epoch, text.measure().tokens, office.held_out()) == (0, 0, held)
+    assert NOTHING_NEW in text.describe()
+    office.files["note"] = [new := next(office.marks)]
+    assert office.read().digest == text.digest
+    assert new in office.taught() and len(office.taught()) < 12
+
+
+def test_an_office_that_lost_its_record_teaches_all_and_says_so(office):
+    whole, start = office.taught(), office.export()
+    shutil.rmtree(office.node)
+    assert NO_RECORD in office.begin(start).describe()
+    assert office.taught() == whole and office.text.report.needs_a_look
+
+
+def test_a_record_from_before_the_last_reread_proves_nothing(office):
+    old, files = office.text, dict(office.files)
+    office.files = dict([*files.items()][:30])
+    office.read()
+    start, office.files = office.export(), files
+    old.note_accepted(office.folder)
+    office.begin(start)
+    assert office.present - start.learnt - office.held_out() <= office.taught().keys()
+
+
+def test_an_excluded_file_is_new_when_it_is_let_in_again(office, tmp_path):
+    whole = office.taught()
+    (ignore := tmp_path / ".splitlapignore").write_text("note*")
+    office.read()
+    start = office.export()
+    ignore.unlink()
+    office.begin(start)
+    assert whole.keys() - start.learnt - office.held_out() <= office.taught().keys() != set()
+    assert not office.taught().keys() & start.learnt
+
+
+def test_a_lost_snapshot_is_made_the_same_again(office):
+    start = office.export(0.7)
+    office.edit()
+    digest = office.begin(start, replay=0.5).digest
+    (office.folder / SNAPSHOT).unlink()
+    assert office.read().digest == digest
