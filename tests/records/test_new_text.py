@@ -5,14 +5,15 @@ import random
 import re
 import shutil
 from collections import Counter
-from dataclasses import dataclass
 from itertools import count
+from typing import NamedTuple
 
 import pytest
 from msgspec.structs import replace
 from test_snapshot import TOKENIZER, model  # noqa: F401
 
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Local, Model, Train
+from splitlap.lab.deal import SHARE, prepare_offices
 from splitlap.operator.lineage import taught_to
 from splitlap.protocol.ledger import Record, place
 from splitlap.protocol.ranges import Ranges
@@ -25,8 +26,7 @@ from splitlap.storage.jobs import job_folder
 LINE = "<{0} wrote to say that the rent is due and will be paid by {0}>."
 
 
-@dataclass(frozen=True)
-class Export:
+class Export(NamedTuple):
     model: Model = Model("unused")
     learnt: frozenset = frozenset()  # the marks, by this test's own count
 
@@ -48,7 +48,8 @@ class Office:
     def edit(self):
         grown, cut, gone = self.draw.sample(sorted(self.files), 3)
         self.files[grown].append(next(self.marks))
-        self.files[cut] = self.files[cut][:1] + self.files[cut][1:-1]
+        if "chat" not in cut:  # or its other answers would wait for the next job
+            self.files[cut] = self.files[cut][:1] + self.files[cut][1:-1]
         del self.files[gone]
         self.add(self.draw.randint(1, 4))
 
@@ -63,7 +64,9 @@ class Office:
         for name, marks in self.files.items():
             turns = [x for n in marks for x in (("user", "Who?"), ("assistant", f"<{n} or {n}>"))]
             chat = {"messages": [{"role": role, "content": text} for role, text in turns]}
-            prose = {"text": "\n".join(map((LINE if "note" in name else "<{0} {0}>:").format, marks))}
+            prose = {
+                "text": "\n".join(map((LINE if "note" in name else "<{0} {0}>:").format, marks))
+            }
             (self.data / f"{name}.jsonl").write_text(json.dumps(chat if "chat" in name else prose))
         how = self.base, self.job, 1, self.tokeniser, KEEP_NAMES
         self.text = open_snapshot(self.data, self.node, *how, job_dir=self.folder, reread="changes")
@@ -202,3 +205,16 @@ def test_a_lost_snapshot_is_made_the_same_again(office):
     digest = office.begin(start, replay=0.5).digest
     (office.folder / SNAPSHOT).unlink()
     assert office.read().digest == digest
+
+
+def test_a_dealt_document_goes_back_to_the_client_that_had_it(office, tmp_path):
+    def deal(run):
+        start = Model("unused", start_from=str(tmp_path / "first/model"))
+        job = Job(start, train=office.train, local=Local(data=str(office.data)))
+        folders = prepare_offices(job, tmp_path / run).items()
+        return {x: name for name, at in folders for x in (at / SHARE).read_text().splitlines()}
+
+    first = deal("first")
+    office.add(20)
+    office.read()
+    assert first.items() < deal("second").items()

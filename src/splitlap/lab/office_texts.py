@@ -11,11 +11,13 @@ from pathlib import Path
 
 import msgspec
 
+from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.cores import usable_cores
 from splitlap.lab.forked_steps import start_step
 from splitlap.lab.launcher import Launcher
 from splitlap.records.pseudonyms.options import local_privacy
+from splitlap.records.report import NO_NEW_TEXT
 
 OFFICES_A_PROCESS = 8  # at least
 MOST_NAMES = 10
@@ -45,29 +47,41 @@ def prepare_texts(
     count = 1 if job.local.pseudonymise else max(1, min(cores, len(folders) // OFFICES_A_PROCESS))
     requests = [Request(job, model, cores, folders[first::count]) for first in range(count)]
     with ExitStack() as cleanup:
-        for done in [start_step(cleanup, launcher, _prepare, x, quiet=False) for x in requests]:
-            done()
+        if job.model.start_from:
+            start_step(cleanup, launcher, _inherit, (job, str(nodes)))()
+        steps = [start_step(cleanup, launcher, _prepare, x, quiet=False) for x in requests]
+        if not sum(done() for done in steps):
+            raise UserError(NO_NEW_TEXT)
 
 
-def _prepare(request_json: bytes) -> None:
+def _inherit(request_json: bytes) -> None:
+    from splitlap.records.earlier_jobs import inherit_all
+
+    job, nodes = msgspec.json.decode(request_json, type=tuple[Job, str])
+    inherit_all(job, Path(nodes))
+
+
+def _prepare(request_json: bytes) -> int:
+    """Returns their steps an epoch."""
     from splitlap.learning.start import with_start  # `run` never imports torch
-    from splitlap.records.earlier_jobs import inherit
     from splitlap.records.fixed_text import open_fixed_text
     from splitlap.records.snapshot import SNAPSHOT, open_snapshot
     from splitlap.records.tokenising import Tokeniser
 
     request = msgspec.json.decode(request_json, type=Request)
-    job, model, tokeniser = request.job, Path(request.model), None
+    whole, model, tokeniser, steps = request.job, Path(request.model), None, 0
+    if not (whole.model.start_digest or all((x[0] / SNAPSHOT).exists() for x in request.offices)):
+        whole = with_start(whole)
     for node, data, test in request.offices:
-        if job.model.start_from and not (node / SNAPSHOT).exists():
-            inherit(Path(job.model.start_from).parent / "nodes" / Path(node).name, Path(node))
-            job = job if job.model.start_digest else with_start(job)
+        name = Path(node).name
+        job = whole.for_client(name) if whole.model.start_taught else whole
         if tokeniser is None and not (node / SNAPSHOT).exists():
             tokeniser = Tokeniser(model)
         privacy = dataclasses.replace(local_privacy(job), test_data=Path(test) if test else None)
         fixed = open_fixed_text(Path(node), Path(node), model, job, request.cores, privacy)
         made = open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
-        name = Path(node).name
+        steps += made.per_epoch
         for whose, each in (name, made), (f"{name}'s test folder", fixed.snapshot):
             if each and each.report.needs_a_look:
                 log.warning("%s: %s", whose, "\n".join(each.report.lines(MOST_NAMES)))
+    return steps

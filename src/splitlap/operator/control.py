@@ -23,6 +23,7 @@ from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick, read_head
+from splitlap.operator.lineage import taught_to
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
@@ -57,7 +58,6 @@ from splitlap.storage.jobs import (
     other_jobs,
 )
 from splitlap.storage.migration import read_record
-from splitlap.operator.lineage import taught_to
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import Registry, RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed

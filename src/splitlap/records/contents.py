@@ -102,6 +102,7 @@ class Contents(msgspec.Struct):
     doubts: dict[str, set[bytes]] = field(default_factory=dict)
     wrappings: dict[bytes, bytes] = field(default_factory=dict)  # see `wrapping_of`; by document
     returned: set[int] = field(default_factory=set)  # sentences that were withdrawn and came back
+    learnt: set[bytes] = field(default_factory=set)  # pieces, by the job's starting model
     # By document of release 0.2.0 that has no wrapping yet: each line's key, and if it is short.
     unrecorded: dict[bytes, list[tuple[bytes, bool]]] = field(default_factory=dict)
 

@@ -7,6 +7,7 @@ while the model is ruined.
 
 from collections import Counter
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from splitlap.records.contents import Contents, Source
 from splitlap.records.families import OWN_A_SHARED, Families, Family
 from splitlap.records.learnt import learnt_by
 from splitlap.records.lines import KEY_BYTES
-from splitlap.records.snapshot_file import ACCEPTED, SNAPSHOT, Manifest, read_accepted
+from splitlap.records.snapshot_file import ACCEPTED, SNAPSHOT, TAGS, Manifest, read_accepted
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import job_folders
 
@@ -105,6 +106,9 @@ def inherit(earlier_node: Path, node: Path) -> None:
     """Copies an office's manifests for a local run, whose offices have new folders in each job."""
     for number, manifest in enumerate(_manifests(_jobs(earlier_node))):
         write_file(node / INHERITED / str(number) / ACCEPTED, encode_sealed(manifest))
+    if not (node / TAGS).exists():  # so that only changed text is searched for names
+        with suppress(FileNotFoundError):
+            write_file(node / TAGS, (earlier_node / TAGS).read_bytes())
 
 
 def _evidence(source: Source) -> tuple[set[bytes], ...]:

@@ -20,7 +20,7 @@ from splitlap.records.documents import Chat
 from splitlap.records.lines import Piece, digest
 from splitlap.records.packing import Indices
 from splitlap.records.repeats import stretches_of
-from splitlap.records.segment import Entry, Segment
+from splitlap.records.segment import Entry, Segment, measured
 from splitlap.records.snapshot_file import Manifest
 
 EXCERPT = 2048  # characters of old prose that are replayed together: about a sequence
@@ -59,12 +59,14 @@ def _saved_whole(source: Source, is_saved: Collection[bool], breaks: Indices) ->
     if source.is_chat or breaks.sum() != ends[-1]:  # release 0.2.0 did not count them
         return set()
     reached = np.searchsorted(ends[:-1], [0, *np.cumsum(breaks)], "right")
-    lost = (source.pieces[reached[at] : reached[at + 1] + 1] for at, x in enumerate(is_saved) if not x)
+    lost = (
+        source.pieces[reached[at] : reached[at + 1] + 1] for at, x in enumerate(is_saved) if not x
+    )
     return every - {name for pieces in lost for piece in pieces for name in piece.digests}
 
 
 def unlearnt(
-    segment: Segment, entries: list[Entry], learnt: set[bytes], replay: float, seed: bytes
+    segment: Segment, entries: list[Entry], learnt: set[bytes], replay: float, seed: str
 ) -> tuple[list[Entry], tuple[int, int, int]]:
     """Cuts the documents down to what is new, and old excerpts of `replay` times its size.
 
@@ -79,7 +81,7 @@ def unlearnt(
         sizes = {at: size for at, (_, size) in own.items() if at not in kept[entry.digest]}
         starts = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
         for number, run in groupby(starts.items(), lambda each: int(each[1] // EXCERPT)):
-            places, lot = [at for at, _ in run], digest(b"%b%b%d" % (seed, entry.digest, number))
+            places, lot = [at for at, _ in run], digest(entry.digest + f"{seed}{number}".encode())
             old.append(_Excerpt(lot, entry.digest, places, sum(sizes[at] for at in places)))
     for each in sorted(old):
         if replayed + each.size / 2 > replay * new:
@@ -96,7 +98,7 @@ def unlearnt(
 def _sizes(segment: Segment, entry: Entry) -> dict[int, tuple[Piece, float]]:
     """Returns each line or answer that has a loss, with its characters, by its place."""
     if entry.is_chat:
-        share = entry.size / max(1, len(entry.answers))
+        share = entry.learnt / max(1, len(entry.answers)) + 1
         return {at: (Piece(x.piece, 0, True), share) for at, x in enumerate(entry.answers)}
     lines = enumerate(_lines(segment, entry))
     return {at: (piece, len(text)) for at, (piece, text) in lines if piece and piece.digest}
@@ -119,12 +121,16 @@ def _only(segment: Segment, entry: Entry, places: Container[int]) -> Entry:
     """Takes the loss off all its other lines or answers."""
     if isinstance(document := segment.read(entry), Chat):
         turns = [at for at, message in enumerate(document.messages) if message.learnt]
-        own = {turn: x for at, (turn, x) in enumerate(zip(turns, entry.answers, strict=True)) if at in places}
+        own = {
+            turn: x
+            for at, (turn, x) in enumerate(zip(turns, entry.answers, strict=True))
+            if at in places
+        }
         messages = list(document.messages)
         for turn in set(turns) - own.keys():
             messages[turn] = replace(messages[turn], weight=0)
         chat = Chat(tuple(messages), document.tools)
-        return segment.measured(segment.write(entry._replace(answers=(*own.values(),)), chat), chat)
+        return measured(segment.write(entry._replace(answers=(*own.values(),)), chat), chat)
     pieces, texts = zip(*_lines(segment, entry), strict=True)
     new = [piece if at in places else None for at, piece in enumerate(pieces)]
-    return segment.measured(entry._replace(stretches=stretches_of(new, texts)), document)
+    return measured(entry._replace(stretches=stretches_of(new, texts)), document)

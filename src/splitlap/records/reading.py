@@ -29,6 +29,7 @@ from splitlap.records.documents import Document, Unusable
 from splitlap.records.earlier_jobs import History
 from splitlap.records.early import EarlyReading, read_now
 from splitlap.records.held_out import Split, with_choice
+from splitlap.records.learnt import unlearnt
 from splitlap.records.lines import Piece
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import Privacy, listed_names
@@ -127,27 +128,36 @@ class Reading:
             options = self.privacy, screen, self.on_progress
             segment = Segment(texts, found, report, contents, *options, indents, tested)
             contents.take_reading(files, segment.held, segment.unread, self.columns, report)
-            entries, is_slow, self.replaced = (
-                segment.entries,
-                not self.privacy.keep_names,
-                segment.replaced,
-            )
-            if on_estimate and is_slow and (size := estimate(entries, self.recipe))[0]:
+            contents.learnt |= history.learnt or set()
+            self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
+            choose = partial(Split, segment.families, had, history, choice, report)
+            entries, taught, split = segment.entries, segment.entries, None
+            if (replay := self.recipe.replay) is not None and history.start:
+                # What is held out is a sample of the old text too, so scores count its fading.
+                split = None if had else choose(entries)
+                held = [each for each in entries if split and split.holds_out(each)]
+                rest = [each for each in entries if not (split and split.holds_out(each))]
+                taught, sizes = unlearnt(segment, rest, contents.learnt, replay, history.start)
+                entries, report.novelty = taught + held, None if had else sizes
+                report.lacks_record = history.learnt is None
+            if on_estimate and is_slow and (size := estimate(taught, self.recipe))[0]:
                 counts = count_long(self._chat_lengths(segment), self.recipe.sequence_length)
                 on_estimate(Size(*size, counts))
-            choose = partial(Split, segment.families, had, history, choice, report)
             is_large = is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART
-            split = choose(entries) if is_large else None
-            parts = divided(entries, split, partial(self._fits, segment)) if split else [entries]
+            parts = [entries]
+            if is_large:
+                split = split or choose(entries)
+                parts = divided(entries, split, partial(self._fits, segment))
             chats = [sum(entry.is_chat for entry in each) for each in parts]
             with closing(segment.documents(parts, tags, self.cores)) as replaced:
                 for at, documents in enumerate(replaced):
                     waiting = [entry for each in parts[at + 1 :] for entry in each]
                     share = chats[at] / max(1, sum(chats))
-                    part = _Part(self, segment, contents, report, waiting, share)
+                    part = _Part(self, segment, contents, report, waiting, share, history.start)
                     spool = packing.Spool(tokens, part.encode(documents), len(contents.sources) + 1)
                     split = split or choose(part.entries)
-                    if not earlier and all(map(split.holds_out, part.entries)):
+                    has_other = earlier or (report.novelty and report.novelty[-1])
+                    if not has_other and all(map(split.holds_out, part.entries)):
                         raise NoUsableText(self.data, report)
                     yield (last := seal(partial(part.write, spool, split, had, earlier, is_first)))
                     earlier, had = Earlier(last.manifest, contents, last.rows, is_current=True), 0
@@ -173,6 +183,7 @@ class _Part:
     report: Report
     waiting: list[Entry]  # the documents of later parts
     share_of_chats: float
+    start: str  # as in `Taught`
     entries: list[Entry] = field(default_factory=list)  # its own that the model can learn
     longest_example: int = 0
 
@@ -246,4 +257,4 @@ class _Part:
         # A chat that is listed there counts as taught, if this reading is broken off.
         unsealed, chats = {entry.digest for entry in self.waiting}, self.contents.chats
         chats = {name: each for name, each in chats.items() if name not in unsealed}
-        writer.finish(made, replace(self.contents, chats=chats))
+        writer.finish(replace(made, start=self.start), replace(self.contents, chats=chats))

@@ -125,7 +125,7 @@ class Segment:
                 self.skip(entry, str(problem))
             else:
                 report.repeats += digest in digests
-                usable += [self._write(entry, document)] if digest not in digests else []
+                usable += [self.write(entry, document)] if digest not in digests else []
             own = [] if isinstance(document, Chat) else lines_of(document.text)
             in_file.update([digest], digests_of(own))
             if isinstance(document, Chat):
@@ -244,10 +244,9 @@ class Segment:
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
             if repeats and len(fresh) < len(every := [each for _, each in answers(document)]):
                 self._partly_taught[entry.digest] = tuple(every)
-            said = strings(Chat(tuple(message for message in part.messages if message.learnt)))
-            entry = entry._replace(answers=tuple(fresh), learnt=sum(len(x) for _, x in said))
+            entry = entry._replace(answers=tuple(fresh))
             whole: Document = part if part.messages else document
-            size = len(msgspec.json.encode(part)) if strings(part) else 0
+            has_news = bool(strings(part))
         else:
             texts = self._in_english(split_lines(document.text))
             if (whole := Text("".join(texts))) != document:
@@ -255,11 +254,9 @@ class Segment:
                     raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
             entry = entry._replace(stretches=repeats.new_stretches(lines, texts) if repeats else ())
-            size = len(msgspec.json.encode(_new_part(entry, whole))) if entry.stretches else 0
-            leads = sum(max(0, each.end - each.start - each.learnt) for each in entry.stretches)
-            entry = entry._replace(learnt=size - leads)
-        entry = entry._replace(size=size)
-        return entry if whole == document else self._write(entry, whole)
+            has_news = bool(entry.stretches)
+        entry = measured(entry, whole) if has_news else entry
+        return entry if whole == document else self.write(entry, whole)
 
     def _in_english(self, lines: list[str]) -> list[str]:
         if self._privacy.keep_names:
@@ -288,9 +285,19 @@ class Segment:
         content = os.pread(self._scratch.fileno(), *reversed(entry.stored))
         return msgspec.json.decode(content, type=Chat if entry.is_chat else Text)
 
-    def _write(self, entry: Entry, document: Document) -> Entry:
+    def write(self, entry: Entry, document: Document) -> Entry:
         offset = self._scratch.tell()
         return entry._replace(stored=(offset, self._scratch.write(msgspec.json.encode(document))))
+
+
+def measured(entry: Entry, document: Document) -> Entry:
+    """Fills in its `size` and `learnt`."""
+    size = len(msgspec.json.encode(_new_part(entry, document)))
+    if isinstance(document, Chat):
+        said = strings(Chat(tuple(message for message in document.messages if message.learnt)))
+        return entry._replace(size=size, learnt=sum(len(text) for _, text in said))
+    leads = sum(max(0, each.end - each.start - each.learnt) for each in entry.stretches)
+    return entry._replace(size=size, learnt=size - leads)
 
 
 def estimate(

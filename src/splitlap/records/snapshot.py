@@ -26,13 +26,14 @@ from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Stamp, differences, stamps
-from splitlap.records.earlier_jobs import History, history_of
+from splitlap.records.earlier_jobs import History, history_of, history_under
 from splitlap.records.early import EarlyReading
 from splitlap.records.excluded_later import excluded_among, files_in
 from splitlap.records.folder import read_with_skipped_rows
 from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
 from splitlap.records.held_out import choice_in
+from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.records.reading import Reading, Size, privacy_mark
 from splitlap.records.report import NoUsableText, Report, some
@@ -155,7 +156,7 @@ class Snapshot:
         counts = count_long(self.long_chats(), self.recipe.sequence_length)
         ready = sum(map(self.manifest.micro_batches, self._parts))
         whole = ready + self.manifest.pending
-        return Size(whole, self.tokens * whole // ready, counts)
+        return Size(whole, self.tokens * whole // (ready or 1), counts)
 
     def as_earlier(self) -> Earlier:
         return Earlier(self.manifest, self.manifest.read_contents(), self.rows)
@@ -430,8 +431,7 @@ def open_snapshot(
             earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
         cores = cores or len(os.sched_getaffinity(0))
         tokeniser = tokeniser or Tokeniser(model_folder)
-        goes_on = job.model.start_from or job.model.start_digest
-        history = history_of(node_dir, job_dir) if goes_on else History()
+        history = history_under(job.model, node_dir, job_dir)
         history.is_lacking = bool(job.model.start_is_export) and not (history.taught or choice)
         reading = Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, on_progress)
         own = rest or Rest()
@@ -439,7 +439,7 @@ def open_snapshot(
             if not own.goes_on_from(snapshot := kept, path, recipe):
                 own.begin(reading, _resumed(kept, path, reading, history), path, kept)
         else:
-            seal = partial(_written, path, lambda _: keep)
+            seal = partial(_written, path, tokeniser, lambda _: keep)
             parts = reading.parts(seal, earlier, history, choice, early, on_estimate)
             snapshot = own.begin(reading, parts, path)
     if not (rest and snapshot.manifest.pending):
@@ -454,17 +454,21 @@ def _recipe(job: Job, model_folder: Path) -> Recipe:
     most = min(LONGEST_DERIVED, longest_input(model_folder) or LONGEST_DERIVED)
     longest = train.sequence_length or most
     shape = train.length, train.micro_batch, job.seed, longest * (longest > train.length)
-    return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs)
+    replay = train.replay if train.text == "new" else None
+    return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs, replay)
 
 
 def _written(
-    path: Path, keeps: Callable[[Snapshot], bool], write: Callable[[Writer], None]
+    path: Path,
+    tokeniser: Tokeniser,
+    keeps: Callable[[Snapshot], bool],
+    write: Callable[[Writer], None],
 ) -> Snapshot:
     """Opens what `write` writes, and if it `keeps` that, puts it in the place of `path`."""
     unfinished = path.with_suffix(".partial")
     try:
         with _private_file(unfinished) as file:
-            write(Writer(file))
+            write(Writer(file, ProseTokens(tokeniser).count))
         if keeps(snapshot := Snapshot(unfinished)):
             unfinished.replace(path)
             sync_folder(path.parent)
@@ -488,7 +492,7 @@ def _resumed(
     changes = partial(kept.differences, reading.data, reading.node_dir, reading.privacy.exclude)
     if not (own.rereads.was_reread or changes()):
         history.is_lacking = kept.manifest.lacks_history
-        seal = partial(_written, path, is_later)
+        seal = partial(_written, path, reading.tokeniser, is_later)
         with closing(reading.parts(seal, None, history, choice_in(kept.digest))) as again:
             for snapshot in again:
                 if is_later(snapshot):
@@ -496,7 +500,8 @@ def _resumed(
                     return
                 if (now := snapshot.account(1)) != own and not now.precedes(own):
                     break
-    yield from reading.parts(partial(_written, path, lambda _: True), kept.as_earlier(), history)
+    seal = partial(_written, path, reading.tokeniser, lambda _: True)
+    yield from reading.parts(seal, kept.as_earlier(), history)
 
 
 def _without_files(
@@ -510,7 +515,7 @@ def _without_files(
             some(files),
         )
     write = partial(kept.as_earlier().write_without, files, tokeniser=tokeniser)
-    return _written(path, lambda _: keep, write)
+    return _written(path, tokeniser, lambda _: keep, write)
 
 
 def _without_tested(
@@ -525,7 +530,8 @@ def _without_tested(
             "the test scores may flatter.",
             counted(copies, "document"),
         )
-    return _written(path, lambda _: keep, partial(earlier.write_without, (), tokeniser=tokeniser))
+    write = partial(earlier.write_without, (), tokeniser=tokeniser)
+    return _written(path, tokeniser, lambda _: keep, write)
 
 
 def find_names_ahead(

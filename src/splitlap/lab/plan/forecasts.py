@@ -35,8 +35,8 @@ from splitlap.protocol.leader.evaluator import (
 )
 from splitlap.protocol.status import Stage
 from splitlap.recipe import resolve
-from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.earlier_jobs import inherit_all
+from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.report import NO_NEW_TEXT
 from splitlap.records.snapshot import open_snapshot
 from splitlap.selection import among
