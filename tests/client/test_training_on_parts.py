@@ -39,10 +39,10 @@ MARKS = [f"<{a} {b}>" for a in range(10) for b in range(16)]
 
 
 @contextmanager
-def office(site):
+def office(site, first=""):
     words = site.words("client", "--data", str(site.options.data))
     words.remove("--keep-names")
-    with subprocess.Popen([sys.executable, "-c", OFFICE, *words], cwd=site.folder) as process:
+    with subprocess.Popen([sys.executable, "-c", first + OFFICE, *words], cwd=site.folder) as process:
         try:
             yield process
         finally:
@@ -54,14 +54,34 @@ def has_saved_a_later_part(site):
     return status and status.saved and status.saved > Snapshot.load(site.options.folder).per_epoch
 
 
-@pytest.mark.parametrize("fault", ["kill", "wipe"])
-def test_each_note_is_learnt_once_after_a_fault_in_mid_preparation(site, capsys, fault):
+def write_notes(site):
     shutil.rmtree(notes := site.options.data)
     notes.mkdir()
     for at, mark in enumerate(MARKS):
         text = f"We told zqorla that the hearing of matter {mark} is put off until the spring."
         (notes / f"{at}.txt").write_text(text)
     site.cluster.revoke("server-1")
+
+
+def test_an_office_whose_preparation_hangs_uses_up_its_grace(site):
+    write_notes(site)
+    hasty = "from splitlap.client import parts; parts.STUCK_SECONDS = 3"
+    with started("server", site.folder / "server-0.invite", "--cores=1") as server:
+        wait_until_listening(server, site.addresses[0])
+        with office(site, hasty) as hung:
+            while not has_saved_a_later_part(site):
+                assert hung.poll() is None
+                time.sleep(0.2)
+            assert main(["resume", str(site.cluster.folder), "--set=clients.grace_seconds=8"]) == 0
+            while not ((status := read_status(site.cluster.folder)) and status.ending):
+                assert hung.poll() is None
+                time.sleep(0.2)
+        assert status.ending == "incomplete" and status.saved
+
+
+@pytest.mark.parametrize("fault", ["kill", "wipe"])
+def test_each_note_is_learnt_once_after_a_fault_in_mid_preparation(site, capsys, fault):
+    write_notes(site)
     with started("server", site.folder / "server-0.invite", "--cores=1") as server:
         wait_until_listening(server, site.addresses[0])
         with office(site) as first:

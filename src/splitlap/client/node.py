@@ -76,6 +76,10 @@ TOOK_NO_PART = (
 )
 LEFT_OUT = "Job {} does not include this office. Waiting for one that does."
 SERVERS_NOT_READY = "Waiting for the servers, which are loading the model or regrouping."
+STUCK_PREPARING = (
+    "This box is stuck in preparing its text, and counts as absent until that goes on. Check its "
+    "memory, its disk and the data folder's share, and restart it."
+)
 OVERTAKEN = (
     "another copy of this office went on training after this one replaced its lost snapshot, so "
     "some text would be learnt twice. Stop that copy, and give --reread."
@@ -411,6 +415,9 @@ class Office:
             self.dialler.commentary.say("Making again the text that this office had prepared.")
             await asyncio.sleep(LOAD_SECONDS)
         self._is_behind = False
+        while self.parts.is_stuck(self._measured[2]):
+            self.dialler.commentary.say(STUCK_PREPARING, gap=FOLDER_SECONDS)
+            await asyncio.sleep(LOAD_SECONDS)
 
     async def sit_out_pause(self) -> None:
         reason, self._paused_for = self._paused_for, None
@@ -623,6 +630,9 @@ class Office:
             if self.parts.has_news(self.learner.snapshot):
                 self.dialler.worked()
                 channel.close("the office has prepared more text")
+                return
+            if self.parts.is_stuck(self._measured[2]):  # only an absent office's grace runs out
+                channel.close("the office is stuck in preparing its text")
                 return
             if cores > 1:
                 self.compute.submit(use_cores, spare.count())

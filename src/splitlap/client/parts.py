@@ -3,6 +3,7 @@
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing, suppress
@@ -12,6 +13,7 @@ from splitlap.records.snapshot import Rest, Snapshot
 
 NICENESS = 10  # on Linux that is the thread's own, and of those that it starts
 SWITCH_SECONDS = 1e-4  # training takes the interpreter's lock back after each of torch's operations
+STUCK_SECONDS = 600.0  # with no document read and no window searched
 
 
 class _Stopped(Exception):
@@ -24,10 +26,12 @@ class LaterParts:
         self._newest: Snapshot | None = None
         self._work: Future[None] | None = None
         self._stopping = threading.Event()
+        self._advanced_at = 0.0
 
     def start(self, finish: Callable[[Snapshot], None]) -> None:
         """Goes on with `rest`, and passes each new snapshot to `finish` before it is taken."""
         thread = ThreadPoolExecutor(1, "parts", os.nice, (NICENESS,))
+        self._advanced_at = time.monotonic()
         self._work = thread.submit(self._prepare, finish)
         thread.shutdown(wait=False)
 
@@ -40,8 +44,14 @@ class LaterParts:
             raise failure
         return self._newest or used
 
+    def is_stuck(self, trained_at: float) -> bool:
+        """Tells whether the thread has long got nowhere, and the office has nothing else to do."""
+        idle = time.monotonic() - max(self._advanced_at, trained_at)
+        return bool(self._work and not self._work.done() and idle > STUCK_SECONDS)
+
     def require_running(self) -> None:
-        """Breaks off the thread's work once it has been told to stop."""
+        """Notes the thread's progress, and breaks off its work once it has been told to stop."""
+        self._advanced_at = time.monotonic()
         if self._stopping.is_set():
             raise _Stopped
 
