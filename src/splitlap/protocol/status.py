@@ -77,6 +77,7 @@ class Sighting(Struct, frozen=True):
     too_long: TooLong = TooLong()
     job: str = ""  # in which it skipped those
     activity: Activity | None = None  # while it gets ready to train
+    timer: str = ""  # what an office's upgrade timer last reported
 
 
 # The leader knows the first nine. The rest are from the roster and the sightings.
@@ -132,7 +133,7 @@ class Status(Struct, kw_only=True):
     chosen: Choices = {}  # empty until the job has begun
     time: float = 0  # Unix seconds, when the leader made it
     ending: Ending | None = None
-    is_doubted: bool = False  # its model scores worse than the one that it started from
+    is_doubted: bool = False  # its model waits for the operator's check, and `notice` says why
     notice: str = ""  # why nothing is being saved, whom the job waits for, or why it ended
     leader: str = ""
     generation: int = 0
