@@ -128,6 +128,7 @@ class Measures:
             client
             for client, account in self.accounts.items()
             if account.rereads != (saved[client].rereads if client in saved else Rereads())
+            or not (account.per_epoch or client in saved)  # it has nothing new
         }
         self.unfinished = {
             client
