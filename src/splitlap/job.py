@@ -138,7 +138,7 @@ class Train(Section, frozen=True):
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
-    replay: Annotated[float, Meta(ge=0, le=100)] = 0.25
+    replay: Annotated[float, Meta(ge=0, le=100)] = 0.75
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
