@@ -42,7 +42,9 @@ MARKS = [f"<{a} {b}>" for a in range(10) for b in range(16)]
 def office(site, first=""):
     words = site.words("client", "--data", str(site.options.data))
     words.remove("--keep-names")
-    with subprocess.Popen([sys.executable, "-c", first + OFFICE, *words], cwd=site.folder) as process:
+    with subprocess.Popen(
+        [sys.executable, "-c", first + OFFICE, *words], cwd=site.folder
+    ) as process:
         try:
             yield process
         finally:

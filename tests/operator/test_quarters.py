@@ -47,7 +47,7 @@ def test_offices_that_stay_teach_what_the_starting_model_lacks(site, capsys):
     site.run(f"submit cluster job.toml {NEW}second")
     done = whole_status_once(site, lambda status: status.ending)
     assert steps(done) == [0, 0] and states(done) == ["done", "done"]
-    site.run("status cluster");print(main("export cluster --out x".split()), (site.folder/"a.log").read_text()[-1500:]); assert 0
+    assert "had taught it anything" not in (site.folder / "a.log").read_text()
 
 
 def test_a_run_and_its_plan_cost_what_is_new(site, capsys):

@@ -50,6 +50,7 @@ from splitlap.protocol.status import LAST_ENDINGS, ClientLoad, Ending
 from splitlap.protocol.terms import Objection
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import SNAPSHOT
+from splitlap.records.snapshot_file import read_accepted
 from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
@@ -122,7 +123,9 @@ async def run_client(options: OfficeOptions) -> Ending:
                     ending = await _train(dialler, compute, log)
                 events = read_events(dialler.options.job_folder)
                 if ending in LAST_ENDINGS and not any(x["event"] == "apply" for x in events):
-                    _log.warning(TOOK_NO_PART)
+                    own = read_accepted(dialler.options.job_folder)
+                    if not own or own.training.sequences or own.later:  # or nothing was new
+                        _log.warning(TOOK_NO_PART)
                 if not options.stay:
                     return ending
                 just_ended = settings.id if ending in LAST_ENDINGS else None

@@ -8,10 +8,13 @@ from contextlib import closing
 from itertools import count, islice, pairwise
 
 import pytest
+from msgspec.structs import replace
 
+from splitlap.job import Taught
 from splitlap.records import reading
 from splitlap.records.pseudonyms import detector
 from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
+from splitlap.storage.jobs import job_folder
 
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling", "kitchen"]
 MATTERS = [f"<{a} {b}>" for a in NOUNS for b in NOUNS]
@@ -134,3 +137,18 @@ def test_a_label_is_replaced_in_the_first_part_if_any_part_has_it_as_a_name(offi
         with closing(rest := Rest()):
             first = start(office, [*chats, f"Mr Hill rang about the {noun}."], noun, rest=rest)
         assert first.manifest.pending and "Hill" not in " ".join(office.texts(first))
+
+
+def test_new_text_is_prepared_in_parts_after_old_text_that_was(office):
+    first, node = start(office, map(document, MATTERS[:40])), office.folder / "node"
+    first.note_accepted(node)
+    account = Taught("a", "", first.digest, first.manifest.rereads[-1], saved=(0, 10**6))
+    model = replace(office.job.model, start_digest="0" * 64, start_taught=(account,))
+    train = replace(office.job.train, text="new", replay=0)
+    office.job, own = replace(office.job, model=model, train=train), job_folder(node, "2-abcdef")
+    with closing(rest := Rest()):
+        assert start(office, map(document, MATTERS), job_dir=own, rest=rest).manifest.pending
+    second = start(office, map(document, MATTERS), job_dir=own)
+    held = re.findall(r"<\w+ \w+>", " ".join(office.texts(first, held_out=[True])))
+    assert taught(office, second) == Counter(MATTERS[40:] + held)
+    assert not second.account(1).rereads.was_reread
