@@ -77,3 +77,9 @@ So an office whose own box sets the job's pace still loses about half of the tim
 
 Text that is wrapped at 80 columns takes about ten times its size while it is read. The families' table of lines was a third of that, and is now dropped before training starts.
 The watch on exclusions and the hourly look at the folder decoded every line's digest to get the files' names. For 3.9 MB of such text that took 23 MB, and now takes 0.1.
+
+## A preparation that hangs
+
+A job waits for an office's last part, and only an absent office's grace runs out. So one whose thread hung, while its connection stayed, kept the job open for ever.
+It now hangs up after ten minutes with no document read, no window searched and no trip made, and stays away until the thread goes on.
+A limit at the servers was rejected by reasoning: they see a part every few hours, and cannot tell slow from stuck.
