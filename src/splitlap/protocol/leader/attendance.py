@@ -13,9 +13,10 @@ mixed with the others', and nothing else repairs the harm in both directions.
 Offices that are never there together cannot be mixed: see `protocol/shifts.py`.
 """
 
-from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
+
+from msgspec.structs import replace
 
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shifts import MIXED
@@ -39,12 +40,16 @@ class Attendance:
         self.keep, self.share = 0.0, 1.0
         self.shifts = start.shifts
         self.seen = start.shifts  # with a change of turn that may yet prove to be a restart
-        self._stayed_seconds: defaultdict[str, float] = defaultdict(float)
+        self._visit_seconds: dict[str, float] = {}  # which a brief absence does not end
         # A turn's first checkpoint does not yet have the shift of those who made it.
         is_new_turn = not start.shifts.members(start.shifts.current)
         self._regulars = set(start.merged if is_new_turn else ())
         self.anchored: float | None = None  # see `Close.absent`
+        self.has_anchors = True
+        self.is_closing: Callable[[str], bool] = lambda _: False  # its hours are nearly over
         self.lacking_anchors: set[str] = set()
+        # Their anchors are older than the shared block, which learns all through a first turn.
+        self.outdated_anchors = set(() if start.shifts.are_two else start.accounts)
         self.owing_anchors: set[str] = set()  # those of them for which training waits
         self._gone_seconds = {x: start.absent_seconds.get(x, 0) for x in start.accounts}
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
@@ -90,18 +95,20 @@ class Attendance:
         self._waited_seconds += seconds if awaited else 0
 
     def count_stays(self, seconds: float) -> None:
-        for client in self.present:
-            self._stayed_seconds[client] += seconds
+        visits = {client: self._visit_seconds.get(client, 0) for client in self._just_gone()}
+        self._visit_seconds = visits | {client: visits[client] + seconds for client in self.present}
 
     def _note_regulars(self) -> None:
         """Adds those of this turn, which may cover far less than a tenth of their text."""
-        stayed = {client: self._stayed_seconds[client] for client in self.present}
+        stayed = {client: self._visit_seconds.get(client, 0) for client in self.present}
         least = MIXED * max(stayed.values(), default=0)
         self._regulars.update(client for client in stayed if stayed[client] >= least)
 
     def save(self, progressed: Collection[str]) -> dict[str, float]:
         """Coming back renews no grace, or an office that never gets anywhere would hold the job."""
         self._saved_seconds = self._waited_seconds
+        if progressed and not (self.anchored or self.shifts.are_two):
+            self.outdated_anchors = {*progressed, *self.shifts.of}
         for client in progressed:
             if client not in self.absent:
                 self.away_seconds.pop(client, None)
@@ -129,13 +136,9 @@ class Attendance:
             # Otherwise all are ending together, and it is chance who is first.
             here = {client: (left, size) for client, (left, size) in here.items() if left}
         share = sum(size for _, size in here.values()) / total
-        near = self.present | self._restarting()
-        if limit_left:  # one that comes only to score takes no turn
-            observe = partial(self.shifts.observe, known, unknown=unknown, regulars=self._regulars)
-            seen = self.seen = observe(self.present)
-            if seen.current == self.shifts.current or seen.current == observe(near).current:
-                self.shifts = seen
-                self._note_regulars()
+        near = self.present if self.shifts.are_two else self.present | self._just_gone()
+        # One that comes only to score takes no turn.
+        is_unclear = limit_left and not self._follow_turn(known, near, unknown)
         # With nobody here, what is still to be applied is from those who were.
         self.share = self.shifts.share_of_rate(share, known, self.present) or self.share
         may_take_turns = self.keep or self.shifts.at_work is not None
@@ -144,16 +147,63 @@ class Attendance:
         is_due = self.anchored and limit_left and all(map(self._can_wait, self.present))
         self.owing_anchors = self.shifts.unanchored(known, lacking) if is_due else set()
         # Until it is clear whose turn it is, steps would be taken for the last one's, unanchored.
-        if self.owing_anchors or self.seen.current != self.shifts.current:
+        if self.owing_anchors or is_unclear or self._ends_first_turn(known):
             self.keep = 1
+        elif limit_left and any(known[client][0] for client in known.keys() & self.present):
+            self._note_exposure({client: each for client, each in work.items() if each})
+
+    def _follow_turn(
+        self, work: Mapping[str, tuple[int, int]], near: set[str], unknown: float
+    ) -> bool:
+        """Updates the shifts, and returns whether it is clear whose turn it is."""
+        if self.shifts.are_two and self.present and self.present.isdisjoint(self.shifts.of):
+            if not self._just_gone().isdisjoint(self.shifts.of):
+                return False
+            self.shifts = replace(self.shifts, has_third=True)
+        observe = partial(self.shifts.observe, work, unknown=unknown, regulars=self._regulars)
+        seen = self.seen = observe(self.present)
+        if seen.current != self.shifts.current and seen.current != observe(near).current:
+            return False
+        self.shifts = seen
+        self._note_regulars()
+        if seen.at_work is None and self.absent and not self.present.isdisjoint(seen.of):
+            self._part_from_unseen(work)
+        return True
+
+    def _part_from_unseen(self, work: Mapping[str, tuple[int, int]]) -> None:
+        """Offices that began together may since have been given hours that never overlap."""
+        visit = max(self._visit_seconds.get(client, 0) for client in self.present)
+        longest = max(BRIEF_ABSENCE_SECONDS, (1 - MIXED) * visit)
+        away = self.absent & self.shifts.of.keys() & work.keys()
+        if unseen := {x for x in away if min(visit, self._gone_seconds.get(x, 0)) > longest}:
+            self.shifts = self.seen = self.shifts.without(unseen, work)
+            self._regulars -= unseen
+
+    def _are_most_closing(self, work: Mapping[str, tuple[int, int]]) -> bool:
+        sizes = {client: work[client][1] for client in work.keys() & self.present}
+        return 2 * sum(sizes[x] for x in filter(self.is_closing, sizes)) > sum(sizes.values())
+
+    def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
+        """Whether most are about to leave, so that offices which never met them may take over."""
+        if not self.keep or self.anchored or self.shifts.are_two:
+            return False
+        return self._are_most_closing(work) and bool(self.awaited - self.shifts.of.keys())
+
+    def _note_exposure(self, work: Mapping[str, tuple[int, int]]) -> None:
+        unheld = self.shifts.members(1 - self.shifts.current) - self.present
+        is_first_change = not self.shifts.mended_at  # even fresh anchors do not always hold then
+        if self.anchored and self.has_anchors and not is_first_change:
+            unheld &= self.lacking_anchors | self.outdated_anchors
+        if self.shifts.unanchored(work, unheld):
+            self.shifts = self.seen = self.shifts.exposing(work)
 
     def _can_wait(self, client: str) -> bool:
         """Anchors get half of a grace, or nightly restarts would end the job as incomplete."""
         return 2 * self.grace_left(client) > self.grace_seconds
 
-    def _restarting(self) -> set[str]:
-        """Returns the offices that have been gone too briefly to show that there are two shifts."""
-        gone = {} if self.shifts.are_two else self._gone_seconds
+    def _just_gone(self) -> set[str]:
+        """Returns the offices that have been gone too briefly to show that their turn is over."""
+        gone = self._gone_seconds
         return {client for client, seconds in gone.items() if seconds < BRIEF_ABSENCE_SECONDS}
 
     def is_away(self, client: str) -> bool:

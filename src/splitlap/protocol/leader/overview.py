@@ -118,8 +118,8 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
 def _balancing(leader: Leader) -> str:
     if (owing := sorted(leader.measures.attendance.owing_anchors)) and not leader.finished:
         return (
-            f"The servers have lost the anchors of {_some(owing)}, so the other shift waits for "
-            "those offices to send them again. `splitlap dismiss` ends the wait."
+            f"The servers have no anchors of {_some(owing)}, so the other shift waits for "
+            "those offices to send some. `splitlap dismiss` ends the wait."
         )
     if owing := sorted(leader.balancer.owing()):
         return (
@@ -193,8 +193,11 @@ def _shortfall(leader: Leader) -> str:
     if is_worse:
         return f"The held-out loss is higher than before training ({scorers})."
     is_unjudged = history.is_unchecked or (history.latest_is_open and history.judged != last)
+    # Both shifts have scored a blend, and only a checkpoint that beat it is still kept.
+    is_chosen = leader.balancer.is_done and history.to_keep <= {0, weights}
     if (
         is_unjudged
+        and not is_chosen
         and 0 < last == leader.evaluator.scored_last
         and history.points
         and history.batches
@@ -240,11 +243,14 @@ def _imbalance(leader: Leader) -> str:
     if not (leader.finished and leader.history.unbalanced and (model := _model(leader))):
         return ""
     one, other = (_some(list(shift)) for shift in leader.history.unbalanced)
+    cause, cure = "the model has not been balanced between them", "score held-out text"
+    if leader.balancer.is_done:
+        cause, cure = "their anchors may not have held", "train for longer"
     return (
-        f"Checkpoint {model} is not handed over: {one} took turns with {other}, and the model has "
-        "not been balanced between them, so it may have forgotten what one shift taught. To tell, "
+        f"Checkpoint {model} is not handed over: {one} took turns with {other}, and {cause}, "
+        "so it may have forgotten what one shift taught. To tell, "
         f"use `export --checkpoint {model}`, and `evaluate` it on each shift's questions. "
-        "`approve` then releases it. Or `resume`, so that both shifts can score held-out text."
+        f"`approve` then releases it. Or `resume`, so that both shifts can {cure}."
     )
 
 
