@@ -14,7 +14,10 @@ Its manifest turns the steps into lines and answers, and has those that its own 
 | Any manifest with the snapshot's digest | Two jobs of one folder have one digest, but other ancestors. So a row also names its job's starting model. |
 | All epochs | An office sends its first epoch first, so later ones add next to nothing. |
 
+A line counts only if all of it was saved. Of 300 opinions in 1,535 steps, a job with 50%, 90% and 100% saved left 980, 245 and 0 steps.
+
 **Held-out text is chosen first,** from the whole folder. It was never learnt, so it would otherwise be most of what is new in an unchanged folder, and be taught.
+In a first real run, two of three offices lost their vote: a stock sentence was known as one only if this job taught it. `Contents.common` now keeps those.
 
 **An office with nothing new** joins with no steps, and scores. One token step would make the job wait for it, and declining would lose its vote. A first draft hung when no office had a step, since no checkpoint came to record their accounts.
 

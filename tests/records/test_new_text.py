@@ -218,3 +218,13 @@ def test_a_dealt_document_goes_back_to_the_client_that_had_it(office, tmp_path):
     office.add(20)
     office.read()
     assert first.items() < deal("second").items()
+
+
+def test_a_stock_sentence_of_the_text_that_is_left_out_costs_no_vote(office, monkeypatch):
+    monkeypatch.setitem(globals(), "LINE", f"{LINE} Rang back.")
+    office.files = {f"note{n}": [next(office.marks)] for n in range(60)}
+    office.begin(Export())
+    text = office.begin(office.export())
+    before = text.held_out_digest
+    text.leave_taught_unscored(office.node, office.folder)
+    assert text.held_out and text.held_out_digest == before

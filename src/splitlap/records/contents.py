@@ -103,6 +103,8 @@ class Contents(msgspec.Struct):
     wrappings: dict[bytes, bytes] = field(default_factory=dict)  # see `wrapping_of`; by document
     returned: set[int] = field(default_factory=set)  # sentences that were withdrawn and came back
     learnt: set[bytes] = field(default_factory=set)  # pieces, by the job's starting model
+    # The sentences and exchanges that held-out text shares with the rest, if some is left out.
+    common: set[bytes] = field(default_factory=set)
     # By document of release 0.2.0 that has no wrapping yet: each line's key, and if it is short.
     unrecorded: dict[bytes, list[tuple[bytes, bool]]] = field(default_factory=dict)
 

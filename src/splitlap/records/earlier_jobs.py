@@ -68,6 +68,7 @@ class History:
             return []
         now, sources = History(), (contents := manifest.read_contents()).sources
         now.add(manifest, contents)
+        now.taught |= contents.common
         divided = manifest.documents(*manifest.later)
         return [
             owner

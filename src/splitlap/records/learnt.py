@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from splitlap.job import Taught
 from splitlap.records.contents import Source
 from splitlap.records.documents import Chat
-from splitlap.records.lines import Piece, digest
+from splitlap.records.lines import KEY_BYTES, Piece, digest
 from splitlap.records.packing import Indices
 from splitlap.records.repeats import stretches_of
 from splitlap.records.segment import Entry, Segment, measured
@@ -93,6 +93,13 @@ def unlearnt(
     taught = (each for each in entries if kept[each.digest])
     entries = [_only(segment, x, kept[x.digest]) if x.digest in cut else x for x in taught]
     return entries, (round(new), round(replayed), round(left_out))
+
+
+def said(segment: Segment, entries: Iterable[Entry]) -> Iterator[bytes]:
+    """Yields the keys of these documents' sentences and exchanges."""
+    for entry in entries:
+        yield from segment.families.sentences[entry.digest]
+        yield from (answer.clues[0][:KEY_BYTES] for answer in entry.answers)
 
 
 def _sizes(segment: Segment, entry: Entry) -> dict[int, tuple[Piece, float]]:

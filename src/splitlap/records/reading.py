@@ -29,7 +29,7 @@ from splitlap.records.documents import Document, Unusable
 from splitlap.records.earlier_jobs import History
 from splitlap.records.early import EarlyReading, read_now
 from splitlap.records.held_out import Split, with_choice
-from splitlap.records.learnt import unlearnt
+from splitlap.records.learnt import said, unlearnt
 from splitlap.records.lines import Piece
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import Privacy, listed_names
@@ -139,6 +139,7 @@ class Reading:
                 rest = [each for each in entries if not (split and split.holds_out(each))]
                 taught, sizes = unlearnt(segment, rest, contents.learnt, replay, history.start)
                 entries, report.novelty = taught + held, None if had else sizes
+                contents.common |= set(said(segment, held)).intersection(said(segment, rest))
                 report.lacks_record = history.learnt is None
             if on_estimate and is_slow and (size := estimate(taught, self.recipe))[0]:
                 counts = count_long(self._chat_lengths(segment), self.recipe.sequence_length)
