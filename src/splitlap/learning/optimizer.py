@@ -25,7 +25,7 @@ from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import Job, Train
 from splitlap.learning.layout import Layout, first_layers_a, is_a
-from splitlap.learning.rare_steps import RareSteps
+from splitlap.learning.rare_steps import COUNTS, RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
 from splitlap.learning.threads import executor
 
@@ -313,9 +313,13 @@ class BlockOptimizer:
             list(map(direct, self._rules, self._rules.values()))
         return change.mul_(-step.rate * min(1.0, self.steps / self._warm_up))
 
+    def gathered(self) -> dict[str, Tensor]:
+        """Returns the part of the state that holds A's gradients until its next step."""
+        return self._rare.state() if self._rare else {}
+
     def state(self) -> dict[str, Tensor]:
         """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
-        state = {"steps": torch.tensor(self.steps)} | (self._rare.state() if self._rare else {})
+        state = {"steps": torch.tensor(self.steps)} | self.gathered()
         for names, rule in self._rules.items():
             own = rule.packed() if isinstance(rule, Soap) and not self._exact else rule.state
             for key, tensor in own.items():
@@ -334,11 +338,11 @@ class BlockOptimizer:
             name, _, key = label.rpartition("/")
             if name:
                 saved[name][key] = tensor
+        if self._rare and COUNTS in state:
+            self._rare.load(state)
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
-        self.steps = int(state["steps"])
-        if self._rare:
-            self._rare.load(state)
+        self.steps = int(state.get("steps", 0))  # a salvage has none before the first checkpoint
         for names, rule in self._rules.items():
             own = saved[names[0]]
             if isinstance(rule, Soap):

@@ -8,6 +8,7 @@ import msgspec
 
 from splitlap.job import Job
 from splitlap.protocol.effects import Effect
+from splitlap.protocol.lifecycle.state import Reference
 from splitlap.protocol.messages import Message
 
 SILENCE_SECONDS = 6.0  # after which a link between servers is broken
@@ -63,10 +64,26 @@ class Heartbeat(Message, frozen=True):
     is_cut_off: bool  # from the registry, for so long that the others must regroup without it
 
 
+class Offer(Message, frozen=True):
+    """A survivor's last whole merge, which it has sealed as the next checkpoint."""
+
+    version: int
+    digest: str  # of the ledger and the weights
+    reference: Reference
+    servers: int  # in its generation
+    score_in_seconds: float = 0
+    lines: dict[str, list[bytes]] = msgspec.field(default_factory=dict)  # of each one's event log
+
+
+class Veto(Message, frozen=True):
+    """In place of an offer: nothing that the last generation has not saved may be kept."""
+
+
 class Knocked(Message, frozen=True):
     unreached: tuple[str, ...]
     fetch_seconds: float = 0  # of its last download since it was a member
     padding: bytes = b""  # a link that loses only large packets must not pass for a good one
+    offer: Offer | Veto | None = None
 
 
 class Leaving(Message, frozen=True):
@@ -76,6 +93,7 @@ class Leaving(Message, frozen=True):
 class Stored(Message, frozen=True):
     checkpoint: int
     problem: str = ""
+    is_salvage: bool = False  # if that is given up, the next checkpoint has its number
 
 
 ToFailover = Heartbeat | Knocked | Leaving | Stored  # the leader's other rules never see these
@@ -147,6 +165,14 @@ class Open(Effect):
     """
 
     members: list[str]  # in rank order, this server first
+    holders: tuple[str, ...] = ()  # of the salvage, if the same swap is to commit that
+
+
+@dataclass(slots=True)
+class Salvage(Effect):
+    """Make this the open checkpoint, until `Open`."""
+
+    offer: Offer
 
 
 @dataclass(slots=True)

@@ -1,7 +1,7 @@
 """Who leads, who is a member, and when to regroup: one server's rules, across generations.
 
-    resting -> campaigning -> following ----------------------------------> resting
-                           -> gathering -> preparing -> knocking -> leading -> resting
+    resting -> campaigning -> following ----------------------------------------------> resting
+                           -> gathering -> preparing -> knocking -> salvaging -> leading -> resting
 
 - Whoever holds the registry's lease leads, and the others dial it. The lease only keeps servers
   from competing: the compare-and-swap on the commit record is what fences an old leader. So the
@@ -12,7 +12,8 @@
 - A leader that lacks servers for its copies, while one says that it cannot dial it, lets the others
   try. None may do better, and each try gives up unsaved work, so it does so ever less often.
 - Any broken link between members ends the generation, and the next starts from the newest
-  committed checkpoint. There is no other way to start, so every crash exercises it.
+  committed checkpoint. There is no other way to start, so every crash exercises it. If they can,
+  the survivors first commit their last whole merge as that checkpoint (`salvage.py`).
 - A change that can wait (a server joins, leaves or sits out, the job's settings change) drains
   the tier and commits first. While nothing can be saved it is put off, or it would stop training.
 - After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
@@ -42,6 +43,7 @@ from splitlap.protocol.outage import (
 )
 from splitlap.protocol.probation import Stalls
 from splitlap.protocol.replication import COPIES, Replication, spread
+from splitlap.protocol.salvage import choose
 
 LEASE_SECONDS = 3.0
 REST_SECONDS = 0.1
@@ -49,7 +51,9 @@ ENDED_REST_SECONDS = 1.0
 ABSTAIN_SECONDS = 2 * LEASE_SECONDS  # so that another server takes the lease
 HEAD_START_SECONDS = 1.0
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
+LAST_GATHER_SECONDS = 0.2  # likewise, if one is missing after a failure: that one has died
 COLD_GATHER_SECONDS = 20.0
+SALVAGE_SECONDS, SALVAGE_PREPARATIONS = 5.0, 3  # for its copies: the sum of the two
 STEER_SECONDS = 1.0
 RIVAL_SECONDS = REGISTRY_SILENCE_SECONDS + COLD_GATHER_SECONDS  # to stand down, after an outage
 LONELY_SECONDS = 6.0
@@ -65,9 +69,16 @@ TIMING_GAP_SECONDS = 20.0  # while it sits out as too slow
 LONGEST_SLOW_SECONDS = 1800.0  # then it is judged by real work again
 
 Phase = Literal[
-    "resting", "campaigning", "following", "gathering", "preparing", "knocking", "leading"
+    "resting",
+    "campaigning",
+    "following",
+    "gathering",
+    "preparing",
+    "knocking",
+    "salvaging",
+    "leading",
 ]
-WITH_LEASE = ("gathering", "preparing", "knocking", "leading")
+WITH_LEASE = ("gathering", "preparing", "knocking", "salvaging", "leading")
 
 
 class Failover(Core):
@@ -96,6 +107,10 @@ class Failover(Core):
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._knocking = self._draining = False
+        self._has_failed = False  # its last generation
+        self._offers: dict[str, f.Offer | f.Veto | None] = {}
+        self._able: list[str] = []  # the members, or those who are to be
+        self._preparing_since = self._salvage_until = 0.0
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._unreached_by: set[str] = set()
@@ -151,7 +166,7 @@ class Failover(Core):
         self.replication.end()
         self.outage.in_touch.clear()
         if self._is_member:
-            self._lost_leader = self._followed
+            self._lost_leader, self._has_failed = self._followed, bool(reason)
         if self.phase != "campaigning":
             self._gone, self._followed = gone, ""
             if self._unfitness:
@@ -160,6 +175,7 @@ class Failover(Core):
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
         self._is_member = self._knocking = self._draining = False
+        self._offers, self._able = {}, []
         self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
@@ -235,11 +251,13 @@ class Failover(Core):
             _mark(self.lineup.without_registry, server, message.is_cut_off)
         elif isinstance(message, f.Knocked):
             self.lineup.knocked(server, message, self.phase == "leading", now)
+            if self.phase == "knocking":
+                self._offers[server] = message.offer
         elif isinstance(message, f.Leaving):
             self._departure_at = now
             self.lineup.leaving.add(server)
             self.probation.excuse(server, now)
-        elif isinstance(message, f.Stored):
+        elif isinstance(message, f.Stored) and message.is_salvage == (self.phase == "salvaging"):
             self.replication.stored(server, message.checkpoint, message.problem, now)
 
     def unreached_by(self, servers: Collection[str]) -> None:
@@ -250,12 +268,13 @@ class Failover(Core):
         self.replication.lost(server)
         self.outage.in_touch.discard(server)
         self._stalls.forget(server)
+        self._able = [each for each in self._able if each != server]
         if server in self._members:
             self.end(f"{server}: {reason}", now)
 
-    def prepared(self) -> None:
+    def prepared(self, offer: f.Offer | f.Veto | None = None) -> None:
         if self.phase == "preparing":
-            self.phase = "knocking"
+            self.phase, self._offers = "knocking", {self.name: offer}
             self._knock()
 
     def leads(self, leader: Leader, now: float) -> None:
@@ -304,8 +323,10 @@ class Failover(Core):
         if self._knocking and (others := self.lineup.able_to_meet(now, self._members)) is not None:
             self._knocking = False
             self._line_up([self.name, *others])
+        if self.phase == "salvaging":
+            self._salvage()
         if self.leader is not None and self.replication.checkpoint is not None:
-            self._replicate(self.leader)
+            self._replicate()
         if self.leader is not None:
             self._count_stalls()
         if self.leader is not None and now >= self._steer_at:
@@ -410,12 +431,15 @@ class Failover(Core):
         excused = {self.name, *self._gone, *self.lineup.excluded(self.now)}
         awaited = set(self.view.servers) - excused - self.lineup.linked
         outnumbered = 2 * (1 + len(self.lineup.linked)) < self.view.alive
-        if (awaited or outnumbered) and self.now < min(self._gather_until, self._warm_until):
+        until = min(self._gather_until, self._warm_until)
+        if self._has_failed and len(awaited) == 1 and not outnumbered:
+            until = min(until, self._warm_until - WARM_GATHER_SECONDS + LAST_GATHER_SECONDS)
+        if (awaited or outnumbered) and self.now < until:
             return
         if outnumbered:
             self._stand_down("most servers are up but cannot reach this one")
         else:
-            self.phase = "preparing"
+            self.phase, self._preparing_since = "preparing", self.now
             self.emit(f.Prepare())
 
     def _knock(self) -> None:
@@ -427,16 +451,41 @@ class Failover(Core):
 
     def _line_up(self, able: list[str]) -> None:
         if self.phase == "knocking":
-            self.phase, self._members, self._is_member = "leading", able, True
-            self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(able, self.now)
-            self.emit(f.Open(able))
+            self._able, offer, self._offers = able, choose(self._offers.values()), {}
+            if offer is None:
+                self._open()
+                return
+            patience = SALVAGE_SECONDS + SALVAGE_PREPARATIONS * (self.now - self._preparing_since)
+            self.phase, self._salvage_until = "salvaging", self.now + patience
+            self.replication.begin(offer.reference.number, self.now)
+            self.emit(f.Salvage(offer))
         elif self.leader is not None and len(able) > len(self._members):
             self._regroup(self.leader)
 
-    def _replicate(self, leader: Leader) -> None:
+    def _open(self, holders: tuple[str, ...] = ()) -> None:
+        self.phase, self._members, self._is_member = "leading", self._able, True
+        self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(self._able, self.now)
+        self.replication.end()
+        self.emit(f.Open(self._able, holders))
+
+    def _salvage(self) -> None:
+        if not self._is_short:
+            self._ask_to_store()
+        if self.replication.is_done:
+            self._open(tuple(self.replication.holders))
+        elif self._is_short or self.now > self._salvage_until:
+            self._open()
+
+    def _replicate(self) -> None:
+        self._ask_to_store()
+        if self.replication.is_done:
+            self.emit(f.Replicated(tuple(self.replication.holders)))
+            self.replication.end()
+
+    def _ask_to_store(self) -> None:
         def preference(server: str) -> tuple[bool, bool]:
-            member = server in self._members  # which needs no download
-            slow = member and leader.placement.is_slow(server, self.now)
+            member, leader = server in self._able, self.leader  # a member needs no download
+            slow = member and leader is not None and leader.placement.is_slow(server, self.now)
             return not member, slow
 
         copies, sites = self.replication, self.view.sites
@@ -444,9 +493,6 @@ class Failover(Core):
         servers = [x for _, equals in ranks for x in spread(equals, sites, copies.checkpoint or 0)]
         for server in copies.whom_to_ask(servers, len(self.view.servers), sites, self.now):
             self.emit(f.AskToStore(server))
-        if copies.is_done:
-            self.emit(f.Replicated(tuple(copies.holders)))
-            copies.end()
 
     def _steer(self, leader: Leader) -> None:
         view, now, lineup = self.view, self.now, self.lineup

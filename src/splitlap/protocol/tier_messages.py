@@ -9,7 +9,7 @@ from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
-from splitlap.protocol.shifts import Blend
+from splitlap.protocol.shifts import Blend, Shifts
 from splitlap.protocol.status import ClientLoad, ServerLoad
 
 Sketch = tuple[float, ...]  # a few channels of a trip's mean output, if the job has a limit
@@ -75,6 +75,9 @@ class Tally(Message, frozen=True):
 class Closed(Message, frozen=True):
     tally: Tally
     accounts: dict[str, Account]  # only at a cut
+    changed: dict[str, Account] = field(default_factory=dict)  # at a merge, since the last
+    lines: bytes = b""  # likewise, of its event log. The shell adds them
+    is_merge: bool = False
 
 
 class Copied(Message, frozen=True):
@@ -195,6 +198,21 @@ class Close(Message, frozen=True):
     settles: bool = False  # the servers first tell each other which lent gradients they took
 
 
+class Merged(Message, frozen=True):
+    """What a checkpoint of this merge would record, so that any survivors can write one."""
+
+    version: int
+    merges: int
+    tokens: int
+    seconds: float
+    is_cut: bool
+    may_save: bool  # no verdict or score forbade a cut here
+    score_in_seconds: float
+    shifts: tuple[Shifts, Shifts] | None  # those in force and those seen, if either has changed
+    accounts: dict[str, Account] = field(default_factory=dict)  # those that have changed
+    lines: dict[str, bytes] = field(default_factory=dict)  # by server
+
+
 class Committed(Message, frozen=True):
     checkpoint: int
     accounts: dict[str, Account]  # of this server's clients, as it has them
@@ -224,6 +242,7 @@ ToShardMessage = (
     | Borrow
     | Slots
     | Close
+    | Merged
     | Committed
     | StartEvaluation
 )

@@ -4,24 +4,24 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import cast
 
-import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
 from splitlap.protocol.lifecycle.retention import may_give_up
-from splitlap.protocol.lifecycle.state import TIMELINE_FILE, Timeline
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -32,11 +32,10 @@ from splitlap.server.poller import Poller
 from splitlap.server.upkeep import find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.server.worker import require_room
-from splitlap.storage.checkpoints import Reference, seal
+from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit, Kept, restore_mark
 from splitlap.storage.contents import Contents
 from splitlap.storage.ownership import awaited_notice
-from splitlap.storage.room import Room
 
 RATE_SECONDS = 20
 LOSS_GAP_SECONDS = 10
@@ -89,17 +88,44 @@ async def require_workable(job: Job, watch: Watch, engine: Engine) -> None:
 
 
 async def open_generation(
-    job: Job, start: Contents, members: list[str], watch: Watch, engine: Engine
+    job: Job,
+    start: Contents,
+    members: list[str],
+    watch: Watch,
+    engine: Engine,
+    salvage: tuple[Kept, float] | None = None,
 ) -> Begin:
-    """From here on, no earlier leader can commit."""
+    """Claims the next generation, after which no earlier leader can commit.
+
+    With `salvage`, its copies and the seconds until the next scoring, that also commits `start`.
+    """
     servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
     mark, is_same, rollback = secrets.randbits(48), job == start.job, watch.own_commit.running
-    await watch.apply(Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time()))
+    step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time())
+    if salvage:
+        history, before = start.record.history, watch.own_commit
+        # The last leader may have been judging the checkpoint before, or have had later scores.
+        pinned = {*history.to_keep, *before.spared, *(x.number for x in before.checkpoints[-1:])}
+        save = _save(salvage[0], job, start.record, history, pinned)
+        step, rollback = replace(step, salvage=save, score_in_seconds=salvage[1]), False
+    await watch.apply(step)
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
     return Begin(commit.generation, job, addresses, commit.start, rollback, commit.marks, restore)
+
+
+def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterable[int]) -> Save:
+    return Save(
+        kept,
+        job.checkpoint.keep,
+        frozenset(pinned),
+        history.best_checkpoint,
+        frozenset(record.history.to_keep | history.to_keep),
+        has_work=bool(record.merged),
+        is_doubted=history.is_in_doubt(record.number),
+    )
 
 
 class Committer:
@@ -212,10 +238,11 @@ class Committer:
 
     async def _persist(self, effect: Persist) -> None:
         if len(effect.digests) != 1:
+            self.member.unsaved.is_doubted = True
             raise GenerationOver("the servers' copies of the weights differ")
         saved = self._engine.at_cut(self.member, effect.record)
         timeline = self.watch.own_commit.timeline
-        reference, files = await asyncio.to_thread(_seal, saved, timeline, self.copies.room)
+        reference, files = await asyncio.to_thread(saved.sealed, timeline, self.copies.room)
         files = self.copies.share(reference, files)
         for server in self.leader.servers:
             self._send(server, Sealed(reference, without_tensors(files)))
@@ -230,17 +257,8 @@ class Committer:
     async def _commit(
         self, reference: Reference, holders: tuple[str, ...], effect: Persist
     ) -> None:
-        history, record = self.leader.history, effect.record
-        save = Save(
-            Kept(reference, holders),
-            self.job.checkpoint.keep,
-            frozenset(effect.keep),
-            history.best_checkpoint,
-            frozenset(record.history.to_keep | history.to_keep),
-            has_work=bool(record.merged),
-            is_doubted=history.is_in_doubt(record.number),
-        )
-        await self.watch.apply(save)
+        kept, history = Kept(reference, holders), self.leader.history
+        await self.watch.apply(_save(kept, self.job, effect.record, history, effect.keep))
 
     async def _keep_scores(self) -> None:
         async with self._swapping:
@@ -280,8 +298,3 @@ def _losses(commit: Commit) -> str:
         f"No server had a good copy of checkpoint {numbers}, which may have been the best, so the "
         "job went on without it."
     )
-
-
-def _seal(saved: Contents, timeline: Timeline, room: Room) -> tuple[Reference, dict[str, bytes]]:
-    files = saved.to_files(room.allocate) | {TIMELINE_FILE: msgspec.json.encode(timeline)}
-    return seal(saved.record.number, saved.record.generation, files)

@@ -1,7 +1,6 @@
 """One server's part in one generation: carries out what its shard decides."""
 
 import asyncio
-import hashlib
 import itertools
 import time
 from collections import deque
@@ -26,6 +25,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import BlockId, chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
+from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
@@ -42,10 +42,11 @@ from splitlap.server.log_heads import LogHeads
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.replica import Replica
+from splitlap.server.salvaging import AtMerge, origin_of, packed_lines, weights_digest
 from splitlap.server.shared_block import PartialMerge, SharedBlock
 from splitlap.server.turns import BEGAN, Turns
 from splitlap.server.worker import Done, Item, Sizes, Task
-from splitlap.storage.contents import Contents, read_sealed, to_file
+from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import EventLog
 from splitlap.storage.room import Room
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -104,6 +105,8 @@ class Member:
         self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
+        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
+        self._lines = log.copy = deque[bytes]()  # of the log, since the last merge
         self._done: Done | None = None  # the last pass
         firsts = {"server": start.record.version, "client": start.record.merges + 1}
         self._steps = {side: itertools.count(first) for side, first in firsts.items()}
@@ -168,7 +171,11 @@ class Member:
         return self._hang_ups.pop(link, None)
 
     def from_leader(self, message: m.Message) -> None:
+        if isinstance(message, t.Merged):
+            self.unsaved.told(message)
+            return
         if isinstance(message, t.Committed):
+            self.unsaved.committed()
             assert self.at_cut is not None
             cut, self.at_cut = self.at_cut.result(), None
             weights = cut.weights.to(self.replica.weights, copy=True)
@@ -235,6 +242,8 @@ class Member:
 
     def close(self) -> None:
         self.poller.stop()
+        self.replica._collective.close()  # before any work for a step is cancelled
+        self.log.copy = None
         for effect in self.shard.shut_down():
             if isinstance(effect, Log):
                 self._carry_out(effect)
@@ -339,6 +348,9 @@ class Member:
                     self._set_limit(link)
                 flushed = partial(self._flushed, link) if report_flush else None
                 self._channels[link].send(message, flushed)
+            case Send(t.Closed(is_merge=True) as closed):
+                lines = b"".join(self._lines.popleft() for _ in range(len(self._lines)))
+                self.to_leader(replace(closed, lines=packed_lines(lines)))
             case Send(message):
                 self.to_leader(message)
             case Pass():
@@ -405,7 +417,7 @@ class Member:
             replace(self._item(x.office, x.activation), mask=x.mask, weight=x.weight)
             for x in anchors
         ]
-        before = self._tier.submit(self._step_server, terms, items, close)
+        before = self._tier.submit(self._or_leave, self._step_server, terms, items, close)
         if not waits:
             self._run(self._tier, self._stepped, self._next_for_passes, before, close)
         if close.merge:
@@ -415,6 +427,8 @@ class Member:
             self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
         if waits:
             self._run(self._tier, self._stepped, self._next_for_passes, before, close)
+        if close.merge:
+            self._run(self._tier, self.unsaved.stepped, self._at_merge)
         if close.cut is not None:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
@@ -497,7 +511,16 @@ class Member:
         work: Callable[..., Any],
         *arguments: Any,
     ) -> asyncio.Future[Any]:
-        return self.poller.watch(asyncio.wrap_future(threads.submit(work, *arguments)), then)
+        running = threads.submit(self._or_leave, work, *arguments)
+        return self.poller.watch(asyncio.wrap_future(running), then)
+
+    def _or_leave(self, work: Callable[..., Any], *arguments: Any) -> Any:
+        """Runs it, or cuts the others off, lest they keep a merge that lacks its gradient."""
+        try:
+            return work(*arguments)
+        except Exception:
+            self.replica._collective.close()
+            raise
 
     def _start(self, effect: Pass | s.HeldOutPass, task: Task, weights: Tensor) -> None:
         self.poller.watch(self.lanes.run(task, weights), partial(self._pass_finished, effect))
@@ -601,6 +624,7 @@ class Member:
 
     def _merged(self, coded: tuple[bytes, bytes]) -> None:
         if self._shared.result().has_blown_up:
+            self.unsaved.is_doubted = True
             self.to_leader(t.BlownUp())
         self.shard.merged(*coded)
         self.poller.now()
@@ -610,13 +634,20 @@ class Member:
             self._tier.submit(lambda: self._shared.result().replica.has_only_waited)
         )
 
+    def _at_merge(self) -> AtMerge:
+        """Takes both blocks as they are now. Steps replace tensors, so nothing is copied."""
+        shared = self._shared.result()
+        above = self.replica.unstepped_state() | self._turns.state
+        below = shared.replica.unstepped_state() | shared.turns.state
+        blocks = self.replica.weights, shared.held, shared.replica.weights
+        return AtMerge(self.job, *blocks, above, below)
+
     def _copy_state(self) -> AtCut:
-        server, shared, digest = self.replica, self._shared.result(), hashlib.sha256()
-        for replica in (server, shared.replica):
-            digest.update(replica.weights.cpu().numpy().data)
+        server, shared = self.replica, self._shared.result()
+        digest = weights_digest(server.weights, shared.replica.weights)
         blocks = self._in_room({"client": shared.held, "server": server.weights})
         above, below = self._state(server, self._turns), self._state(shared.replica, shared.turns)
-        return AtCut(blocks["server"], above, blocks["client"], below, digest.hexdigest())
+        return AtCut(blocks["server"], above, blocks["client"], below, digest)
 
     def _state(self, replica: Replica, turns: Turns) -> dict[str, Tensor]:
         if len(self._begin.members) == 1:  # so nothing is gathered
@@ -624,7 +655,7 @@ class Member:
         return replica.optimizer_state(self._room) | self._in_room(turns.state)
 
     def _in_room(self, tensors: dict[str, Tensor]) -> dict[str, Tensor]:
-        return tensors and read_sealed(to_file(tensors, self._room.allocate))
+        return in_room(tensors, self._room)
 
     async def _report_copied(self, at_cut: asyncio.Future[AtCut]) -> None:
         digest = (await at_cut).digest

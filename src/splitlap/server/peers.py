@@ -20,7 +20,7 @@ from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
 from splitlap.storage.checkpoints import TENSORS, Reference
-from splitlap.storage.commit import Kept
+from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.room import Allocate, Buffer, on_heap
 from splitlap.storage.roster import Member
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
@@ -61,6 +61,7 @@ class Knock(Message, frozen=True):
     servers: tuple[str, ...]
     newest: Reference | None
     padding: bytes = PADDING
+    failed: Commit | None = None  # the record, if its generation left unsaved work to offer
 
 
 class Stranded(Message, frozen=True):
@@ -72,6 +73,7 @@ class Stranded(Message, frozen=True):
 class Store(Message, frozen=True):
     reference: Reference
     stranded: dict[str, bytes]  # by server
+    is_salvage: bool = False
 
 
 class Over(Message, frozen=True):

@@ -30,6 +30,7 @@ from splitlap.storage.contents import read_sealed, to_file
 from splitlap.storage.room import Room
 
 WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
+STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
@@ -100,6 +101,7 @@ class Replica:
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
+        self._stepped_before = STEPPED in (optimizer_state or {})
         if optimizer_state:
             self._optimizer.load(optimizer_state)
         if optimizer_state and WAITING in optimizer_state:
@@ -121,7 +123,7 @@ class Replica:
 
     @property
     def has_stepped(self) -> bool:
-        return bool(self._optimizer.steps)
+        return bool(self._optimizer.steps) or self._stepped_before
 
     @property
     def has_only_waited(self) -> bool:
@@ -189,7 +191,21 @@ class Replica:
 
     def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
         """Gathers the whole block's state on every server. All of them must call it together."""
-        state = self._optimizer.state()
+        return self._gather_state(self._optimizer.state() | self._own_state(), room)
+
+    def unstepped_state(self) -> dict[str, Tensor]:
+        """Gathers the state without the moments: the sums that the ledger counts already.
+
+        All servers must call it together. Unless such a sum waits, nothing is exchanged.
+        """
+        gathered = self._optimizer.gathered()
+        state = gathered | self._own_state()
+        if self.has_stepped:
+            state[STEPPED] = torch.tensor(1)
+        return self._gather_state(state, None) if gathered or self._waiting else state
+
+    def _own_state(self) -> dict[str, Tensor]:
+        state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:
@@ -198,6 +214,9 @@ class Replica:
             state[WAITING_LAYERS] = self._waiting.layers
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}
+        return state
+
+    def _gather_state(self, state: dict[str, Tensor], room: Room | None) -> dict[str, Tensor]:
         if self._collective.size > 1:
             file = np.frombuffer(to_file(state), np.uint8)
             own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's

@@ -14,9 +14,11 @@ from splitlap.job import Job
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import LEASE_SECONDS, Failover
+from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.outage import MEMBERS_RENEWAL_SECONDS
+from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.tier_messages import Copied
 from splitlap.server import peers
 from splitlap.server.collective import CollectiveError, Meeting
@@ -32,9 +34,10 @@ from splitlap.server.engine import Engine
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
+from splitlap.server.salvaging import AtMerge, last_origin, lines_up_to, make_offer
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference
-from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE
+from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit, Kept
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import BackgroundLog, keep_stranded
 from splitlap.storage.members_lease import MembersLease
@@ -71,7 +74,9 @@ class Tier:
         self._change = asyncio.Event()
         self._left = asyncio.Event()
         self._releases: set[asyncio.Future[None]] = set()  # of leases, under way
+        self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
         # What lasts until the next `End`.
+        self._salvage: f.Offer | None = None
         self._links: dict[str, Channel] = {}  # the leader's to the others, or the one to the leader
         self._tasks: set[asyncio.Task[None]] = set()
         self._cleanup = ExitStack()
@@ -187,13 +192,20 @@ class Tier:
                 self._spawn(self._follow(leader, join))
             case f.Prepare():
                 self._spawn(self._prepare())
-            case f.Open(members) if self._prepared:
-                self._spawn(self._lead(members, *self._prepared))
-                self._prepared = None
+            case f.Salvage(offer):
+                self._salvage, self._stranded = offer, lines_up_to(offer)
+            case f.Open(members, holders) if self._prepared:
+                salvage = self._salvage if holders else None
+                self._spawn(self._lead(members, *self._prepared, salvage, holders))
+                self._prepared, self._salvage, self._stranded = None, None, {}
             case f.Tell(server, message):
                 self._send(server, message)
             case f.AskToKnock(server, others):
-                self._send(server, peers.Knock(others, self.watch.own_commit.start))
+                commit = self.watch.own_commit
+                failed = commit if commit.running and self._prepared else None
+                self._send(server, peers.Knock(others, commit.start, failed=failed))
+            case f.AskToStore(server) if self._salvage:
+                self._send(server, peers.Store(self._salvage.reference, self._stranded, True))
             case f.AskToStore(server) if self._committer:
                 self._send(server, peers.Store(self._committer.reference, self._stranded))
             case f.Replicated(holders) if self._committer:
@@ -243,7 +255,7 @@ class Tier:
         self._cleanup.close()
         self.meeting.clear()
         self._early.clear()
-        self._stranded = {}
+        self._stranded, self._salvage = {}, None
         while self._links:
             self._links.popitem()[1].close("the generation is over")
 
@@ -319,14 +331,14 @@ class Tier:
                 self._rules.invited()
                 self._lease = self._lease_of(message)
                 self._spawn(self._serve_under(leader, message))
-            case peers.Knock(servers, newest):
-                self._spawn(self._knock(leader, servers, newest))
+            case peers.Knock():
+                self._spawn(self._knock(leader, message))
             case f.LeaderHeartbeat():
                 self._rules.leader_heartbeat(message, time.monotonic())
             case f.TooSlow(usual_seconds):
                 self._rules.too_slow(usual_seconds, time.monotonic())
-            case peers.Store(reference, stranded):
-                self._spawn(self._store(leader, reference, stranded))
+            case peers.Store():
+                self._spawn(self._store(leader, message))
             case peers.Over(ending) if self.member:
                 for channel in self.member.release_offices():
                     channel.send(Ended(ending))
@@ -342,7 +354,8 @@ class Tier:
             case _:
                 self._early.append((leader, message))
 
-    async def _knock(self, leader: str, servers: Collection[str], newest: Reference | None) -> None:
+    async def _knock(self, leader: str, knock: peers.Knock) -> None:
+        servers, newest, offer = knock.servers, knock.newest, None
         if newest and not (self.member or self.copies.remembers(newest)):
             await self._fetch([leader, *servers], newest)
         if not self.watch.roster.servers.keys() >= set(servers):
@@ -350,13 +363,35 @@ class Tier:
         addresses = {name: at for name, at in self.watch.roster.servers.items() if name in servers}
         seconds = 0 if self.member else self.copies.download_seconds
         unreached = await peers.unreachable(addresses, self.watch.server.credentials)
-        self._to_leader(leader, f.Knocked(unreached, seconds, peers.PADDING))
+        if knock.failed and self._survives(knock.failed):
+            base = await self._load(self.watch.job, newest, partial(self._fetch, [leader]))
+            offer = await self._offer(knock.failed, base)
+        self._to_leader(leader, f.Knocked(unreached, seconds, peers.PADDING, offer))
 
-    async def _store(self, leader: str, reference: Reference, stranded: dict[str, bytes]) -> None:
+    def _survives(self, commit: Commit) -> bool:
+        """Whether it has a merge of that record's failed generation. It frees one of any other."""
+        if self._unsaved and not (commit.running and self._unsaved.origin == last_origin(commit)):
+            self._unsaved = None
+        return self._unsaved is not None
+
+    async def _offer(self, commit: Commit, base: Contents) -> f.Offer | f.Veto | None:
+        if self._unsaved is None or self._unsaved.is_doubted:
+            return self._unsaved and f.Veto()
+        made = await asyncio.to_thread(make_offer, self._unsaved, commit, base, self.copies.room)
+        if made is None:
+            return None
+        offer, saved, files = made
+        self.copies.remember(offer.reference, saved, without_tensors(files))
+        return offer
+
+    async def _store(self, leader: str, order: peers.Store) -> None:
+        reference, stranded, is_salvage = order.reference, order.stranded, order.is_salvage
         number, sources = reference.number, self.sources(reference, [leader])
-        lines = partial(keep_stranded, self.watch.folder, reference.generation, number, stranded)
+        lines = partial(
+            keep_stranded, self.watch.folder, reference.generation, number, stranded, is_salvage
+        )
         problem = await self.copies.keep(reference, sources, lines if stranded else None)
-        self._to_leader(leader, f.Stored(reference.number, problem))
+        self._to_leader(leader, f.Stored(number, problem, is_salvage))
 
     # Following.
 
@@ -413,20 +448,36 @@ class Tier:
             raise GenerationOver("the job has ended")
         await require_workable(job, self.watch, self._engine)
         self._prepared = job, await self._load(job, commit.start, fetch)
-        self._rules.prepared()
+        base = self._prepared[1]
+        self._rules.prepared(await self._offer(commit, base) if self._survives(commit) else None)
+        del base
+        self._poller.soon()
         while self._rules.phase == "knocking":
             if notice := self._rules.notice:
                 self.notices.publish(waiting_status(job, commit, notice))
             await asyncio.sleep(1)
 
-    async def _lead(self, members: list[str], job: Job, start: Contents) -> None:
-        watch, engine = self.watch, self._engine
+    async def _lead(
+        self,
+        members: list[str],
+        job: Job,
+        start: Contents,
+        salvage: f.Offer | None,
+        holders: tuple[str, ...],
+    ) -> None:
+        watch, engine, kept = self.watch, self._engine, None
+        if salvage:
+            start = await self._load(job, salvage.reference, partial(self._fetch, holders))
+            kept = Kept(salvage.reference, holders), salvage.score_in_seconds
         self._invited_to = watch.own_commit.generation + 1
         gathered = (
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
         self._spawn(self._report_unwritten(job))
-        begin = await open_generation(job, start, members, watch, engine)
+        begin = await open_generation(job, start, members, watch, engine, kept)
+        if salvage:
+            fields = commit_fields(start.record)
+            self.log.write("commit", start.record.generation, **fields, salvaged=True)
         self._lease = self._lease_of(begin)
         await asyncio.to_thread(self._lease.hold)
         for server in members[1:]:
@@ -507,7 +558,7 @@ class Tier:
         self._cleanup.enter_context(closing(met))
         earlier, room = partial(self._earlier, begin), self.copies.room
         member = await engine.member(begin, start, met, self.log, to_leader, earlier, room)
-        self.member = member
+        self.member, self._unsaved = member, member.unsaved
         member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
         self._cleanup.callback(member.close)
         self._spawn(member.poller.failure())

@@ -9,7 +9,8 @@ from splitlap.protocol.shifts import Blend
 from splitlap.protocol.tier_messages import Close
 
 # Beside the optimizer's state in a checkpoint, if the job has two shifts.
-SHIFT, BEGAN, EARLIER = "turn_shift", "turn_began", "turn_earlier"
+TURN = "turn_"
+SHIFT, BEGAN, EARLIER = f"{TURN}shift", f"{TURN}began", f"{TURN}earlier"
 
 
 class Turns:

@@ -17,9 +17,10 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.protocol.ledger import Record
-from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE
+from splitlap.protocol.lifecycle.state import TIMELINE_FILE, Timeline
+from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE, Reference, seal
 from splitlap.storage.migration import from_moments, read_record
-from splitlap.storage.room import Allocate, on_heap
+from splitlap.storage.room import Allocate, Room, on_heap
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
@@ -59,6 +60,11 @@ class Contents:
             LAYOUTS_FILE: msgspec.json.encode(self.layouts),
         }
 
+    def sealed(self, timeline: Timeline, room: Room) -> tuple[Reference, dict[str, bytes]]:
+        """Returns the checkpoint's reference, and all its files."""
+        files = self.to_files(room.allocate) | {TIMELINE_FILE: msgspec.json.encode(timeline)}
+        return seal(self.record.number, self.record.generation, files)
+
     @classmethod
     def from_files(cls, files: dict[str, bytes]) -> "Contents":
         """Decodes files that have passed their checksums."""
@@ -73,6 +79,11 @@ class Contents:
             layouts,
             read_sealed(files.get(CLIENT_OPTIMIZER_FILE) or to_file({})),
         )
+
+
+def in_room(tensors: dict[str, Tensor], room: Room) -> dict[str, Tensor]:
+    """Copies tensors into the room for checkpoints."""
+    return tensors and read_sealed(to_file(tensors, room.allocate))
 
 
 def read_weights(data: bytes) -> tuple[Tensor, Tensor]:

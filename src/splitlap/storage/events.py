@@ -5,6 +5,7 @@ N counts from 1, so a reader can tell when the oldest parts have been removed.
 
 No save waits long for one server's disk. The lines that are stranded in its memory go with the
 checkpoint to the servers that store it, so that a crash cannot lose the record of saved work.
+A salvage comes with no sync, so all the servers' lines since the last cut go with it.
 """
 
 import contextlib
@@ -17,7 +18,7 @@ import shutil
 import threading
 import time
 import zlib
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import cache
@@ -50,6 +51,7 @@ class EventLog:
         self.path = path
         self._part_bytes = part_bytes
         self.rotations = 0
+        self.copy: deque[bytes] | None = None  # gets every line too
         self._lock = threading.Lock()  # never held while the disk is waited for
         self._writing = threading.RLock()
         self._buffer = bytearray()
@@ -64,9 +66,11 @@ class EventLog:
             os.close(self._open())
 
     def write(self, event: str, generation: int, **fields: Any) -> None:
-        line = _line(event, generation, fields)
+        line = event_line(event, generation, fields)
         with self._lock:
             self._generation = generation
+            if self.copy is not None:
+                self.copy.append(line)
             if self._lost or len(self._buffer) >= BACKLOG_BYTES:
                 self._lost += 1
                 return
@@ -109,7 +113,7 @@ class EventLog:
                 lost = self._lost if len(self._buffer) < BACKLOG_BYTES else 0
                 if lost:  # under the lock, so that no later line gets in front of it
                     self._lost = 0
-                    self._add(_line("lost", self._generation, {"events": lost}))
+                    self._add(event_line("lost", self._generation, {"events": lost}))
             if lost:
                 self._drain()
         return written == len(data)
@@ -199,16 +203,18 @@ class BackgroundLog(EventLog):
             time.sleep(WRITE_GAP_SECONDS)  # so that a busy server wakes this thread seldom
 
 
-def _line(event: str, generation: int, fields: Mapping[str, Any]) -> bytes:
+def event_line(event: str, generation: int, fields: Mapping[str, Any]) -> bytes:
     line = {"time": time.time(), "event": event, "generation": generation, **fields}
     return _encoder.encode(line) + b"\n"
 
 
-def keep_stranded(node_dir: Path, generation: int, number: int, lines: Mapping[str, bytes]) -> None:
+def keep_stranded(
+    node_dir: Path, generation: int, number: int, lines: Mapping[str, bytes], salvaged: bool = False
+) -> None:
     """Stores other servers' lines up to the cut of checkpoint `number`. Raises `OSError`."""
     with contextlib.closing(EventLog(node_dir / OTHERS_NAME)) as log:
         events = {name: _decoder.decode_lines(each) for name, each in lines.items()}
-        log.write("stranded", generation, checkpoint=number, events=events)
+        log.write("stranded", generation, checkpoint=number, events=events, salvaged=salvaged)
         if not log.sync():
             raise OSError(f"{OTHERS_NAME} cannot be written")
 
@@ -217,15 +223,21 @@ def read_together(node_dirs: Mapping[str, Path]) -> dict[str, Iterator[dict[str,
     """Reads each node's events, with those that it lost and another kept."""
     after = cache(lambda name: _first_whole_after(node_dirs[name]))
     kept = {
-        (cut, name): events
+        (cut, name, events[0]["time"], len(events)): (events, each.get("salvaged"))
         for folder in node_dirs.values()
         for each in read_events(folder, OTHERS_NAME)
         for name, events in each["events"].items()
         if name in node_dirs and (cut := (each["generation"], each["checkpoint"])) > after(name)
     }
     stranded: defaultdict[str, dict[bytes, dict[str, Any]]] = defaultdict(dict)
-    for cut, name in sorted(kept):
-        stranded[name] |= {_encoder.encode(event): event for event in kept[cut, name]}
+    firsts = {time for (_, _, time, _), (_, salvaged) in kept.items() if salvaged}
+    own = cache(lambda x: [e for e in read_events(node_dirs[x]) if e.get("time") in firsts])
+    for key in sorted(kept):
+        (events, salvaged), name = kept[key], key[1]
+        # A log that ends before them came back from an old disk, and they would hide its gap.
+        is_whole = not salvaged or any(event["event"] == "resume" for event in events)
+        if is_whole or _encoder.encode(events[0]) in stranded[name] or events[0] in own(name):
+            stranded[name] |= {_encoder.encode(event): event for event in events}
     return {name: _mended(read_events(at), stranded[name]) for name, at in node_dirs.items()}
 
 

@@ -4,8 +4,6 @@ from collections.abc import Callable
 from random import Random
 from typing import Any, Protocol
 
-from msgspec.structs import replace
-
 from splitlap.lab.simulator.clock import Clock, Poller, Process
 from splitlap.lab.simulator.links import Commit, Machine, Network, Reference
 from splitlap.lab.simulator.member import Member, Replicas
@@ -20,6 +18,7 @@ from splitlap.protocol.shard.anchors import Kept
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
+MERGE_STEPS, SALVAGE_STEPS = ("merging", "told"), ("offered", "chosen", "copied")
 
 
 class Surroundings(Protocol):
@@ -57,6 +56,13 @@ class Host(Protocol):
     def swap(self, then: Callable[[], None], **changes: Any) -> None: ...
 
     def tell_rules(self, event: Callable[..., object], *arguments: object) -> None: ...
+
+
+def require_copies(
+    machines: dict[str, Machine], reference: Reference, holders: tuple[str, ...]
+) -> None:
+    copies = sum(reference in machines[name].disk for name in set(holders))
+    require(copies >= min(COPIES, len(machines)), "saved", "it has only {} copies", copies)
 
 
 class Generation:
@@ -113,11 +119,10 @@ class Generation:
 
     def lead(self) -> Leader:
         job, record, commit = self.referee.scenario.job, self._base.record, self.host.commit
-        absences = commit.absences or record.absent_seconds
         self.leader = Leader(
             job,
             self.number,
-            replace(record, history=commit.history or record.history, absent_seconds=absences),
+            commit.updated(record),
             record.number + 1,
             self.servers,
             MODEL,
@@ -135,9 +140,7 @@ class Generation:
         self.poller.soon()
 
     def replicated(self, holders: tuple[str, ...]) -> None:
-        machines = self.tier.machines
-        copies = sum(self.reference in machines[name].disk for name in set(holders))
-        require(copies >= min(COPIES, len(machines)), "saved", "it has only {} copies", copies)
+        require_copies(self.tier.machines, self.reference, holders)
         self.tier.check_sites(self, holders)
         self._then("stored", self._swap, self._new)
 
@@ -149,6 +152,10 @@ class Generation:
                     if isinstance(message, t.Close) and message.cut and server == self.name:
                         self.saving_since = self.clock.now
                         self.tier.reached(self, "cut")
+                    if isinstance(message, t.Close) and message.merge:
+                        self.tier.reached(self, "merging")
+                    elif isinstance(message, t.Merged):
+                        self.tier.reached(self, "told")
                 case Log():
                     self.referee.record(self.name, self.number, effect)
                 case Persist():

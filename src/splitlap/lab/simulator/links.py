@@ -6,14 +6,18 @@ from itertools import combinations
 from random import Random
 from typing import Any
 
+from msgspec import structs
+
 from splitlap.lab.simulator.clock import Clock, Process
 from splitlap.lab.simulator.scenario import Scenario
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.generation import LEASE_SECONDS
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.tier_messages import Merged
 
 ALIVE_SECONDS = 6.0
 
-Reference = tuple[int, int]  # a checkpoint's number, and the generation that made it
+Reference = tuple[int, ...]  # a checkpoint's number and generation, and a salvage's version
 
 DISK_BYTES_A_SECOND = 5e8
 
@@ -31,6 +35,10 @@ class Commit:
     history: History | None = None  # if it is newer than the checkpoint's
     absences: dict[str, float] | None = None  # likewise
     gathered_seconds: float = 0
+
+    def updated(self, record: Record) -> Record:
+        history, absences = self.history or record.history, self.absences or record.absent_seconds
+        return structs.replace(record, history=history, absent_seconds=absences)
 
 
 class Registry:
@@ -159,7 +167,10 @@ class End:
             self.fail("nothing was heard")
 
     def _carry(self, action: Callable[[Any], None], argument: object) -> None:
-        seconds = self.network.seconds_cut((self.name, self.peer.name)) + self.network.delay()
+        # Nothing waits for a `Merged`, so it draws nothing from the seed.
+        network = self.network
+        delay = network.scenario.ledger_delay if isinstance(argument, Merged) else network.delay()
+        seconds = self.network.seconds_cut((self.name, self.peer.name)) + delay
         self._arrives_at = max(self._arrives_at, self.process.clock.now + seconds)
         self.peer.process.at(self._arrives_at, action, argument)
 

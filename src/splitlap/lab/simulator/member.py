@@ -27,7 +27,9 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.loans import Settlement
+from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
@@ -53,7 +55,8 @@ class Replicas:
         self.shared = {start.merges: Shared(start.client, start.merges)}
         self.at_cut = start.server, self.shared[start.merges]
         self._folded: defaultdict[int, list[Term]] = defaultdict(list)  # by merge
-        self._weights = set(start.server)
+        self._weights = list(start.server)
+        self._lengths: dict[int, int] = {}  # of that list, by merge
         self._taken = set(start.server)  # with the sums that wait for a step
         self._sums: defaultdict[int, list[Key]] = defaultdict(list)
         self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(
@@ -66,6 +69,11 @@ class Replicas:
             self.referee.applies("server", term, version, term.key in self._taken)
             self._taken.add(term.key)
             self._sums[version].append(term.key)
+
+    def at_merge(self, record: Record, merge: int) -> Checkpoint:
+        """Joins a record with both blocks as they were after that merge."""
+        server = frozenset(self._weights[: self._lengths[merge]])
+        return Checkpoint(record, server, self.shared[merge].keys, merge)
 
     def fold(self, terms: tuple[Term, ...], merge: int) -> None:
         self._folded[merge] += terms
@@ -86,11 +94,11 @@ class Replicas:
             member.loans.settle({home: named[home][name] for home in named}, version - 1)
         keys = self._sums.pop(version - 1, [])
         self.referee.steps(len(keys), close.batch)
-        self._weights.update(keys)
+        self._weights += keys
         if close.merge:
             base = self.shared[next(reversed(self.shared))]
             merged = self.referee.merges(base, self._folded.pop(base.merges + 1, []))
-            self.shared[merged.merges] = merged
+            self.shared[merged.merges], self._lengths[merged.merges] = merged, len(self._weights)
             if close.cut is not None:
                 self.at_cut = frozenset(self._weights), merged
         # Gradients and changes cross in 16 bits, and at a cut both moments in 32.
@@ -125,6 +133,7 @@ class Member:
         self.shard = Shard(job, costs, generation, start.record, block, addresses, anchors)
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.slowdown = 1.0
+        self.unsaved = Unsaved[int]((generation,), len(replicas.servers))
         self.links: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
         self._numbers = count()
@@ -166,7 +175,11 @@ class Member:
         self.poller.soon()
 
     def from_leader(self, message: t.ToShardMessage) -> None:
+        if isinstance(message, t.Merged):
+            self.unsaved.told(message)
+            return
         if isinstance(message, t.Committed):
+            self.unsaved.committed()
             known = message.checkpoint in self.referee.committed
             require(known, "saved", "uncommitted checkpoint {} was announced", message.checkpoint)
             self._saved = self.referee.committed[message.checkpoint]
@@ -361,6 +374,7 @@ class Member:
     def _merged(self) -> None:
         before = self.replicas.shared[self._newest_merge]
         self._newest_merge += 1
+        self.unsaved.stepped(self._newest_merge)
         shared = self.replicas.shared[self._newest_merge]
         news = Symbol.of(shared=shared)
         news.before = before

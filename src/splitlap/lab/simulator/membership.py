@@ -38,20 +38,20 @@ def _harmless(seed: int, rng: Random) -> Result:
             if len(followers) > 2 and rng.random() < 0.8:  # a rival for the lapsed lease
                 leave = rng.choice([tier.lose_registry, tier.restart, tier.restart])
                 leave(rng.choice(followers), 30 + seconds - rng.choice([0, 3, 10]))
-                _run_for(world, 30)
+                run_for(world, 30)
             tier.stop_registry(seconds)
             while seconds >= 10:
                 applied, seconds = world.referee.counts["apply"], seconds - 10
-                _run_for(world, 10)
+                run_for(world, 10)
                 require(
                     world.referee.counts["apply"] > applied, "cost", "an outage stopped the job"
                 )
         elif followers:
             tier.lose_registry(rng.choice(followers), seconds)
-        _run_for(world, seconds + 5)
-        _await_all(world)
+        run_for(world, seconds + 5)
+        await_all(world)
         require(not tier.rollbacks, "cost", "the {} undid work", kind)
-    return _end(world)
+    return end(world)
 
 
 def _sick_server(seed: int, rng: Random) -> Result:
@@ -69,7 +69,7 @@ def _sick_server(seed: int, rng: Random) -> Result:
         if is_member:
             fault(sick, seconds)
             hits += 1
-        _run_for(world, gap if is_member else 2)
+        run_for(world, gap if is_member else 2)
         assert tier.generation
         if f"{sick} sits out: it keeps" in tier.generation.host.rules.notice:
             was_named = True
@@ -85,13 +85,13 @@ def _sick_server(seed: int, rng: Random) -> Result:
     )  # if the first term is a minute, and each is twice as long
     most = 3 * tries + 1 if seconds == 4 else tries + 2
     require(hits <= most, "cost", "{} failed {} times as a member in {} s", sick, hits, lasts)
-    _run_for(world, 10)
+    run_for(world, 10)
     while not (tier.generation and sick in tier.generation.host.rules.lineup.linked):
         clock.step()
     tier.restart(sick, 1)  # the operator has mended it
-    _run_for(world, 5)
-    _await_all(world)
-    return _end(world)
+    run_for(world, 5)
+    await_all(world)
+    return end(world)
 
 
 def _lost_site(seed: int, rng: Random) -> Result:
@@ -102,19 +102,19 @@ def _lost_site(seed: int, rng: Random) -> Result:
     for _ in range(2):
         saved = referee.newest
         while referee.newest is saved:
-            _run_for(world, rng.uniform(0, 10))
+            run_for(world, rng.uniform(0, 10))
         lost, saved = str(rng.randrange(sites)), referee.newest
         left = [x for x in tier.servers if tier.sites[x] != lost]
         for server in tier.servers:
             tier.lose_power(server, 1 if server in left else SETTLE_SECONDS)
-        _run_for(world, SETTLE_SECONDS - 1)
+        run_for(world, SETTLE_SECONDS - 1)
         assert tier.generation
         goes_on = referee.newest is not saved if len(left) >= 3 else tier.generation.is_running
         require(goes_on, "saved", "the job did not outlive site {}", lost)
         is_said = "Only site" in tier.generation.host.rules.notice
         require(is_said == (sites == 2), "cost", "the status is wrong about the sites")
-        _await_all(world)
-    return _end(world)
+        await_all(world)
+    return end(world)
 
 
 def _storm(seed: int, rng: Random) -> Result:
@@ -141,24 +141,24 @@ def _endless_job(seed: int, rng: Random, servers: int, sites: int) -> World:
     )
     while not (world.tier.generation and world.tier.generation.number > 1):
         world.clock.step()
-    _run_for(world, rng.uniform(5, 20))
+    run_for(world, rng.uniform(5, 20))
     return world
 
 
-def _run_for(world: World, seconds: float) -> None:
+def run_for(world: World, seconds: float) -> None:
     until = world.clock.now + seconds
     while world.clock.now < until:
         world.clock.step()
 
 
-def _await_all(world: World) -> None:
+def await_all(world: World) -> None:
     tier, until = world.tier, world.clock.now + SETTLE_SECONDS
     while not (tier.generation and len(tier.generation.serving) == len(tier.servers)):
         require(world.clock.now < until, "progress", "a healthy server was kept out")
-        _run_for(world, 1)
+        run_for(world, 1)
 
 
-def _end(world: World) -> Result:
+def end(world: World) -> Result:
     world.tier.stop_for_good()
     while world.tier.final is None:
         world.clock.step()

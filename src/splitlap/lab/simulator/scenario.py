@@ -21,6 +21,7 @@ SERVER_FAULTS = (
 )
 MACHINE_FAULTS = ("lose_power", "cut_link", "lose_registry", "fill_disk", "busy_disk")
 MEMBERSHIP_FAULTS = ("restart", "stop_registry")
+SALVAGE_FAULTS = ("crash_in_step", "crash_in_salvage", "pause_in_salvage")
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,7 @@ class Scenario:
     seed: int = 0
     sites: tuple[str, ...] = ()  # of each server, or none
     loans_astray: float = 0  # the chance that a lent pass or its answer is late or lost
+    ledger_delay: float = 0  # seconds for a merge's ledger to reach a follower
 
     @property
     def checkpoint_bytes(self) -> int:

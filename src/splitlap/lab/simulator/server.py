@@ -7,14 +7,18 @@ from random import Random
 from typing import Any, Protocol
 
 from splitlap.lab.simulator.clock import Clock, Poller, Process
-from splitlap.lab.simulator.generation import MODEL, Generation, Surroundings
+from splitlap.lab.simulator.generation import MODEL, Generation, Surroundings, require_copies
 from splitlap.lab.simulator.links import Commit, End, Reference, Registry
 from splitlap.lab.simulator.member import Member
+from splitlap.lab.simulator.referee import Checkpoint, require
 from splitlap.lab.simulator.scenario import Scenario
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
+from splitlap.protocol.leader.checkpointing import commit_fields
+from splitlap.protocol.lifecycle import state
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
+from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.anchors import Kept
 
 DIAL_SECONDS = 2.0
@@ -26,12 +30,14 @@ REBUILT_BYTES_A_SECOND = 5e8
 @dataclass
 class Store:
     reference: Reference
+    is_salvage: bool = False
 
 
 @dataclass
 class Knock:
     servers: tuple[str, ...]
     newest: Reference | None
+    failed: Commit | None
 
 
 class Cluster(Surroundings, Protocol):
@@ -43,10 +49,15 @@ class Cluster(Surroundings, Protocol):
     registry: Registry
     processes: dict[str, "Server"]
     generation: Generation | None
+    offered: dict[Reference, Checkpoint]
 
     def view(self) -> f.View: ...
 
     def left(self, server: str) -> None: ...
+
+
+def _named(offer: f.Offer) -> Reference:
+    return offer.reference.number, offer.reference.generation, offer.version
 
 
 class Server:
@@ -62,6 +73,9 @@ class Server:
         self.anchors = Kept()
         self.commit = Commit()  # as it last read it to change it
         self._leads: Generation | None = None
+        self._took_part_in: Generation | None = None
+        self._unsaved: Unsaved[int] | None = None
+        self._salvage: f.Offer | None = None
         self._early: list[tuple[str, Any]] = []
         self._downloads: dict[Reference, float] = {}  # when each ends
         self._fetch_seconds = 0.0
@@ -125,12 +139,24 @@ class Server:
                 soon(self._dial, leader, join)
             case f.Prepare():
                 soon(self._prepare)
+            case f.Salvage(offer):
+                self._salvage = offer
+                self._reached("chosen")
+            case f.Open(members, holders) if holders and self._salvage:
+                self._reached("copied")
+                commit = partial(self._open_from, self._salvage, members, holders)
+                self._find(_named(self._salvage), commit)
+                self._salvage = None
             case f.Open(members):
-                soon(self._open, members)
+                self._salvage = None
+                soon(self._open, members, self.commit)
             case f.Tell(server, message):
                 self.send(server, message)
             case f.AskToKnock(server, others):
-                self.send(server, Knock(others, self.commit.checkpoint))
+                failed = None if self._leads else self.commit
+                self.send(server, Knock(others, self.commit.checkpoint, failed))
+            case f.AskToStore(server) if self._salvage:
+                self.send(server, Store(_named(self._salvage), True))
             case f.AskToStore(server) if self._leads:
                 self.send(server, Store(self._leads.reference))
             case f.Replicated(holders) if self._leads:
@@ -244,16 +270,16 @@ class Server:
             case Generation():
                 self.rules.invited()
                 self._find(message.start, partial(self._arrive, message))
-            case Knock(servers, newest) if newest and newest not in self.machine.memory:
-                self._find(newest, partial(self._knock, leader, servers))
-            case Knock(servers):
-                self._knock(leader, servers, True)
+            case Knock(_, newest) if newest and newest not in self.machine.memory:
+                self._find(newest, partial(self._knock, leader, message))
+            case Knock():
+                self._knock(leader, message, True)
             case f.LeaderHeartbeat():
                 self.rules.leader_heartbeat(message, self.clock.now)
             case f.TooSlow(usual_seconds):
                 self.rules.too_slow(usual_seconds, self.clock.now)
             case Store(reference):
-                self._find(reference, partial(self._write, leader, reference))
+                self._find(reference, partial(self._write, leader, message))
             case (int(), int()):  # of a checkpoint that has been sealed
                 self.machine.memory.add(message)
             case _ if self.member:
@@ -261,13 +287,35 @@ class Server:
             case _:
                 self._early.append((leader, message))
 
-    def _knock(self, leader: str, servers: tuple[str, ...], found: bool) -> None:
+    def _knock(self, leader: str, knock: Knock, found: bool) -> None:
         if not found:
             self.tell_rules(self.rules.end, "no good copy arrived")
             return
-        unreached = tuple(each for each in servers if not self._reaches(each))
+        unreached = tuple(each for each in knock.servers if not self._reaches(each))
         seconds = KNOCK_SECONDS if unreached else self.network.delay()
-        self.term.after(seconds, self._to_leader, leader, f.Knocked(unreached, self._fetch_seconds))
+        answer = f.Knocked(unreached, self._fetch_seconds, offer=self._offer(knock.failed))
+        self.term.after(seconds, self._to_leader, leader, answer)
+
+    def _offer(self, commit: Commit | None) -> f.Offer | None:
+        unsaved, generation = self._unsaved, self._took_part_in
+        if not (commit and commit.running and unsaved and unsaved.merged and generation):
+            return None
+        base = self.tier.referee.committed[commit.checkpoint[0] if commit.checkpoint else 0].record
+        record = unsaved.record((commit.generation,), commit.updated(base), base.number + 1)
+        if record is None:
+            return None
+        saved = generation.replicas.at_merge(record, unsaved.tensors or 0)
+        reference = state.Reference(record.number, record.generation, "")
+        wait = unsaved.merged.score_in_seconds
+        offer = f.Offer(record.version, "", reference, unsaved.servers, wait)
+        self.tier.offered[_named(offer)] = saved
+        self.machine.memory.add(_named(offer))
+        self._reached("offered")
+        return offer
+
+    def _reached(self, step: str) -> None:
+        assert self.tier.generation
+        self.tier.reached(self.tier.generation, step)
 
     def _reaches(self, server: str) -> bool:
         alive = self.tier.machines[server].process.alive
@@ -306,13 +354,13 @@ class Server:
         self.process.after(seconds, machine.memory.add, reference)
         self.term.after(seconds, then, True)
 
-    def _write(self, leader: str, reference: Reference, found: bool) -> None:
+    def _write(self, leader: str, order: Store, found: bool) -> None:
         def written() -> None:
             full = self.clock.now < self.machine.disk_full_until
             if found and not full:
-                self.machine.disk.add(reference)
+                self.machine.disk.add(order.reference)
             problem = "no copy reached it" if not found else "no space left" if full else ""
-            self._to_leader(leader, f.Stored(reference[0], problem))
+            self._to_leader(leader, f.Stored(order.reference[0], problem, order.is_salvage))
 
         seconds = self.machine.disk_seconds(self.tier.scenario.checkpoint_bytes)
         self.term.after(seconds + self.rng.choice([0.005, 0.02, 0.1]), written)
@@ -322,7 +370,7 @@ class Server:
     def _prepare(self) -> None:
         def loaded(found: bool) -> None:
             if found:
-                self.rules.prepared()
+                self.rules.prepared(self._offer(self.commit))
                 self.poller.now()
             else:
                 self._find(self.commit.checkpoint, loaded)
@@ -333,17 +381,37 @@ class Server:
         else:
             self._find(self.commit.checkpoint, loaded)
 
-    def _open(self, members: list[str]) -> None:
+    def _open_from(
+        self, offer: f.Offer, members: list[str], holders: tuple[str, ...], found: bool
+    ) -> None:
+        require_copies(self.tier.machines, reference := _named(offer), holders)
+        if not found:
+            self.tell_rules(self.rules.end, "no good copy arrived")
+            return
+        base = replace(self.commit, checkpoint=reference, history=None, absences=None)
+        base = replace(base, running=False, score_in_seconds=offer.score_in_seconds)
+        saved = self.tier.offered[reference]
+        self._open(members, replace(base, gathers=base.gathers and not saved.record.merged), saved)
+
+    def _open(self, members: list[str], base: Commit, salvage: Checkpoint | None = None) -> None:
         def begin() -> None:
+            if salvage:
+                record = salvage.record
+                require(record.generation == base.generation, "saved", "undone work came back")
+                self.tier.referee.commits(salvage)
+                self.tier.referee.counts["salvage"] += 1
+                self.tier.referee.record(
+                    self.name, record.generation, Log("commit", commit_fields(record))
+                )
             self._hold_members()
             generation = self.tier.generation = Generation(self, members, base)
             for server in members[1:]:
                 self.send(server, generation)
             self._arrive(generation, True)
 
-        base = self.commit
         score_in_seconds = 0 if base.running else base.score_in_seconds
         changes = {"generation": base.generation + 1, "leader": self.name, "running": True}
+        changes |= {x: getattr(base, x) for x in ("checkpoint", "history", "absences", "gathers")}
         self.swap(begin, **changes, score_in_seconds=score_in_seconds)
 
     def _arrive(self, generation: Generation, found: bool) -> None:
@@ -357,6 +425,7 @@ class Server:
 
     def _take_part(self, generation: Generation) -> None:
         member = self.member = generation.join(self, partial(self._to_leader, generation.name))
+        self._took_part_in, self._unsaved = generation, member.unsaved
         self.rules.met()
         self._fetch_seconds = 0
         early, self._early = self._early, []

@@ -6,9 +6,9 @@ from random import Random
 
 from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.generation import Generation
-from splitlap.lab.simulator.links import Machine, Network, Registry
+from splitlap.lab.simulator.links import Machine, Network, Reference, Registry
 from splitlap.lab.simulator.member import Member
-from splitlap.lab.simulator.referee import Referee, require
+from splitlap.lab.simulator.referee import Checkpoint, Referee, require
 from splitlap.lab.simulator.server import Server
 from splitlap.protocol.failover_messages import View
 from splitlap.protocol.leader.core import Leader
@@ -44,6 +44,7 @@ class Tier:
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
         self.rollbacks = 0
+        self.offered: dict[Reference, Checkpoint] = {}  # by survivors
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None
         self.stop_requested, self._resumes = False, True

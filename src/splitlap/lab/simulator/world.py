@@ -6,12 +6,13 @@ from random import Random
 from typing import Any
 
 from splitlap.lab.simulator.clock import Clock
-from splitlap.lab.simulator.generation import COMMIT_STEPS
+from splitlap.lab.simulator.generation import COMMIT_STEPS, MERGE_STEPS, SALVAGE_STEPS
 from splitlap.lab.simulator.office import LOST, Office
 from splitlap.lab.simulator.referee import Referee, require
 from splitlap.lab.simulator.scenario import (
     MACHINE_FAULTS,
     MEMBERSHIP_FAULTS,
+    SALVAGE_FAULTS,
     SERVER_FAULTS,
     Fault,
     OfficeSpec,
@@ -23,6 +24,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
 
 SLOWDOWN = 30
+AT_SERVERS = SERVER_FAULTS + MACHINE_FAULTS + MEMBERSHIP_FAULTS + SALVAGE_FAULTS
 
 
 @dataclass(frozen=True)
@@ -54,7 +56,7 @@ class World:
         for spec in scenario.offices:
             self._after(late.get(spec.name, 0), self._ensure_running, spec)
         for fault in scenario.faults:
-            at_server = fault.kind in SERVER_FAULTS + MACHINE_FAULTS + MEMBERSHIP_FAULTS
+            at_server = fault.kind in AT_SERVERS
             self._after(fault.at, self._hit_server if at_server else self._hit_office, fault)
 
     def run(self) -> Result:
@@ -155,6 +157,9 @@ class World:
             case "crash_in_commit" | "pause_in_commit":
                 step = COMMIT_STEPS[fault.target % len(COMMIT_STEPS)]
                 tier.traps[step] = partial(self._hit_commit, fault, server)
+            case "crash_in_step" | "crash_in_salvage" | "pause_in_salvage":
+                steps = MERGE_STEPS if fault.kind == "crash_in_step" else SALVAGE_STEPS
+                tier.traps[self.rng.choice(steps)] = partial(self._hit_commit, fault, server)
             case "slow_server":
                 tier.slow_down(server, SLOWDOWN)
                 self._after(4 * fault.seconds, tier.slow_down, server, 1)
@@ -165,7 +170,9 @@ class World:
 
     def _hit_commit(self, fault: Fault, server: str) -> None:
         leader = self.tier.registry.commit.leader
-        if fault.kind == "pause_in_commit":
+        if fault.kind.endswith("in_salvage"):
+            leader = self.tier.registry.holder or leader
+        if fault.kind.startswith("pause"):
             self.tier.pause(leader, fault.seconds)
         else:
             self.tier.crash(self.rng.choice([leader, server]), fault.seconds)

@@ -93,8 +93,10 @@ class History:
         """Each client's server and client sets, if the checkpoint is kept or a log has them."""
         if record := checkpoint.record:
             return {name: (x.server_set, x.client_set) for name, x in record.accounts.items()}
-        sets = self.evidence.spool.get("ledger", checkpoint.generation, checkpoint.number)
-        if sets is None:
+        stated = self.evidence.spool.get("ledger", checkpoint.generation, checkpoint.number)
+        version, sets = stated or (None, None)
+        # A salvage takes the number of a cut that was never committed.
+        if sets is None or version not in (None, checkpoint.version):
             return None
         return {name: (Ranges(tuple(a)), Ranges(tuple(b))) for name, (a, b) in sets.items()}
 

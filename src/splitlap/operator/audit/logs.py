@@ -193,7 +193,8 @@ class LogReader:
                 self._note_cut(generation, event["checkpoint"])
             case "ledger":
                 sets = {name: (_edges(a), _edges(b)) for name, (a, b) in event["sets"].items()}
-                evidence.spool.put("ledger", generation, event["checkpoint"], sets)
+                stated = event.get("version"), sets
+                evidence.spool.put("ledger", generation, event["checkpoint"], stated)
                 restated = {"members": list(event["members"]), "bound": int(event["bound"])}
                 evidence.generations[generation].restated = restated
             case "step":

@@ -9,6 +9,7 @@ from splitlap.job import MOST_KEPT, Checkpoint
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shifts import Shifts
 
 USUAL_CHECKPOINT_SECONDS = 30
@@ -19,6 +20,27 @@ LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too
 def interval(settings: Checkpoint, took_seconds: float) -> float:
     """Seconds between cuts, if a checkpoint takes this long."""
     return settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * took_seconds)
+
+
+def newly_merged(before: dict[str, Account], after: dict[str, Account]) -> dict[str, Ranges]:
+    """Returns what the client block has taken in between two ledgers."""
+    merged = {
+        client: account.client_set - (before[client].client_set if client in before else Ranges())
+        for client, account in after.items()
+    }
+    return {client: seqs for client, seqs in merged.items() if seqs.edges}
+
+
+def commit_fields(record: Record) -> dict[str, object]:
+    """Returns the fields of a checkpoint's `commit` event."""
+    return dict(
+        checkpoint=record.number,
+        version=record.version,
+        tokens_saved=record.tokens_saved,
+        saved=record.saved,
+        merges=record.merges,
+        merged={client: seqs.edges for client, seqs in record.merged.items()},
+    )
 
 
 @dataclass(slots=True)
@@ -34,14 +56,7 @@ class OpenCheckpoint:
     record: Record | None = None
 
     def assemble(self, generation: int, measures: Measures, history: History) -> Record:
-        before = measures.record.accounts
-        merged = {
-            client: account.client_set - before[client].client_set
-            if client in before
-            else account.client_set
-            for client, account in self.accounts.items()
-        }
-        merged = {client: seqs for client, seqs in merged.items() if seqs.edges}
+        merged = newly_merged(measures.record.accounts, self.accounts)
         self.record = Record(
             number=self.number,
             generation=generation,

@@ -9,6 +9,7 @@ and ledgers, never a micro-batch.
    the version waits for the contributions.
 3. A checkpoint is a merge that is also written: Close with a cut, Copied from every server,
    Persist, `committed`. Training goes on meanwhile.
+4. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
@@ -28,7 +29,7 @@ from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.broker import Broker
-from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
+from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, commit_fields
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.evaluator import (
@@ -37,6 +38,7 @@ from splitlap.protocol.leader.evaluator import (
     Evaluator,
 )
 from splitlap.protocol.leader.measures import Measures, servers_limit
+from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
 from splitlap.protocol.leader.weighting import Weighting
 from splitlap.protocol.ledger import Account, Record, oldest_before_merge
@@ -93,6 +95,7 @@ class Leader(Core):
         self._withdrawn: set[str] = set()  # for the next `Close`
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
+        self._merge_ledger = MergeLedger(servers, record.accounts)
         self.finished = False
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
@@ -165,6 +168,8 @@ class Leader(Core):
                 self._note_accounts(server, accounts)
                 self.batching.tallies[server] = tally
                 self.batching.closing.discard(server)
+                if merged := self._merge_ledger.closed(server, message):
+                    self._broadcast(merged)
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
@@ -174,6 +179,7 @@ class Leader(Core):
                 self.anchoring.recall()
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
+                self._merge_ledger.note(server, {client: account})
                 self.evaluator.note_release(client, now)
                 self.balancer.note_release(client)
                 self.anchoring.note_release(client)
@@ -236,15 +242,7 @@ class Leader(Core):
         self._move_clients()
         if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
-        self.log(
-            "commit",
-            checkpoint=record.number,
-            version=record.version,
-            tokens_saved=record.tokens_saved,
-            saved=self.measures.saved,
-            merges=record.merges,
-            merged={client: seqs.edges for client, seqs in record.merged.items()},
-        )
+        self.log("commit", **commit_fields(record))
 
     def _note_accounts(self, server: str, accounts: dict[str, Account]) -> None:
         """Records a server's ledgers.
@@ -527,6 +525,8 @@ class Leader(Core):
         self._broadcast(replace(close, settles=self.broker.close_version()))
         self._withdrawn.clear()
         self.batching.close(self.batch, lag)
+        if merge:
+            self._merge_ledger.close(self._merged(cut), self.directory.accounts)
         if number is not None:
             accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
             self.open = OpenCheckpoint(
@@ -537,6 +537,23 @@ class Leader(Core):
             self._work_at_cut = 0
             self.evaluator.note_cut(self.now)
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
+
+    def _merged(self, is_cut: bool) -> t.Merged:
+        """Describes the merge that is closing, but for what the servers have yet to report."""
+        measures, evaluator, now = self.measures, self.evaluator, self.now
+        must_score = evaluator.is_at_scored_start or not measures.record.trained
+        owes_score = evaluator.holds_up_cut(now) or (self._start_unscored and must_score)
+        is_balancing = measures.balance != measures.record.balance
+        return t.Merged(
+            self.version,
+            self.merges,
+            measures.tokens_before,
+            measures.seconds,
+            is_cut,
+            not (owes_score or is_balancing or self.has_diverged),
+            0 if self._start_unscored else evaluator.seconds_to_spare(now),
+            (measures.attendance.shifts, measures.attendance.seen),
+        )
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
         record = self.measures.record

@@ -327,6 +327,8 @@ class Evaluator:
         self._rests_until = self._began_at + LEAST_GAP_FOR_EACH_SECOND_TAKEN * took
         gap = max(LEAST_EVALUATION_GAP_SECONDS, GAP_FOR_EACH_SECOND_TAKEN * took)
         self.due_at = max(now, self._began_at + gap)
+        if scores and not self._order.last:  # a salvage may replace the checkpoint before any cut
+            self.core.emit(KeepScores())
 
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint([*part.scores, *part.marks]):

@@ -83,6 +83,8 @@ class Open(Struct, frozen=True):
     has_same_settings: bool  # as the checkpoint that it starts from
     mark: int  # random
     at: float
+    salvage: "Save | None" = None  # the last generation's unsaved work, to commit and start from
+    score_in_seconds: float = 0  # after a salvage
 
 
 class Save(Struct, frozen=True):
@@ -219,6 +221,9 @@ def _step(state: State, step: Step) -> Commit:
     match step:
         case Open():
             _require_in_roster(state, step.members)
+            if step.salvage:
+                commit = _step(state, step.salvage)
+                commit = replace(commit, running=False, score_in_seconds=step.score_in_seconds)
             is_unbroken = step.has_same_settings and not commit.running
             return replace(
                 commit,

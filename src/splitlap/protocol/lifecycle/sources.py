@@ -9,6 +9,7 @@ history, which a recovery or an outdated registry left behind, unless the operat
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from operator import attrgetter
 
 import msgspec
@@ -27,6 +28,8 @@ from splitlap.protocol.lifecycle.state import (
     Timeline,
 )
 from splitlap.protocol.status import Status
+
+RECORD_FILE = "record.json"
 
 
 class Source(Struct, frozen=True):
@@ -125,12 +128,19 @@ class Sources(ABC):
             if each.number >= commit.next_checkpoint and each.generation >= commit.generation
         ]
         chain: list[Kept] = []
-        for each in sorted(later, key=lambda each: (-each.generation, -each.number, each.digest)):
+        for each in sorted(later, key=partial(self._rank, later)):
             # A later generation uses the number of a copy that was never committed again.
             is_before = not chain or each.number < chain[0].reference.number
             if is_before and (each in saved or self.has(each)):
                 chain.insert(0, saved.get(each) or Kept(each, ()))
         return chain
+
+    def _rank(self, copies: Sequence[Reference], copy: Reference) -> tuple[int, int, int, str]:
+        """Orders copies, the newest first. A salvage may share its number with an earlier cut."""
+        twins = sum((x.generation, x.number) == (copy.generation, copy.number) for x in copies)
+        record = (self.files(copy) or {}).get(RECORD_FILE) if twins > 1 else None
+        version = msgspec.json.decode(record)["version"] if record else 0
+        return -copy.generation, -copy.number, -version, copy.digest
 
     def histories(self, job: str) -> list[Commit]:
         """As each folder's record has it, the most recent first. Then any to a lost checkpoint."""

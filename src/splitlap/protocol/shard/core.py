@@ -267,6 +267,7 @@ class Shard(Core):
         in_cut = () if close.cut is None else self.sessions.values()
         self.tallying.closed = {session.client: session.ledger for session in in_cut}
         if close.merge:
+            self.tallying.note_merge(self.sessions.values())
             self._merging.append((self.pipeline.version, close.cut is not None))
         # Now, because the leader reads from the order of Closed and Release which side of the cut
         # a released ledger lies on.

@@ -6,6 +6,7 @@ from math import ceil
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.ledger import Account
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.shard.trips import Trips
 
@@ -26,7 +27,17 @@ class Tallying:
         self.last, self._lent = t.Tally(), lent
         self.slots_received, self.merging = 0, False
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
+        self._changed: dict[str, Account] | None = None  # and a merge's
+        self._told: dict[Session, tuple[Account, Ranges, Ranges]] = {}
         self._counted_at = float("-inf")
+
+    def note_merge(self, sessions: Collection[Session]) -> None:
+        """Has the answer to this Close carry the ledgers that have changed since the last merge."""
+        told, self._told = (
+            self._told,
+            {x: (x.account, x.server_set, x.client_set) for x in sessions},
+        )
+        self._changed = {x.client: x.ledger for x, now in self._told.items() if now != told.get(x)}
 
     def next_at(self, expiring: int, busy: bool) -> float:
         last = self.last
@@ -82,7 +93,10 @@ class Tallying:
             **trips.collection.tally(now),
         )
         if self.closed is not None:
-            self.core.emit(Send(t.Closed(tally, self.closed)))
+            changed, self._changed = self._changed, None
+            self.core.emit(
+                Send(t.Closed(tally, self.closed, changed or {}, is_merge=changed is not None))
+            )
         elif tally != self.last:
             self.core.emit(Send(tally))
         else:

@@ -1,0 +1,70 @@
+"""Seeded jobs in which servers die while enough survive to save the work since the last checkpoint.
+
+A quarter have one death at a time, and a limit on what it may cost. The rest add deaths at the
+worst moments to an ordinary seed's faults.
+"""
+
+from dataclasses import replace
+from random import Random
+from typing import Literal
+
+from msgspec import structs
+
+from splitlap.job import Checkpoint, Train
+from splitlap.lab.simulator.membership import await_all, end, run_for
+from splitlap.lab.simulator.referee import require
+from splitlap.lab.simulator.scenario import (
+    TOKENS,
+    Fault,
+    OfficeSpec,
+    Scenario,
+    draw,
+    draw_with_lag,
+    draw_with_loans,
+    make_job,
+)
+from splitlap.lab.simulator.world import Result, World
+
+MODES: list[Literal["async", "sync"]] = ["async", "sync"]
+DEATHS = ("crash_server", "crash_in_step", "crash_in_step", "crash_in_commit", "lose_power")
+TROUBLES = ("crash_in_salvage", "pause_in_salvage", "busy_disk", "fill_disk", "crash")
+
+
+def simulate_deaths(seed: int) -> Result:
+    """Raises `Violation` as soon as a promise or a limit is broken."""
+    return (_storm if seed % 4 else _one_at_a_time)(seed, Random(f"deaths {seed}"))
+
+
+def _one_at_a_time(seed: int, rng: Random) -> Result:
+    offices = [OfficeSpec(f"client-{n}", 10**5, rng.choice([0, 1]), rtt=0.6) for n in range(3)]
+    mode, every = rng.choice(MODES), rng.choice([1, 2])
+    job = make_job(Train(mode=mode, sequence_length=TOKENS, window=1, merge_every=every))
+    faults = (Fault("lose_connection", 1),)  # with none, no work could be sent again
+    world = World(Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed))
+    tier = world.tier
+    run_for(world, 1)
+    for server in rng.sample(tier.servers, 2):
+        await_all(world)
+        run_for(world, rng.uniform(12, 30))
+        lost, rollbacks = tier.generation, tier.rollbacks
+        assert lost
+        rng.choice([tier.crash, tier.crash, tier.lose_power, tier.pause])(server, 20)
+        while tier.generation is lost:
+            world.clock.step()
+        undone = max(lost.replicas.shared) - world.referee.newest.merges
+        how = "rolled back" if tier.rollbacks > rollbacks else "undid"
+        require(undone <= 1, "cost", "the loss of {} {} {} merges", server, how, undone)
+    return end(world)
+
+
+def _storm(seed: int, rng: Random) -> Result:
+    scenario = (draw, draw_with_lag, draw_with_loans)[seed % 4 - 1](seed // 4)
+    kinds = rng.choices(DEATHS, k=rng.choice([1, 3, 5])) + rng.choices(TROUBLES, k=rng.randrange(6))
+    faults = (
+        Fault(kind, rng.uniform(2, 20), rng.choice([0.1, 3, 15, 60]), rng.randrange(10**6))
+        for kind in kinds
+    )
+    job = rng.choice([scenario.job, structs.replace(scenario.job, checkpoint=Checkpoint())])
+    servers, all_faults = rng.choice([3, 4, 4, 5, 6]), (*faults, *scenario.faults)
+    scenario = replace(scenario, job=job, servers=servers, faults=all_faults)
+    return World(replace(scenario, ledger_delay=rng.choice([0, 0.3]))).run()

@@ -1,0 +1,120 @@
+"""How the survivors of a generation that has failed save its last whole merge.
+
+1. At a merge, both blocks hold exactly what the ledger shows, as they do at a cut. So the leader
+   tells every server each merge's changes to the ledger, and each keeps the last merge for which
+   it has both those and the stepped weights.
+2. Before the next generation, each survivor offers that merge as a checkpoint. It does so only if
+   no generation or recovery has come since, and the newest checkpoint lacks some of its work.
+3. The new leader takes the newest merge on which two survivors agree: the *salvage*. It takes none
+   if two differ on one merge, or if any has seen the weights blow up or differ.
+4. A salvage needs the copies of any checkpoint, and the swap that opens the generation commits it.
+   If those cannot be had soon, the generation starts from the last checkpoint instead.
+
+See journal/server-loss.md.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+from typing import Generic, TypeVar
+
+from msgspec.structs import replace
+
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol.leader.checkpointing import newly_merged
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.shifts import Shifts
+from splitlap.protocol.tier_messages import Merged
+
+WITNESSES = 2
+MOST_LINE_BYTES = 2**24  # compressed: about 200,000 trips since the last commit
+
+T = TypeVar("T")
+Origin = tuple[int, ...]  # a generation's number, and whatever tells it from others of that number
+
+
+class Unsaved(Generic[T]):
+    """One server's last whole merge in one generation. `T` is the shell's tensors."""
+
+    def __init__(self, origin: Origin, servers: int) -> None:
+        self.origin, self.servers = origin, servers
+        self.merged: Merged | None = None
+        self.tensors: T | None = None
+        self.is_doubted = False
+        self._accounts: dict[str, Account] = {}  # those that this generation has changed
+        self._shifts = Shifts(), Shifts()
+        self._told: deque[Merged] = deque()
+        self._stepped: deque[T] = deque()
+        self._lines: list[dict[str, bytes] | None] = []  # by merge. None: there were too many
+        self._line_bytes = self._lines_at_cut = 0
+
+    def told(self, merged: Merged) -> None:
+        self._told.append(merged)
+        self._pair()
+
+    def stepped(self, tensors: T) -> None:
+        self._stepped.append(tensors)
+        self._pair()
+
+    def committed(self) -> None:
+        """Drops the log lines up to the cut, since their servers have synced them."""
+        del self._lines[: self._lines_at_cut]
+        self._line_bytes, self._lines_at_cut = sum(map(_size, filter(None, self._lines))), 0
+
+    def lines(self) -> dict[str, list[bytes]]:
+        """Returns each server's log lines, in pieces, from the last commit's cut to this merge."""
+        servers = self.merged.lines if self.merged else ()
+        return {server: [each[server] for each in self._lines if each] for server in servers}
+
+    def record(self, origin: Origin, base: Record, number: int) -> Record | None:
+        """Makes this merge's record, as the checkpoint after `base`, if rule 2 allows.
+
+        `origin` is that of the registry's last generation.
+        """
+        merged, accounts = self.merged, base.accounts | self._accounts
+        if not (merged and merged.may_save and origin == self.origin) or None in self._lines:
+            return None
+        new, (shifts, seen) = newly_merged(base.accounts, accounts), self._shifts
+        taught = {client for client, each in accounts.items() if each.client_set.edges}
+        record = Record(
+            number=number,
+            generation=origin[0],
+            version=merged.version,
+            merges=merged.merges,
+            tokens_saved=merged.tokens,
+            seconds=max(base.seconds, merged.seconds),
+            accounts=accounts,
+            merged=new,
+            absent_seconds={x: away for x, away in base.absent_seconds.items() if x not in new},
+            history=replace(base.history, unbalanced=seen.apart(taught)),
+            shifts=shifts,
+            balance=base.balance,
+        )
+        return record if record.version > base.version and record.work != base.work else None
+
+    def _pair(self) -> None:
+        if not (self._told and self._stepped):
+            return
+        merged = self.merged = self._told.popleft()
+        self.tensors, self._shifts = self._stepped.popleft(), merged.shifts or self._shifts
+        self._accounts.update(merged.accounts)
+        self._lines.append(merged.lines)
+        self._line_bytes += _size(merged.lines)
+        if self._line_bytes > MOST_LINE_BYTES:
+            self._lines, self._line_bytes, self._lines_at_cut = [None], 0, 0
+        if merged.is_cut:
+            self._lines_at_cut = len(self._lines)
+
+
+def choose(answers: Iterable[f.Offer | f.Veto | None]) -> f.Offer | None:
+    """Applies rule 3. Of equal offers, it returns the first."""
+    given = list(filter(None, answers))
+    offers = [each for each in given if isinstance(each, f.Offer)]
+    votes = Counter((each.version, each.digest) for each in offers)
+    if len(offers) < len(given) or len({version for version, _ in votes}) < len(votes):
+        return None
+    agreed = [x for x in offers if votes[x.version, x.digest] >= min(WITNESSES, x.servers)]
+    return max(agreed, key=lambda each: each.version, default=None)
+
+
+def _size(lines: dict[str, bytes]) -> int:
+    return sum(map(len, lines.values()))

@@ -1,0 +1,107 @@
+"""Starts servers that die at the worst moments. Each death leaves a file in the run's folder."""
+
+import itertools
+import os
+import signal
+import threading
+import time
+
+import lenders
+from altered_nodes import folder_of, with_known_gradients
+
+from splitlap.cli.main import main
+from splitlap.client.learner import Learner
+from splitlap.job import Job
+from splitlap.protocol.lifecycle.commands import Open
+from splitlap.server.collective import Collective
+from splitlap.server.copies import Copies
+from splitlap.server.member import Member
+from splitlap.server.replica import Replica
+from splitlap.server.watch import Watch
+
+DEATHS = "deaths"  # beside the run's folder: a line for each, in their order
+IN_EXCHANGE, IN_MERGE = "a follower in an exchange", "the leader in a merge"
+STORING, COMMITTING = "a survivor that is to store", "the survivors' leader before its commit"
+MERGES_A_LIFE = 6  # of a generation, before one of its servers dies
+FEWEST_MERGED = 20  # so that most merges' sums wait
+
+
+def start(words, then=main):
+    folder = folder_of(words)
+    run, state = folder.parents[1], threading.local()
+    deaths = (run.parent / DEATHS).read_text().splitlines()
+    now = {"merges": 0, "leads": False, "is_member": False}
+
+    def next_death():
+        return next((each for each in deaths if not (run / each).exists()), None)
+
+    def die(how, last_act=lambda: None):
+        if next_death() == how:
+            try:
+                (run / how).touch(exist_ok=False)
+            except FileExistsError:
+                return
+            last_act()
+            os.truncate(folder / "events.jsonl", now["synced"])  # as a power cut would
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    def begin(self, begun, *more, real=Member.__init__):
+        real(self, begun, *more)
+        self.log.sync()
+        now.update(merges=0, leads=folder.name == next(iter(begun.members)), is_member=True)
+        now["synced"] = self.log.path.stat().st_size
+
+    def close(self, real=Member.close):
+        now["is_member"] = False
+        return real(self)
+
+    def merged(self, *given, real=Member._merged):
+        now["merges"] += 1
+        real(self, *given)
+
+    def gather(self, own, sizes, *more, real=Replica._gather):
+        """The changes are a step's last exchange, so one other server ends that step."""
+        is_merge = self._shared_width is not None
+        is_due = sizes is self._sizes and now["merges"] >= MERGES_A_LIFE
+        state.death = is_due and is_merge == now["leads"] and [IN_EXCHANGE, IN_MERGE][is_merge]
+        try:
+            return real(self, own, sizes, *more)
+        finally:
+            state.death = False
+
+    def transfer(self, *tensors, real=Collective._transfer):
+        def to_one():
+            self._pipes = dict(itertools.islice(self._pipes.items(), 1))
+            real(self, *tensors)
+
+        die(getattr(state, "death", False), to_one)
+        real(self, *tensors)
+
+    async def keep(self, *given, real=Copies.keep):
+        if not now["is_member"]:
+            die(STORING)
+        return await real(self, *given)
+
+    async def apply(self, step, real=Watch.apply):
+        if isinstance(step, Open) and step.salvage:
+            die(COMMITTING)
+        await real(self, step)
+
+    def forward(self, seq, real=Learner._forward):
+        is_late = 2 * seq > self.snapshot.per_epoch * self.job.train.epochs
+        time.sleep(0.2 if is_late and next_death() else 0)
+        return real(self, seq)
+
+    Member.__init__, Member.close, Member._merged = begin, close, merged
+    Replica._gather, Collective._transfer = gather, transfer
+    Copies.keep, Watch.apply, Learner._forward = keep, apply, forward
+    return then(words)
+
+
+def start_with_known_gradients(words):
+    Job.fewest_merged = FEWEST_MERGED
+    return start(words, with_known_gradients)
+
+
+def start_with_loans(words):
+    return lenders.start(words, start_with_known_gradients)

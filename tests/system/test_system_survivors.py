@@ -1,0 +1,75 @@
+"""Real servers die, and the others keep what they had not saved."""
+
+import mortals
+import pytest
+import torch
+from test_system_faults import COUNTABLE, times_counted
+from test_system_own_cuts import CUTS
+
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.layout import Learnt
+from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.control import load_checkpoint
+from splitlap.server.replica import WAITING
+from splitlap.storage.events import OTHERS_NAME
+
+NO_CUTS = "checkpoint.every_seconds=3600"
+
+
+def complete_through(lab, job, deaths, entry):
+    (lab.folder / mortals.DEATHS).write_text("\n".join(deaths))
+    summary = lab.complete(job, entry=entry)
+    assert all((lab.out / each).exists() for each in deaths)
+    assert summary.rollbacks == 0
+    assert not audit_folder(lab.out).has_gaps
+    for commit in salvages(lab):
+        shares = lab.events("server-*", "share")
+        last = max(x["merges"] for x in shares if x["generation"] == commit["generation"])
+        assert commit["merges"] >= last - 1
+    return summary
+
+
+def salvages(lab):
+    return [line for line in lab.events("server-*", "commit") if line.get("salvaged")]
+
+
+def assert_each_counts_once(lab, job):
+    due, client, server = times_counted(lab, job)
+    final = load_checkpoint(lab.out)
+    if WAITING in final.client_optimizer:
+        names = Learnt(final.layouts[0], job).layout.names
+        sums = torch.cat([final.client_optimizer[f"{WAITING}/{x}"].flatten() for x in names])
+        client[: len(sums)] += sums / job.train.length
+    torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
+    torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("deaths", "entry"),
+    [
+        ((mortals.IN_MERGE, mortals.COMMITTING), "mortals:start_with_known_gradients"),
+        ((mortals.IN_EXCHANGE, mortals.STORING), "mortals:start_with_loans"),
+    ],
+    ids=["leaders", "lenders"],
+)
+def test_each_micro_batch_counts_once_though_a_survivor_dies_too(lab, deaths, entry):
+    lab.write_notes(offices=3, notes=10)
+    job = lab.job(*COUNTABLE, NO_CUTS, "local.servers=5", "train.batch=4", "train.max_lag=2")
+    complete_through(lab, job, deaths, entry)
+    assert len(salvages(lab)) == 1
+    assert_each_counts_once(lab, job)
+    for kept in lab.out.glob(f"nodes/*/{OTHERS_NAME}"):
+        kept.unlink()
+    assert audit_folder(lab.out).has_gaps
+
+
+def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
+    lab.model = lab.folder / "deep"
+    write_builtin_model(lab.model, layers=4, width=32)
+    lab.write_notes(offices=3, notes=14)
+    keys = "model.learns_a=true", "local.servers=4", "train.batch=4", "train.merge_every=2"
+    summary = complete_through(
+        lab, lab.job(*CUTS, NO_CUTS, *keys), [mortals.IN_MERGE], "mortals:start"
+    )
+    assert [each["checkpoint"] for each in salvages(lab)] == [1]
+    assert summary.loss_after < summary.loss_before - 0.1
