@@ -122,6 +122,18 @@ def test_a_copy_newer_than_every_known_commit_is_used_and_a_dead_leaders_is_not(
     assert (after.generation, read_job(cluster.registry)) == (2, JOB)
 
 
+@pytest.mark.parametrize("salvaged", range(6, 10))
+def test_a_salvage_comes_before_the_cut_whose_number_it_took(cluster, salvaged):
+    commit(cluster, write(S0, 1))
+    look(S0)
+    for version in 5, salvaged:
+        parts = {"job.json": JOB, "record.json": {"version": version}}
+        reference, files = seal(2, 1, {x: msgspec.json.encode(each) for x, each in parts.items()})
+        CheckpointStore(S0 / "checkpoints").write(reference, files)
+    lose(cluster)
+    assert recovered(S0)[-1].reference == reference
+
+
 def test_checkpoints_that_diverged_are_not_brought_back(cluster):
     best, _ = write(S0, 1), write(S0, 2)
     commit(cluster, best, next_checkpoint=3, final=Status(mode="async", ending="diverged"))

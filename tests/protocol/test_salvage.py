@@ -1,6 +1,7 @@
 """Survivors keep their work: quick seeds, what rolls back, and each rule broken in turn."""
 
 import pytest
+from msgspec.structs import replace
 from test_failover import members, run, times, world_of
 
 from splitlap.lab.simulator.deaths import simulate_deaths
@@ -10,9 +11,13 @@ from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.merge_ledger import MergeLedger
+from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.state import Reference
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.replication import Replication
 from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.shifts import Shifts
+from splitlap.protocol.tier_messages import Merged
 
 
 def a_ledger_is_taken_before_its_step(self, merged, real=Unsaved.told):
@@ -34,9 +39,9 @@ def a_release_counts_after_the_close(self, server, accounts):
         self._closing.accounts.update(accounts)
 
 
-def a_release_is_overlooked(self, version, merges, accounts, *more, real=MergeLedger.close):
+def a_release_is_overlooked(self, merged, accounts, real=MergeLedger.close):
     self._told = {name: accounts[name] for name in self._told}
-    real(self, version, merges, accounts, *more)
+    real(self, merged, accounts)
 
 
 def one_copy_will_do(self, real=Failover._salvage):
@@ -127,3 +132,42 @@ def test_a_late_copy_of_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_num
     rules.heard(asked[0], f.Stored(7, is_salvage=True), 4)
     rules.heard(asked[1], f.Stored(7), 4)
     assert rules.replication.holders == asked[1:2]
+
+
+def merge(number, lines=b"", **fields):
+    taught = Account("", 9, Ranges.below(number), Ranges.below(number))
+    merged = Merged(number, number, 0, 0, False, True, 0, None, {"a": taught, "b": taught})
+    return replace(merged, lines={"server": lines}, **fields)
+
+
+def record_after(*events):
+    unsaved = Unsaved((1,), 4)
+    for merged in events:
+        if merged == "committed":
+            unsaved.committed()
+        else:
+            unsaved.told(merged), unsaved.stepped(None)
+    return unsaved.record((1,), Record(), 1)
+
+
+def test_no_merge_is_offered_that_the_leader_could_not_have_cut():
+    assert record_after(merge(1)) and not record_after(merge(1), merge(2, may_save=False))
+
+
+def test_a_ruin_that_the_leader_has_seen_is_not_salvaged():
+    leader = run(world_of(4), 20).tier.generation.leader
+    assert leader._merged(False).may_save
+    leader.evaluator.loss_rose = True
+    assert not leader._merged(False).may_save
+
+
+def test_a_salvage_of_two_shifts_is_in_doubt_until_its_balance():
+    shifts = Shifts({"a": 0, "b": 1})
+    record = record_after(merge(1, shifts=(shifts, shifts)), merge(2))
+    assert record.shifts == shifts and record.history.is_in_doubt(1)
+
+
+def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():
+    flood = merge(2, bytes(salvage.MOST_LINE_BYTES + 1))
+    assert not record_after(merge(1, is_cut=True), flood, "committed", merge(3))
+    assert record_after(merge(1), flood, merge(3, is_cut=True), "committed", merge(4))

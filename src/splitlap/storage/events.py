@@ -223,7 +223,7 @@ def read_together(node_dirs: Mapping[str, Path]) -> dict[str, Iterator[dict[str,
     """Reads each node's events, with those that it lost and another kept."""
     after = cache(lambda name: _first_whole_after(node_dirs[name]))
     kept = {
-        (cut, name, events[0]["time"], len(events)): (events, each.get("salvaged"))
+        (cut, name, events[0].get("time", 0), len(events)): (events, each.get("salvaged"))
         for folder in node_dirs.values()
         for each in read_events(folder, OTHERS_NAME)
         for name, events in each["events"].items()

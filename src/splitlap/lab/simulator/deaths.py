@@ -1,7 +1,7 @@
 """Seeded jobs in which servers die while enough survive to save the work since the last checkpoint.
 
-A quarter have one death at a time, and a limit on what it may cost. The rest add deaths at the
-worst moments to an ordinary seed's faults.
+A quarter have one death at a time, and a limit on what it may cost. A quarter have many, at the
+worst moments, while offices come and go. The rest add such deaths to an ordinary seed's faults.
 """
 
 from dataclasses import replace
@@ -25,6 +25,7 @@ from splitlap.lab.simulator.scenario import (
 )
 from splitlap.lab.simulator.world import Result, World
 
+CHURN_SECONDS = 40
 MODES: list[Literal["async", "sync"]] = ["async", "sync"]
 DEATHS = ("crash_server", "crash_in_step", "crash_in_step", "crash_in_commit", "lose_power")
 TROUBLES = ("crash_in_salvage", "pause_in_salvage", "busy_disk", "fill_disk", "crash")
@@ -32,7 +33,7 @@ TROUBLES = ("crash_in_salvage", "pause_in_salvage", "busy_disk", "fill_disk", "c
 
 def simulate_deaths(seed: int) -> Result:
     """Raises `Violation` as soon as a promise or a limit is broken."""
-    return (_storm if seed % 4 else _one_at_a_time)(seed, Random(f"deaths {seed}"))
+    return (_one_at_a_time, _churn, _storm, _storm)[seed % 4](seed, Random(f"deaths {seed}"))
 
 
 def _one_at_a_time(seed: int, rng: Random) -> Result:
@@ -57,8 +58,26 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     return end(world)
 
 
+def _churn(seed: int, rng: Random) -> Result:
+    offices = tuple(OfficeSpec(f"client-{n}", 10**5, 0, rtt=0.1) for n in range(5))
+    job = make_job(Train(sequence_length=TOKENS, window=2, batch=2, max_lag=rng.choice([0, 2])))
+    kinds = ["crash"] * 60 + rng.choices([*DEATHS, *TROUBLES[:2], *["crash_in_step"] * 6], k=8)
+    faults = [
+        Fault(kind, rng.uniform(2, CHURN_SECONDS), rng.choice([0.1, 1]), rng.randrange(10**6))
+        for kind in kinds
+    ]
+    if rng.random() < 0.5:  # two that miss a generation, and come back with an older one's merge
+        at = rng.uniform(4, 10)
+        faults += [Fault("pause_server", at, 12, target) for target in (0, 1)]
+        faults.append(Fault("crash_server", at + 12, 5, 2))
+    scenario = Scenario(job, offices, rng.choice([4, 6]), tuple(faults), tier_delay=0.005, seed=seed)
+    world = World(replace(scenario, ledger_delay=rng.choice([0, 0, 0.5])))
+    run_for(world, CHURN_SECONDS)
+    return end(world)
+
+
 def _storm(seed: int, rng: Random) -> Result:
-    scenario = (draw, draw_with_lag, draw_with_loans)[seed % 4 - 1](seed // 4)
+    scenario = (draw, draw_with_lag, draw_with_loans)[seed % 3](seed // 3)
     kinds = rng.choices(DEATHS, k=rng.choice([1, 3, 5])) + rng.choices(TROUBLES, k=rng.randrange(6))
     faults = (
         Fault(kind, rng.uniform(2, 20), rng.choice([0.1, 3, 15, 60]), rng.randrange(10**6))

@@ -1,0 +1,86 @@
+"""What a salvage keeps of the optimizers, and of the servers' logs."""
+
+import msgspec
+import pytest
+import torch
+from tier_helpers import on_tier
+
+from splitlap.job import Job, Model, Train
+from splitlap.learning.layout import Layout
+from splitlap.learning.rare_steps import SUM
+from splitlap.server.peers import Begin
+from splitlap.server.replica import WAITING, Replica
+from splitlap.server.salvaging import earlier_moments, last_origin, origin_of
+from splitlap.storage.commit import Commit
+from splitlap.storage.events import LOG_NAME, keep_stranded, read_together
+
+pytestmark = pytest.mark.timeout(120, method="thread")
+
+NAMES = tuple(f"{layer}.fc.lora_{factor}.weight" for layer in range(3) for factor in "AB")
+LAYOUT = Layout(NAMES, ((4, 24), (24, 4)) * 3)
+JOB = Job(Model("unused"), train=Train(learning_rate=0.1, sequence_length=128, optimizer="soap"))
+COUNTS = [3, 6, 8, 2, 2, 9, 8, 1]  # of each merge. Fewer than 8 wait, and A steps at the sixth
+
+
+def test_the_sums_that_wait_are_the_merges_own_whichever_checkpoint_gives_the_moments(monkeypatch):
+    monkeypatch.setattr(Job, "tokens_to_hide", lambda *_: 128 * 25)
+
+    def replica_of(collective, state):
+        return Replica(LAYOUT, JOB, collective, torch.zeros(LAYOUT.size), state, shared_width=24)
+
+    def merge_all(collective):
+        replica, states = replica_of(collective, None), [({}, {}, False)]
+        for count in COUNTS:
+            if collective.rank == 0:
+                replica.accumulate(torch.randn(LAYOUT.size), 128 * count, count)
+            replica.step(batch=8, progress=0)
+            states += [(replica.optimizer_state(), replica.unstepped_state(), replica.has_stepped)]
+        return states
+
+    def sums(state):
+        return {key: tensor for key, tensor in state.items() if WAITING in key or SUM in key}
+
+    def salvage_each(collective):
+        for merge, (whole, kept, has_stepped) in enumerate(states):
+            for checkpoint, *_ in states[:merge]:
+                replica = replica_of(collective, earlier_moments(checkpoint) | kept)
+                torch.testing.assert_close(sums(replica.optimizer_state()), sums(whole))
+                assert replica.has_stepped == has_stepped
+
+    states = on_tier(3, merge_all)[-1]
+    of_a = [bool(kept[f"{NAMES[2]}/{SUM}"].any()) for _, kept, _ in states[1:]]
+    assert of_a == [False, True, True, True, True, False, True, True]
+    on_tier(1, salvage_each)
+
+
+def test_a_checkpoints_momentum_does_not_move_the_weights_again():
+    def work(collective):
+        replica = Replica(LAYOUT, JOB, collective, torch.zeros(LAYOUT.size), None)
+        replica.accumulate(torch.randn(LAYOUT.size), 128, 1)
+        weights, state = replica.step(1, 0), replica.optimizer_state()
+        moved = []
+        for each in state, earlier_moments(state):
+            replica = Replica(LAYOUT, JOB, collective, weights, each)
+            replica.accumulate(torch.zeros(LAYOUT.size), 128, 1)
+            moved.append(not torch.equal(replica.step(1, 0), weights))
+        return moved
+
+    assert on_tier(1, work) == [[True, False]]
+
+
+def test_a_recovery_or_another_generation_of_that_number_ends_a_merges_offer():
+    commit = Commit(generation=3, marks=(5, 7))
+    own = origin_of(Begin(3, JOB, {}, None, False, commit.marks))
+    others = commit.restored(9), Commit(generation=3, marks=(5, 8))
+    assert own == last_origin(commit) and own not in map(last_origin, others)
+
+
+@pytest.mark.parametrize(("on_disk", "read"), [(2, 2), (3, 6), (5, 6)])
+def test_a_salvages_lines_end_a_log_only_if_they_leave_no_gap(tmp_path, on_disk, read):
+    events = [{"time": time, "event": "accept", "generation": 1} for time in range(6)]
+    own, other, lines = tmp_path / "own", tmp_path / "other", msgspec.json.Encoder().encode_lines
+    for end in 6, 4:  # two tries
+        keep_stranded(other, 1, 2, {"own": lines(events[2:end])}, salvaged=True)
+    own.mkdir()
+    (own / LOG_NAME).write_bytes(lines(events[:on_disk]))
+    assert list(read_together({"own": own, "other": other})["own"]) == events[:read]
