@@ -125,6 +125,7 @@ class Client(Core):
         self.account, self._rereads = text, text.rereads
         self._added_share = 0.0  # of the work left, when the session began
         self.generation = self.incarnation = self.version = 0
+        self.session = 0  # what is computed for one may be sent in no other
         self.block: BlockId | None = None
         self.flights: dict[int, Flight] = {}
         self._kept: deque[BlockId] = deque(maxlen=m.BLOCKS_KEPT)
@@ -196,6 +197,8 @@ class Client(Core):
         return self.take_effects()
 
     def disconnected(self) -> list[Effect]:
+        """Ends the session, whether or not its connection is kept."""
+        self.session += 1
         for seq in list(self.flights):
             self._send_again(seq, "client", "abandoned", 0)
         self._update()

@@ -1,9 +1,9 @@
 """What passes between a client and its server, in order, on one connection.
 
-A session begins with Settings, Hello and Welcome, and ends with the connection. Work that no server
-has taken by then is abandoned, and the ledger in the next Welcome says what to send again. A trip
-is Activation, Output, Gradient and Result: tensors 1 to 4. Now and then the server sends Collect,
-the client answers with a Contribution, and the server with Taken or Rejected.
+A session begins with Settings, Hello and Welcome, and ends with Regroup or the connection. Work
+that no server has taken by then is abandoned, and the ledger in the next Welcome says what to send
+again. A trip is Activation, Output, Gradient and Result: tensors 1 to 4. Now and then the server
+sends Collect, the client answers with a Contribution, and the server with Taken or Rejected.
 """
 
 from typing import Annotated, Literal
@@ -30,6 +30,10 @@ BLOCKS_KEPT = 2  # by a client: the committed checkpoint's, and that of one bein
 
 class Message(Struct, tag=True, frozen=True, array_like=True):
     pass
+
+
+class Regroup(Message, frozen=True):
+    """Ends the session and keeps the connection. The client sends it back, and Settings follow."""
 
 
 # From the client.
@@ -343,6 +347,7 @@ FromClient = (
     | Leave
     | Trouble
     | AskAccount
+    | Regroup
 )
 FromServer = (
     Settings
@@ -368,4 +373,5 @@ FromServer = (
     | OtherText
     | Ended
     | Weights
+    | Regroup
 )

@@ -22,6 +22,7 @@ from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import unsent
+from splitlap.protocol.regrouping import CUT_OFF_SECONDS, may_wait
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
@@ -69,9 +70,7 @@ from splitlap.wire.sockets import leads_here, split_address
 from splitlap.wire.transfer import FILES_PATH
 
 CLIENT_SILENCE_SECONDS = 10.0
-HELLO_WAITS_SECONDS = 8.0  # for a generation; then the office tries another server
 CUT_OFF_WAITS_SECONDS = 0.5
-CUT_OFF_SECONDS = 3.0  # since the registry last answered
 LATE_LOOK_SECONDS, PEERS_ASKED = 2.0, 3
 MOST_CONNECTIONS_A_PEER = 4
 LOAD_EVENT_SECONDS = 5.0
@@ -264,7 +263,9 @@ class Node:
                 return
             if channel.peer.role == "client":
                 try:
-                    await self._serve_office(channel)
+                    is_kept = False
+                    while await self._serve_office(channel, is_kept):
+                        is_kept = True
                 finally:
                     self._note_departure(channel)
                 return
@@ -290,6 +291,8 @@ class Node:
         if self.tier.member:
             _log.info("Leaving once the tier has saved its work, within %d s.", LEAVE_SECONDS)
         await self.tier.leave()
+        for channel in self._arrived:
+            channel.close("the server is leaving")
 
     def _greet(self, channel: Channel, job: Job, commit: Commit, resolved: bool = True) -> None:
         # An office is never told a path to read.
@@ -307,7 +310,8 @@ class Node:
     def _is_in_touch(self) -> bool:
         return time.monotonic() < self.watch.seen_at + CUT_OFF_SECONDS
 
-    async def _serve_office(self, channel: Channel) -> None:
+    async def _serve_office(self, channel: Channel, is_kept: bool = False) -> bool:
+        """Greets the office and serves its request. Returns whether a regrouping cut that short."""
         while not (self._is_in_touch or self.watch.obstacle or self.tier.member or channel.closed):
             await asyncio.sleep(CUT_OFF_WAITS_SECONDS)  # a slow look is under way
         for earlier in self.watch.other_jobs:
@@ -317,7 +321,7 @@ class Node:
                     with suppress(RegistryUnavailable):
                         await self.watch.confirmed_commit()  # or that job may have been resumed
                         await self._send_weights(channel, earlier.job, earlier.commit)
-                return
+                return False
         job, commit, resolved = self.watch.job, self.watch.commit, self.gathering.over.is_set()
         self._greet(channel, job, commit, resolved)
         while isinstance(request := await after_probes(channel, FROM_CLIENT), m.Arrive):
@@ -333,10 +337,10 @@ class Node:
                 with suppress(RegistryUnavailable):
                     profile = replace(profile, trip_tokens=trip_tokens(job))
                     await self.gathering.introduce(channel.peer.name, profile)
-                    await self._serve_office(channel)
+                    return await self._serve_office(channel)
             case m.Hello() as hello if resolved:
                 self._sightings.note(channel.peer.name, too_long=hello.too_long, job=commit.job)
-                await self._take_on(channel, hello, job, commit.resumed_at)
+                return await self._take_on(channel, hello, job, commit.resumed_at, is_kept)
             case m.Fetch(commit.job):
                 with suppress(RegistryUnavailable):
                     commit = await self.watch.confirmed_commit()
@@ -361,6 +365,7 @@ class Node:
                     await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
                     self._channels.pop(channel, None)  # so that the answer is not cut off
                     channel.send(m.Refused("this office has left the job."))
+        return False
 
     async def _record(self, write: Callable[..., None], *arguments: object) -> bool:
         """Writes to the job's keys and reads them again. Returns whether the registry answered."""
@@ -371,19 +376,32 @@ class Node:
             return False
         return True
 
-    async def _take_on(self, channel: Channel, hello: m.Hello, job: Job, resumed_at: float) -> None:
-        """Serves the office's session, or gives no answer, so that it tries another server."""
-        came_early = self.tier.member is None
-        # Without the registry no generation can begin here, and another server may have one.
-        # A call that hangs shows that long before it fails.
-        until = time.monotonic() + HELLO_WAITS_SECONDS
+    async def _await_generation(self, channel: Channel, is_kept: bool) -> None:
+        """Returns once this server is a member, or the office had better try another."""
+        began = hoped_at = time.monotonic()
         while True:
-            with suppress(TimeoutError):
+            try:
                 async with asyncio.timeout(CUT_OFF_WAITS_SECONDS):
                     await self.tier.wait()
-                break
-            if time.monotonic() > min(until, self.watch.seen_at + CUT_OFF_SECONDS):
-                break
+                now = time.monotonic()
+            except TimeoutError:
+                now = hoped_at = time.monotonic()
+            if self.tier.member or self.watch.commit.final or channel.closed:
+                return
+            if not may_wait(now - began, is_kept, now - self.watch.seen_at, now - hoped_at):
+                return
+            if now > hoped_at:
+                await asyncio.sleep(CUT_OFF_WAITS_SECONDS)
+
+    async def _take_on(
+        self, channel: Channel, hello: m.Hello, job: Job, resumed_at: float, is_kept: bool
+    ) -> bool:
+        """Serves the office's session, or gives no answer, so that it tries another server.
+
+        Returns whether the connection is kept for another session.
+        """
+        came_early = is_kept or self.tier.member is None
+        await self._await_generation(channel, is_kept)
         member = self.tier.member
         if member is None:
             if self.watch.commit.final is not None:
@@ -392,20 +410,23 @@ class Node:
             else:
                 channel.close(m.NOT_READY)
         elif self.watch.commit.resumed_at != resumed_at:
-            return  # after a recovery, the ids of the blocks that it has may name others
+            pass  # after a recovery, the ids of the blocks that it has may name others
         elif hello.generation > member.generation:
-            return  # its ledger may lack steps that the office knows to be saved
+            pass  # its ledger may lack steps that the office knows to be saved
         elif not (hello.generation or self._is_in_touch):
-            return  # neither this server nor a new process can know of a later generation's saves
+            pass  # neither this server nor a new process can know of a later generation's saves
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))
         elif member.job == job and (hang_up := await member.serve(channel, hello)):
+            if isinstance(hang_up.last_words, m.Regroup):
+                return True
             if isinstance(hang_up.last_words, m.Refused):
                 self._arrived.pop(channel, None)
                 self.watch.server.note_refusal(channel.peer, channel.address, hang_up.reason)
             elif channel in self._arrived:
                 self._arrived[channel] = hang_up.reason
+        return False
 
     async def _tell_ending(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new

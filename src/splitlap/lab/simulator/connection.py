@@ -21,16 +21,18 @@ class Peer(Protocol):
 
 
 class Direction:
-    def __init__(self, receiver: Peer) -> None:
-        self.receiver = receiver
+    def __init__(self, receiver: Peer, process: Process) -> None:
+        self.receiver, self.process = receiver, process  # a server's outlives its generations
         self.free_at = self.arrives_at = 0.0
         self.open = True  # as far as the receiver knows
 
 
 class Connection:
-    def __init__(self, spec: OfficeSpec, costs: Costs, rng: Random, office: Peer, server: Peer):
+    def __init__(
+        self, spec: OfficeSpec, costs: Costs, rng: Random, office: Peer, server: Peer, host: Process
+    ):
         self.spec, self.costs, self.rng = spec, costs, rng
-        self.up, self.down = Direction(server), Direction(office)
+        self.up, self.down = Direction(server, host), Direction(office, office.process)
         self.severed = False
         self.unread = False  # the office has stopped reading, so its server's buffers never drain
 
@@ -39,7 +41,7 @@ class Connection:
     ) -> None:
         if self.severed or (self.unread and way is self.down):
             return
-        spec, process = self.spec, way.receiver.process
+        spec, process = self.spec, way.process
         way.free_at = (
             max(way.free_at, process.clock.now) + self._size(message) / spec.bytes_a_second
         )
@@ -59,14 +61,14 @@ class Connection:
         """By the sender of `way`. Unless it flushes, what is on its way may be lost."""
         (self.down if way is self.up else self.up).open = False
         self.severed |= not flush and self.rng.random() < 0.5
-        process = way.receiver.process
+        process = way.process
         process.at(max(way.arrives_at, process.clock.now + self.spec.rtt / 2), self._close, way)
 
     def sever(self, most_seconds_to_notice: float = SILENCE_SECONDS) -> None:
         self.severed = True
         for way in (self.up, self.down):
             noticed = self.rng.choice([0.01, 0.1, 1]) * most_seconds_to_notice
-            way.receiver.process.after(noticed, self._close, way)
+            way.process.after(noticed, self._close, way)
 
     def _deliver(self, way: Direction, message: m.Message) -> None:
         if way.open and not self.severed:

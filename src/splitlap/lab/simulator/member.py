@@ -195,8 +195,7 @@ class Member:
             if isinstance(effect, Log):
                 self._log(effect)
         require(not self._accepted, "accepted", "{} disappeared", self._accepted)
-        for connection, link in self.links.items():
-            connection.hang_up(connection.down, flush=False)
+        for link in self.links.values():
             shard.disconnected(link)
         shard.borrowing.follow(t.Borrow())
         shard.lending.settled(dict.fromkeys(shard.addresses, Settlement({}, frozenset(), 2**63)))

@@ -158,6 +158,11 @@ class Office:
             case m.Redirect(address):
                 self._address = address
                 self._hang_up(connection)
+            case m.Regroup():
+                self._carry_out(self.core.disconnected(), connection)
+                connection.send(connection.up, message)
+                self._say_hello(connection)
+                self.referee.counts["kept connection"] += 1
             case m.Paused():
                 self._hang_up(connection, PAUSE_SECONDS)
             case m.OtherText(account):
@@ -192,10 +197,14 @@ class Office:
         if self.connection is None:
             self._address = self.rng.choice(self.tier.servers)
             self.process.after(self.rng.uniform(0.2, 1), self._dial)
-            return
+        else:
+            self._say_hello(self.connection)
+
+    def _say_hello(self, connection: Connection) -> None:
+        self._stricken = None
         is_lost, seconds = self._text.digest == LOST, 3 * self.spec.compute
         hello = replace(self.core.hello(), may_reread=is_lost, compute_seconds=seconds)
-        self.connection.send(self.connection.up, hello)
+        connection.send(connection.up, hello)
         if self.rng.random() < 0.5:
             self._hello = hello
 
@@ -203,7 +212,14 @@ class Office:
         server = self.tier.answering(address)
         if server is None:
             return None
-        connection = Connection(self.spec, self.tier.scenario.costs, self.rng, self, server)
+        connection = Connection(
+            self.spec,
+            self.tier.scenario.costs,
+            self.rng,
+            self,
+            server,
+            self.tier.processes[address].process,
+        )
         server.accept(connection)
         return connection
 
@@ -226,7 +242,13 @@ class Office:
         if message is not None or isinstance(work, c.Backward):
             self._computed_at = max(self._computed_at, self.tier.clock.now) + self.spec.compute
         if message is not None:
-            self.process.at(self._computed_at, self._send, connection, message)
+            self.process.at(
+                self._computed_at, self._send_in, self.core.session, connection, message
+            )
+
+    def _send_in(self, session: int, connection: Connection, message: m.Message) -> None:
+        if session == self.core.session:
+            self._send(connection, message)
 
     def _send(self, connection: Connection, message: m.Message) -> None:
         if self._has_vice("hoard"):
@@ -256,7 +278,13 @@ class Office:
     def _repeat(self, connection: Connection, message: m.Message) -> None:
         connection.send(connection.up, message)
         if isinstance(message, m.Contribution):
-            self.process.after(self.rng.uniform(0, 10), connection.send, connection.up, message)
+            session = self.core.session
+
+            def unless_over() -> None:
+                if session == self.core.session:
+                    connection.send(connection.up, message)
+
+            self.process.after(self.rng.uniform(0, 10), unless_over)
 
     def _forged(self, offer: m.Contribution) -> m.Contribution:
         """Claims a micro-batch that was merged before, or one that no server has seen."""

@@ -9,6 +9,7 @@ from typing import Any, Protocol
 from splitlap.lab.simulator.clock import Clock, Poller, Process
 from splitlap.lab.simulator.generation import MODEL, Generation, Surroundings
 from splitlap.lab.simulator.links import Commit, End, Reference, Registry
+from splitlap.lab.simulator.lobby import Lobby
 from splitlap.lab.simulator.member import Member
 from splitlap.lab.simulator.scenario import Scenario
 from splitlap.protocol import failover_messages as f
@@ -59,6 +60,7 @@ class Server:
         self.poller = Poller(self.process, 1e-4, self._poll)
         self.links: dict[str, End] = {}
         self.member: Member | None = None
+        self.lobby = Lobby(self.process, lambda: self.rules.view)
         self.anchors = Kept()
         self.commit = Commit()  # as it last read it to change it
         self._leads: Generation | None = None
@@ -72,6 +74,7 @@ class Server:
         self.machine.memory.clear()
         if self.member:
             self.member.kill()
+        self.lobby.kill()
         for link in self.links.values():
             link.close()
 
@@ -147,6 +150,7 @@ class Server:
         self.term.alive, self.term = False, Process(self.clock)
         if self.member:
             self.member.close()
+            self.lobby.keep(self.member)
             if self.clock.now >= self.machine.registry_lost_until:
                 leases, number = self.registry.members_until, self.member.generation
                 leases[number] = min(leases[number], self.clock.now)
@@ -243,6 +247,7 @@ class Server:
         match message:
             case Generation():
                 self.rules.invited()
+                self.lobby.invited_to = message.number
                 self._find(message.start, partial(self._arrive, message))
             case Knock(servers, newest) if newest and newest not in self.machine.memory:
                 self._find(newest, partial(self._knock, leader, servers))
@@ -358,6 +363,7 @@ class Server:
     def _take_part(self, generation: Generation) -> None:
         member = self.member = generation.join(self, partial(self._to_leader, generation.name))
         self.rules.met()
+        self.lobby.hand_to(member)
         self._fetch_seconds = 0
         early, self._early = self._early, []
         if generation.name != self.name:

@@ -35,6 +35,7 @@ from splitlap.protocol.shard.effects import (
     ToClient,
 )
 from splitlap.protocol.shard.feed import Feed
+from splitlap.protocol.shard.idle import Idle
 from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.shard.scoring import Scoring
@@ -47,6 +48,7 @@ SLOW_LINK_BYTES_A_SECOND = 100_000
 SLOWEST_LINK_BYTES_A_SECOND = 4_000
 SWEEP_SECONDS = 0.1
 RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
+FEWEST_PROVIDED_FOR = 32  # offices, whose windows no graph may take the room of
 RESERVED_SHARE = 1 / 3  # of its slots, at one time
 
 
@@ -70,8 +72,9 @@ class Shard(Core):
         self.budget = Budget(int(job.server.memory_mib * 2**20), costs)
         self.pipeline = Pipeline(job.train, costs, record.version)
         sessions, budget = self.sessions.values(), self.budget
-        self.desk = CreditDesk(self, budget, costs, sessions, job.train, self.feed)
-        self.collection = Collection(self, budget, costs, job.train, sessions, record)
+        self.idle = Idle()
+        self.desk = CreditDesk(self, budget, costs, sessions, self.idle.awake, job.train, self.feed)
+        self.collection = Collection(self, budget, costs, job.train, self.idle.awake, record)
         self.anchors = Anchors(self, budget, costs, job, anchors or Kept())
         self.trips = Trips(
             self, self.pipeline, budget, costs, self.desk, self.collection, self.anchors
@@ -80,7 +83,7 @@ class Shard(Core):
         self.lending = Lending(self, self.pipeline, budget, self._spare_bytes)
         self.scoring = Scoring(self, budget, costs, job.train, self.feed)
         self.tallying = Tallying(
-            self, self.trips, sessions, len(addresses), self.borrowing.trips_at
+            self, self.trips, self.idle, len(addresses), self.borrowing.trips_at
         )
         self.weights = t.Weigh()
         self._sketches: defaultdict[str, list[t.Sketch]] = defaultdict(list)
@@ -209,6 +212,7 @@ class Shard(Core):
                     self.desk.review(session)
             case t.Recall(client):
                 for session in self._sessions_of(client):
+                    self.feed.catch_up(session)
                     self.anchors.recall(session, message)
             case t.Committed():
                 self._announce_saved(message)
@@ -246,13 +250,14 @@ class Shard(Core):
             lacks_history=hello.lacks_history,
             announced_seconds=hello.compute_seconds,
             block=self.feed.best_of(hello),
+            wake=self.idle.wake,
         )
+        self.idle.wake(session)
         session.kept.extend(hello.kept)
         welcome = m.Welcome(
             self.generation, admit.incarnation, self.checkpoint, session.block, account
         )
         self.emit(ToClient(admit.link, welcome))
-        self.feed.catch_up(session)
 
     def _close_version(self, close: t.Close) -> None:
         if close.cut is not None:  # so that the audit can tell a log that has lost its end
@@ -375,7 +380,7 @@ class Shard(Core):
         # Or an office could send idle messages for ever, and keep its credit.
         longest = allowed + on_link
         longest += (bulk + 2 * len(self.feed.newest.payload)) / SLOWEST_LINK_BYTES_A_SECOND
-        for session in list(self.sessions.values()):
+        for session in self.idle.in_order():
             patience = on_link + (session.short_patience(allowed) if all_wait else allowed)
             is_silent = session.silence(now) > patience or now - session.heard_at > longest
             if is_silent and (session.owes or self._should_want_more(session)):
@@ -384,7 +389,8 @@ class Shard(Core):
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
         for session in self.scoring.leave_out_stragglers(self.sessions.values(), now):
             self.desk.review(session)
-        self.pipeline.park(each for each in self.sessions.values() if each.is_stalled(now))
+        self.pipeline.park(each for each in self.idle.in_order() if each.is_stalled(now))
+        self.idle.settle(now, self._should_want_more)
 
     def _should_want_more(self, session: Session) -> bool:
         """Its work was sent back to it, and it has not asked to send that again."""
@@ -476,7 +482,9 @@ class Shard(Core):
 
     def _spare_bytes(self) -> int:
         """For more graphs."""
-        for_trips = len(self.sessions) * (self._window + 1) * self.costs.trip_bytes
+        # No more offices than the server has trips open for can hold a window at once.
+        offices = min(len(self.sessions), max(FEWEST_PROVIDED_FOR, self.desk.workload.most_open))
+        for_trips = offices * (self._window + 1) * self.costs.trip_bytes
         spoken_for = for_trips + self.trips.graphs.held_bytes + self.lending.held_bytes
         return self.budget.total - max(spoken_for, self.budget.held)
 

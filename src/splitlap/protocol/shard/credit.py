@@ -1,7 +1,7 @@
 """Who gets credit, and who is told that the server is busy."""
 
 from collections.abc import Collection
-from heapq import nsmallest
+from itertools import islice
 from statistics import median
 
 from splitlap.job import Train
@@ -10,8 +10,11 @@ from splitlap.protocol.effects import Core
 from splitlap.protocol.shard.admission import Budget, Costs, Workload
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.shard.feed import Feed
+from splitlap.protocol.shard.line import Line
 from splitlap.protocol.shard.session import Session
 from splitlap.protocol.tier_messages import Plan
+
+PLACES_SAMPLED = 64
 
 
 class CreditDesk:
@@ -23,10 +26,11 @@ class CreditDesk:
         budget: Budget,
         costs: Costs,
         sessions: Collection[Session],
+        awake: Collection[Session],
         train: Train,
         feed: Feed,
     ) -> None:
-        self.feed = feed
+        self.feed, self._awake = feed, awake
         self.core, self.budget, self.trip_bytes = core, budget, costs.trip_bytes
         self.sessions, self.train, self.workload = sessions, train, Workload(costs.lanes)
         self.plan = Plan()
@@ -34,11 +38,15 @@ class CreditDesk:
         self.refusals = 0
         self.held_back: set[Session] = set()  # by the data plan
         self._room: dict[Session, int] = {}  # the credit that each could use now
+        self._all_room = 0
+        self._line: Line[Session] = Line()  # those with room
+        self._paced: set[Session] = set()  # those whose room the data plan limits
         self._untold: set[Session] = set()  # those with room that have not been told `Busy`
         self._resting: set[Session] = set()
         self._changed: set[Session] = set()
 
     def review(self, session: Session) -> None:
+        session.wake(session)
         self._changed.add(session)
 
     def anchor(self, session: Session) -> None:
@@ -48,12 +56,15 @@ class CreditDesk:
         # Without its lead, each client that moved would be the last, and stop the clock.
         session.anchor = (left * (1 - session.lead), session.remaining + session.deferred)
         # A limit runs the clock down faster than any client, so a newcomer would seem far ahead.
-        places = [x.place_in_line(0) for x in self.sessions if x is not session and x.remaining]
+        sample = islice(self.sessions, 0, None, 1 + len(self.sessions) // PLACES_SAMPLED)
+        places = [x.place_in_line(0) for x in sample if x is not session and x.remaining]
         session.boost = max(1, median(places) / left) if places and left else 1
 
     def follow(self, plan: Plan) -> None:
         if plan.left != self.plan.left:
-            self._changed.update(self.held_back, self._room)
+            self._changed.update(self._paced)
+        if plan.most_work > self.plan.most_work:  # which shortens every smaller office's lead
+            self._changed.update(self._room)
         keep, self.plan, self._allowance = self.plan.keep, plan, plan.most_credit
         for session in self.sessions if plan.keep != keep else ():
             waited, session.reserve = session.is_down_to_reserve, self._reserve_of(session)
@@ -85,7 +96,7 @@ class CreditDesk:
             for session in sorted(self._untold, key=lambda each: each.link):
                 self.refuse(session)
                 self.core.emit(ToClient(session.link, m.Busy()))
-        return min(fitting, sum(self._room.values())), len(self.held_back) + len(self._room)
+        return min(fitting, self._all_room), len(self.held_back) + len(self._room)
 
     def refuse(self, session: Session) -> None:
         session.told_busy = True
@@ -95,21 +106,15 @@ class CreditDesk:
 
     def _hand_out(self, most: int, version: int, now: float) -> int:
         """Gives one credit at a time to the client furthest behind, counting what it has."""
-        most = min(most, sum(self._room.values()))
+        most = min(most, self._all_room)
         if self._allowance is not None:
             most = min(most, self._allowance)
             self._allowance -= most
-        # Only a client whose first turn is among the best can have any turn that is.
-        firsts = [(-each.place_in_line(0), each.link, each) for each in self._room]
-        turns = [
-            (-session.place_in_line(turn), link, session)
-            for _, link, session in nsmallest(most, firsts)
-            for turn in range(self._room[session])
-        ]
         credited: dict[Session, None] = {}
-        for *_, session in sorted(turns)[:most]:
+        for _ in range(most):
             if not self.budget.reserve(self.trip_bytes):
                 break
+            session = self._line.pop()
             session.expect(now)
             session.grant(self.feed.base)
             session.told_busy = False
@@ -126,7 +131,7 @@ class CreditDesk:
         by_bytes, most_open = self.budget.free // self.trip_bytes, self.workload.most_open
         if most_open > len(self.sessions) * self.train.most_in_flight:
             return by_bytes
-        open_trips = sum(each.open_trips for each in self.sessions if not each.is_stalled(now))
+        open_trips = sum(each.open_trips for each in self._awake if not each.is_stalled(now))
         return min(by_bytes, max(0, most_open - open_trips))
 
     def _update_rooms(self, now: float) -> None:
@@ -136,19 +141,24 @@ class CreditDesk:
             session = self._changed.pop()
             self.held_back.discard(session)
             self._resting.discard(session)
+            self._paced.discard(session)
             room = session.room
             if room and now < session.resting_until:
                 self._resting.add(session)
                 room = 0
-            elif room and not (room := min(room, session.allowed_by_plan(self.plan))):
-                self.held_back.add(session)
+            elif room and (allowed := session.allowed_by_plan(self.plan)) < room:
+                self._paced.add(session)
+                if not (room := allowed):
+                    self.held_back.add(session)
             self._set_room(session, room)
 
     def _set_room(self, session: Session, room: int) -> None:
         self._untold.discard(session)
+        self._all_room += room - self._room.pop(session, 0)
         if not room:
-            self._room.pop(session, None)
+            self._line.discard(session)
             return
         self._room[session] = room
+        self._line.put(session, session.place_in_line(0), session.link)
         if not session.told_busy:
             self._untold.add(session)

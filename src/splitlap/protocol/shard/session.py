@@ -1,6 +1,7 @@
 """What a server knows of one connected client, and of each micro-batch that it has accepted."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -98,6 +99,7 @@ class Session:
     anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
     deferred: int = 0  # work that it is still preparing, which the plan counts as left
     boost: float = 1  # how far the other clients were behind that clock
+    wake: Callable[["Session"], None] = lambda _: None  # see idle.py
 
     @property
     def ledger(self) -> Account:
@@ -177,6 +179,7 @@ class Session:
 
     def expect(self, now: float) -> None:
         """Call before asking it for something: its silence counts only from then."""
+        self.wake(self)
         if not self.owes:
             self.heard_at = now
 

@@ -6,6 +6,7 @@ from math import ceil
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.ledger import Account
+from splitlap.protocol.shard.idle import Idle
 from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.shard.trips import Trips
 
@@ -18,11 +19,11 @@ class Tallying:
         self,
         core: Core,
         trips: Trips,
-        sessions: Collection[Session],
+        idle: Idle,
         servers: int,
         lent: Callable[[], dict[str, int]],
     ):
-        self.core, self.trips, self.sessions, self.servers = core, trips, sessions, servers
+        self.core, self.trips, self.idle, self.servers = core, trips, idle, servers
         self.last, self._lent = t.Tally(), lent
         self.slots_received, self.merging = 0, False
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
@@ -36,9 +37,9 @@ class Tallying:
 
     def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
-        all_open = open_trips = active = most_work = 0
-        most_left: float | None = None
-        for session in self.sessions:
+        all_open = open_trips = 0
+        active, most_work, most_left = self.idle.sums()
+        for session in self.idle.awake:
             # `Session.open_trips` and `remaining`, written out because this loop is hot.
             in_flight = session.granted - session.used + len(session.trips)
             all_open += in_flight
