@@ -74,8 +74,8 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
 
             asyncio.get_running_loop().call_later(LINK_SECONDS, unless_over)
         else:
-            if isinstance(message, m.Arrive):
-                sessions[channel] = message
+            if type(message).__name__ == "Regroup":  # by name, to run on older commits too
+                sessions[channel] = object()
             send(channel, message, on_flushed)
 
     async def receive_noted(channel: Channel, decoder: Any) -> Any:
@@ -100,7 +100,7 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
         dialler.turn_to(dialler.options.job)
         await node._train(dialler, compute, log)
 
-    sessions: dict[Channel, m.Arrive] = {}
+    sessions: dict[Channel, object] = {}
     with (
         patch.multiple(node, prepare=prepare_once, outdated=lambda *_: ""),
         patch.object(node, "_objection", lambda *_: None),

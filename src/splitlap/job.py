@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from math import sqrt
 from operator import attrgetter
 from pathlib import Path
@@ -83,7 +84,7 @@ class OwnCut(Section, frozen=True):
     cost: Positive = 1  # of its trip to a server, over the mean
 
 
-class Model(Section, frozen=True):
+class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
@@ -98,6 +99,10 @@ class Model(Section, frozen=True):
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
+
+    @cached_property
+    def cuts_by_client(self) -> dict[str, OwnCut]:
+        return {each.client: each for each in reversed(self.cuts or ())}
 
     @property
     def cut(self) -> int:
@@ -260,9 +265,9 @@ class Job(Section, frozen=True):
     local: Local = field(default_factory=Local)
 
     def cut_of(self, client: str) -> OwnCut:
-        listed = [each for each in self.model.cuts or () if each.client in (client, "")]
+        listed = self.model.cuts_by_client
         usual = OwnCut(client, self.model.cut, self.train.most_in_flight)
-        own = max(listed, key=attrgetter("client"), default=usual)
+        own = listed.get(client) or listed.get("") or usual
         return replace(own, window=min(own.window, usual.window))
 
     def for_client(self, client: str) -> "Job":

@@ -6,6 +6,7 @@ from pathlib import Path
 from splitlap import activity
 from splitlap.cli.main import main
 from splitlap.client import preparation
+from splitlap.protocol import regrouping
 from splitlap.server import node
 
 
@@ -20,7 +21,7 @@ def run(words):
 
         return slowly
 
-    node.HELLO_WAITS_SECONDS = 0.5
+    regrouping.HELLO_WAITS_SECONDS = 0.5
     node.Engine = held("layers", node.Engine)
     preparation.open_snapshot = held("text", preparation.open_snapshot)
     return main(words)

@@ -13,7 +13,7 @@ from splitlap.lab.simulator.lifecycle.stores import MemoryRegistry
 from splitlap.protocol.lifecycle.commands import Resume
 from splitlap.protocol.scores import Candidate, Sums
 from splitlap.storage.changes import change
-from splitlap.storage.commit import JobRegistry, is_approved, read_commit, read_job
+from splitlap.storage.commit import CommitReader, JobRegistry, is_approved, read_commit, read_job
 from splitlap.storage.jobs import Outdated, other_jobs, read_followed
 from splitlap.storage.migration import read_record
 from splitlap.storage.registry_copy import read_copy
@@ -53,9 +53,9 @@ def test_the_old_keys_count_no_more_after_a_command(shared):
 def test_a_server_follows_its_registry_before_and_after_that(shared):
     copy = read_copy(STORED)
     assert [each.commit.orders.dismissed for each in copy.jobs] == [{"office"}] * 2
-    assert read_followed(shared, copy.commit, copy.jobs)[0].is_stopping
+    assert read_followed(CommitReader(shared), copy.commit, copy.jobs)[0].is_stopping
     resume(shared)
-    assert not read_followed(shared, copy.commit, copy.jobs)[0].is_stopping
+    assert not read_followed(CommitReader(shared), copy.commit, copy.jobs)[0].is_stopping
 
 
 def test_but_not_a_snapshot_from_before_the_last_resume(shared):
@@ -63,7 +63,7 @@ def test_but_not_a_snapshot_from_before_the_last_resume(shared):
     head["resume_asked_at"] -= 0.01
     shared.put("head", json.dumps(head).encode())
     with pytest.raises(Outdated):
-        read_followed(shared, copy.commit, copy.jobs)
+        read_followed(CommitReader(shared), copy.commit, copy.jobs)
 
 
 @pytest.mark.parametrize("head", [None, b'{"generation":1,"running":true}'])

@@ -108,6 +108,7 @@ class Dialler:
         self._failures = 0
         self._patience = GREETING_SECONDS
         self._replacement: tuple[Channel, m.Settings] | None = None
+        self._kept: Channel | None = None
         self._revocations: set[Revocation] = set()
         self._asked_at = -math.inf
         self._named_release = ""  # in a rolling upgrade
@@ -124,6 +125,11 @@ class Dialler:
     def put_back(self, channel: Channel, settings: m.Settings) -> None:
         """Keeps a greeted connection for the next `connect` to return."""
         self._replacement = channel, settings
+
+    def keep(self, channel: Channel) -> None:
+        """Answers `Regroup`, so that the next `connect` is greeted on the same connection."""
+        channel.send(m.Regroup())
+        self._kept = channel
 
     def served(self) -> None:
         """Notes that a server has taken the office on. Otherwise the next call tries another."""
@@ -212,9 +218,12 @@ class Dialler:
             remember_servers(self.options.folder, self.servers, self._revocations)
 
     async def _keep_trying(self) -> tuple[Channel, m.Settings]:
-        replacement, self._replacement = self._replacement, None
+        replacement, kept, self._replacement, self._kept = self._replacement, self._kept, None, None
         if replacement and not replacement[0].closed:
             return replacement
+        if kept:
+            with suppress(ChannelClosed):
+                return await self._take_greeting(kept, self.address)
         attempts = 0
         while True:
             attempts += 1
@@ -290,7 +299,9 @@ class Dialler:
             raise failure from None
 
     async def greet(self, address: str, path: str = "/") -> tuple[Channel, m.Settings]:
-        channel = await self.dial(address, path)
+        return await self._take_greeting(await self.dial(address, path), address)
+
+    async def _take_greeting(self, channel: Channel, address: str) -> tuple[Channel, m.Settings]:
         try:
             settings = await channel.receive(FROM_SERVER)
         except asyncio.CancelledError:

@@ -438,7 +438,8 @@ class Office:
             )
 
     async def session(self, channel: Channel) -> Ending | None:
-        """One connection. Returns the job's ending, if that is what the server had to say."""
+        """Runs one session. Returns the job's ending, if that is what the server had to say."""
+        self._is_regrouping = False
         channel.limit = self._largest_message
         self._may_be_behind &= bool(self.learner.snapshot.manifest.pending)
         channel.send(
@@ -477,10 +478,13 @@ class Office:
             reporter.cancel()
             renewer.cancel()
             watcher.cancel()
-            channel.close("the office has gone")
+            if not self._is_regrouping or self._failure:
+                channel.close("the office has gone")
             self._carry_out(self.core.disconnected(), channel)
             if self._failure is not None:
                 raise self._failure
+            if self._is_regrouping:
+                self.dialler.keep(channel)
 
     async def _listen(self, channel: Channel) -> Ending | None:
         manifest = self.learner.snapshot.manifest
@@ -505,7 +509,7 @@ class Office:
                         len(account.saved), total, self._job_progress, account.rereads.was_reread
                     )
                 case m.Evaluate() | m.HeldOutOutput():
-                    self.compute.submit(self._compute, [message], channel)
+                    self.compute.submit(self._compute, [message], channel, self.core.session)
                     continue
                 case m.Welcome(account=account) if manifest.is_overtaken(account):
                     if not self.dialler.options.reread:
@@ -523,6 +527,9 @@ class Office:
                         self._note_accepted()
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
+                case m.Regroup():
+                    self._is_regrouping = True
+                    return None
                 case m.Redirect(address):
                     self.dialler.redirect(address)
                     return None
@@ -576,10 +583,15 @@ class Office:
                         note_trial(self.dialler.options.folder, "trying")
         self.log.flush()
         if work:
-            self.compute.submit(self._compute, work, channel)
+            self.compute.submit(self._compute, work, channel, self.core.session)
 
-    def _compute(self, work: list[Any], channel: Channel) -> None:
-        """On the compute thread. What it makes for a connection that has closed goes nowhere."""
+    def _compute(self, work: list[Any], channel: Channel, session: int) -> None:
+        """Runs on the compute thread. What it makes for a session that has ended goes nowhere."""
+
+        def send(message: m.Message, on_flushed: Callable[[], None] | None) -> None:
+            if session == self.core.session:
+                channel.send(message, on_flushed)
+
         try:
             for each in work:
                 if self._failure is None:
@@ -592,7 +604,7 @@ class Office:
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
                         self._require_none_excluded()
-                        self._loop.call_soon_threadsafe(channel.send, message, on_flushed)
+                        self._loop.call_soon_threadsafe(send, message, on_flushed)
         except Exception as error:
             self._failure = error
             why = "is withdrawing text" if isinstance(error, FilesExcluded) else "has failed"

@@ -4,6 +4,7 @@ A micro-batch is (client, seq), where seq = epoch * per_epoch + index. Text that
 later has the indices from per_epoch on, and numbers of its own, so that no number ever changes.
 """
 
+from functools import cached_property
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
@@ -44,7 +45,7 @@ class Rereads(Struct, frozen=True):
         return len(self.digests) > self.parts.digests
 
 
-class Account(Struct, frozen=True):
+class Account(Struct, frozen=True, dict=True):
     digest: str  # of the client's snapshot, so that edited files cannot shift the numbers
     per_epoch: int
     server_set: Ranges = Ranges()
@@ -54,7 +55,7 @@ class Account(Struct, frozen=True):
     rebuildable: bool = False  # a snapshot of release 0.1.0 cannot be made again from its files
     rereads: Rereads = Rereads()
 
-    @property
+    @cached_property
     def saved(self) -> Ranges:
         return self.server_set & self.client_set
 
@@ -116,7 +117,7 @@ class Account(Struct, frozen=True):
         return replace(self, rereads=replace(rereads, withdrawn=withdrawn))
 
 
-class Record(Struct, frozen=True, kw_only=True):
+class Record(Struct, frozen=True, dict=True, kw_only=True):
     """Everything in a checkpoint but the tensors."""
 
     number: int = 0
@@ -163,6 +164,7 @@ class Record(Struct, frozen=True, kw_only=True):
         added = sum(
             len(x.saved & Ranges((ADDED_FROM + x.rereads.parts.added, ADDED_FROM + MOST_ADDED)))
             for x in self.accounts.values()
+            if x.rereads.added
         )
         figures = self.tokens_saved, self.seconds, self.saved, self.steps
         return Candidate(self.trained, *figures, added=added, same_as=self.same_as)
@@ -171,7 +173,7 @@ class Record(Struct, frozen=True, kw_only=True):
     def steps(self) -> dict[str, int]:
         return {client: len(account.saved) for client, account in self.accounts.items()}
 
-    @property
+    @cached_property
     def saved(self) -> int:
         return sum(len(account.saved) for account in self.accounts.values())
 

@@ -37,9 +37,13 @@ class Ranges(Struct, frozen=True, array_like=True):
             yield from range(start, stop)
 
     def __or__(self, other: "Ranges") -> "Ranges":
+        if not other.edges:
+            return self
         return self._combine(other, lambda mine, theirs: mine or theirs)
 
     def __and__(self, other: "Ranges") -> "Ranges":
+        if self.edges == other.edges:
+            return self
         return self._combine(other, lambda mine, theirs: mine and theirs)
 
     def __sub__(self, other: "Ranges") -> "Ranges":

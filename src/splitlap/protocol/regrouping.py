@@ -13,12 +13,12 @@ BEGIN_SECONDS = 1.0  # by which the registry may show a generation before its le
 CUT_OFF_SECONDS = 3.0  # since the registry last answered
 
 
-def may_wait(waited: float, is_kept: bool, registry_silence: float, left_out: float) -> bool:
+def may_wait(waited: float, is_kept: bool, is_in_touch: bool, left_out: float) -> bool:
     """Tells whether an office should go on waiting for this server to become a member.
 
-    All are seconds. `left_out` counts from when the others were seen to have begun without it.
+    `left_out` counts the seconds from when the others were seen to have begun without it.
     """
-    if registry_silence > CUT_OFF_SECONDS:  # no generation can begin here, but elsewhere one may
+    if not is_in_touch:  # without the registry no generation can begin here, but elsewhere one may
         return False
     if is_kept:
         return waited < KEPT_WAITS_SECONDS and left_out < BEGIN_SECONDS

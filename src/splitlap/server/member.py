@@ -41,6 +41,7 @@ from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, wr
 from splitlap.server.log_heads import LogHeads
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
+from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.shared_block import PartialMerge, SharedBlock
 from splitlap.server.turns import BEGAN, Turns
@@ -115,6 +116,7 @@ class Member:
         self._channels: dict[int, Channel] = {}
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
         self._hang_ups: dict[int, s.HangUp] = {}
+        self._releases: dict[Channel, Release] = {}
         self._links = itertools.count()
         self._turns = Turns(start.optimizer)
         # Apart from compute, so that a slow pass does not hold up the other servers.
@@ -159,6 +161,9 @@ class Member:
                     self.poller.soon()
                 del message  # its bytes are no longer in the budget
                 message = await channel.receive(FROM_CLIENT)
+            if release := self._releases.pop(channel, None):
+                await release.skip_to_answer(message, FROM_CLIENT)
+                return s.HangUp(link, "the servers are regrouping", m.Regroup())
         except ChannelClosed:
             pass
         finally:
@@ -240,7 +245,7 @@ class Member:
                 self._carry_out(effect)
         self.log.flush()
         for channel in self._channels.values():
-            channel.close("the servers are regrouping")
+            self._releases[channel] = Release(channel)
         self._channels.clear()
         self.loans.close()
         self._tier.shutdown(wait=False, cancel_futures=True)

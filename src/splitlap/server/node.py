@@ -325,7 +325,8 @@ class Node:
         job, commit, resolved = self.watch.job, self.watch.commit, self.gathering.over.is_set()
         self._greet(channel, job, commit, resolved)
         while isinstance(request := await after_probes(channel, FROM_CLIENT), m.Arrive):
-            self._note_arrival(channel, request)
+            if request.activity or self._arrived.get(channel) != "":  # or it was kept, and is known
+                self._note_arrival(channel, request)
             if channel.peer.name in self.watch.declines:
                 await self._record(remove_decline, channel.peer.name)
         if channel in self._arrived:
@@ -339,7 +340,8 @@ class Node:
                     await self.gathering.introduce(channel.peer.name, profile)
                     return await self._serve_office(channel)
             case m.Hello() as hello if resolved:
-                self._sightings.note(channel.peer.name, too_long=hello.too_long, job=commit.job)
+                if not is_kept or hello.too_long.chats:
+                    self._sightings.note(channel.peer.name, too_long=hello.too_long, job=commit.job)
                 return await self._take_on(channel, hello, job, commit.resumed_at, is_kept)
             case m.Fetch(commit.job):
                 with suppress(RegistryUnavailable):
@@ -388,7 +390,7 @@ class Node:
                 now = hoped_at = time.monotonic()
             if self.tier.member or self.watch.commit.final or channel.closed:
                 return
-            if not may_wait(now - began, is_kept, now - self.watch.seen_at, now - hoped_at):
+            if not may_wait(now - began, is_kept, self._is_in_touch, now - hoped_at):
                 return
             if now > hoped_at:
                 await asyncio.sleep(CUT_OFF_WAITS_SECONDS)

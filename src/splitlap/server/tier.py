@@ -463,11 +463,11 @@ class Tier:
             await asyncio.sleep(1)
 
     async def _report(self) -> None:
-        while self._committer:
-            status = self._committer.status()
+        while committer := self._committer:
+            status = committer.status()
             status.notice = " ".join(filter(None, [self._rules.notice, status.notice]))
             self.notices.publish(status)
-            await asyncio.sleep(1)
+            await asyncio.sleep(committer.leader.measures.sweep_seconds)
 
     # Either.
 

@@ -19,7 +19,7 @@ from splitlap.job import Job
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
 from splitlap.protocol.lifecycle.witness import have_changed, must_restart, word
-from splitlap.protocol.status import Sighting, Status
+from splitlap.protocol.status import Status
 from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import TellKnown
@@ -64,7 +64,7 @@ from splitlap.storage.registry_copy import (
 )
 from splitlap.storage.rollout import require_level
 from splitlap.storage.roster import RosterView
-from splitlap.storage.sightings import expiry, read_sightings
+from splitlap.storage.sightings import Expiries
 from splitlap.text import printable
 
 AHEAD_SECONDS = 6.0
@@ -75,7 +75,6 @@ _log = logging.getLogger(__name__)
 
 ALIVE_SECONDS = 6.0
 RETRY_SECONDS = 0.5
-SIGHTINGS_SECONDS = 30.0
 
 NOTICE_GAP_SECONDS = 15.0
 
@@ -94,6 +93,7 @@ class Witness:
 
     def __init__(self, server: ServerIdentity, folder: Path, disk: Executor) -> None:
         self._server, self._folder, self._disk = server, folder, disk
+        self._reader = keys.CommitReader(server.registry)
         self._cluster = cluster_id(server.credentials.root)
         self._invite = server.credentials.identity.serial
         copy = _load(folder)
@@ -167,7 +167,7 @@ class Witness:
             self.newest, orders=(self._latest.commit if self._latest else Commit()).orders
         )
         try:
-            return read_followed(registry, seen, jobs)
+            return read_followed(self._reader, seen, jobs)
         except Outdated as outdated:
             if ending := self._server.roster.ending(self._server.credentials.identity):
                 raise UserError(ending) from None  # its later work is given up
@@ -284,8 +284,7 @@ class Watch:
         self._published: dict[str, bytes] = {}
         self._publishing = threading.Lock()
         self._hold: Future[str] | None = None
-        self._sightings: dict[str, Sighting] = {}
-        self._sightings_at = -math.inf
+        self._expiries = Expiries(server.registry)
         self._first_look()
 
     async def look(self) -> None:
@@ -454,7 +453,8 @@ class Watch:
             self.offices = included(self.job, self.roster.clients)
             self._settings_serial, self.dismissed = commit.orders.settings, commit.orders.dismissed
             self.declines = read_declines(self.registry, self.job)
-            self.not_awaited = self.dismissed.union(self._expired(), self.declines)
+            self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), self.declines)
+            self.server.sightings.offices = len(self.roster.clients)
             self.stop_requested = commit.is_stopping
             leases = self.registry.holders(keys.ALIVE_LEASES)
             self.alive_names = {key.removeprefix(keys.ALIVE_LEASES) for key in leases}
@@ -471,15 +471,6 @@ class Watch:
             self.commit = self._witness.newest
             if self.commit.orders.settings <= self._settings_serial:  # or it misdates these ones
                 self._witness.keep(self.commit, self.job, self.roster)
-
-    def _expired(self) -> set[str]:
-        """Names the offices that cannot come without a new invite."""
-        if time.monotonic() > self._sightings_at + SIGHTINGS_SECONDS:
-            self._sightings_at = time.monotonic()
-            self._sightings = read_sightings(self.server.registry)
-        roster, now = self.roster, time.time()
-        ends = {x: expiry(roster.members[x], self._sightings.get(x)) for x in roster.clients}
-        return {name for name, end in ends.items() if end and end < now}
 
 
 class Notices:

@@ -1,6 +1,7 @@
 """The registry's one commit record, and the keys beside it."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 import msgspec
 
@@ -53,8 +54,8 @@ class JobRegistry:
     def get(self, key: str) -> Entry | None:
         return self.shared.get(self._key(key))
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        found = self.shared.scan(self._prefix + prefix)
+    def scan(self, prefix: str, since: int = 0) -> dict[str, Entry]:
+        found = self.shared.scan(self._prefix + prefix, since)
         return {key.removeprefix(self._prefix): entry for key, entry in found.items()}
 
     def put(self, key: str, value: bytes) -> None:
@@ -114,8 +115,23 @@ def read_ended(registry: Registry) -> dict[str, Commit]:
 
 def read_commit(registry: Registry) -> tuple[Commit, int]:
     """Reads the commit record, with its revision."""
-    entry = registry.get(HEAD_KEY) or Entry(b"{}", 0)
-    return _decode(registry, entry.value), entry.revision
+    return CommitReader(registry).read()
+
+
+class CommitReader:
+    """Polls the commit record, and decodes it only when it has changed."""
+
+    def __init__(self, registry: Registry) -> None:
+        self.registry = registry
+        self._last = b"", Commit()
+
+    def read(self) -> tuple[Commit, int]:
+        entry, (stored, commit) = self.registry.get(HEAD_KEY) or Entry(b"{}", 0), self._last
+        if entry.value != stored:
+            commit = _decode(self.registry, entry.value)
+            if migration.has_orders(entry.value):  # or other keys have them, and may change
+                self._last = entry.value, commit
+        return commit, entry.revision
 
 
 def _decode(registry: Registry, stored: bytes) -> Commit:
@@ -148,4 +164,9 @@ def read_job_entry(registry: Registry) -> tuple[Job, int]:
     entry = registry.get(JOB_KEY)
     if entry is None:
         raise RegistryLost(f"the registry has no job, so it has lost its data. {RECOVER}.")
-    return msgspec.json.decode(entry.value, type=Job), entry.revision
+    return _decode_job(entry.value), entry.revision
+
+
+@lru_cache(maxsize=1)  # a server asks each second, and it may list a cut for every office
+def _decode_job(stored: bytes) -> Job:
+    return msgspec.json.decode(stored, type=Job)

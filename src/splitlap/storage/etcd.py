@@ -82,8 +82,8 @@ class EtcdRegistry:
         pair = self._read(self._entries + key.encode())
         return pair.entry if pair else None
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        pairs = self._read_all(self._entries, prefix)
+    def scan(self, prefix: str, since: int = 0) -> dict[str, Entry]:
+        pairs = self._read_all(self._entries, prefix, since)
         return {key: pair.entry for key, pair in pairs.items()}
 
     def put(self, key: str, value: bytes) -> None:
@@ -157,16 +157,25 @@ class EtcdRegistry:
         answer = self._call("kv/range", key=name)
         return self._whole(answer.kvs[0], answer.header.revision) if answer.kvs else None
 
-    def _read_all(self, space: bytes, prefix: str) -> dict[str, Pair]:
-        pairs, revision = self._range(space + prefix.encode(), PAGE_KEYS)
+    def _read_all(self, space: bytes, prefix: str, since: int = 0) -> dict[str, Pair]:
+        pairs, revision = self._range(space + prefix.encode(), PAGE_KEYS, since=since)
         return {x.key.removeprefix(space).decode(): self._whole(x, revision) for x in pairs}
 
-    def _range(self, prefix: bytes, limit: int, revision: int = 0) -> tuple[list[Pair], int]:
+    def _range(
+        self, prefix: bytes, limit: int, revision: int = 0, since: int = 0
+    ) -> tuple[list[Pair], int]:
         """Reads the keys under a prefix in pages, all at one revision: by default the newest."""
         pairs: list[Pair] = []
         while True:
             start, end = pairs[-1].key + b"\0" if pairs else prefix, _after(prefix)
-            page = self._call("kv/range", key=start, range_end=end, limit=limit, revision=revision)
+            page = self._call(
+                "kv/range",
+                key=start,
+                range_end=end,
+                limit=limit,
+                revision=revision,
+                min_mod_revision=since,
+            )
             pairs, revision = pairs + page.kvs, revision or page.header.revision
             if not page.more:
                 return pairs, revision

@@ -37,8 +37,8 @@ class Registry(Protocol):
 
     def get(self, key: str) -> Entry | None: ...
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        """Reads every entry whose key starts with `prefix`, by whole key, at one instant."""
+    def scan(self, prefix: str, since: int = 0) -> dict[str, Entry]:
+        """Reads the entries under `prefix` from revision `since` on, by whole key, at one time."""
 
     def put(self, key: str, value: bytes) -> None: ...
 

@@ -20,6 +20,7 @@ from splitlap.storage.commit import (
     JOB_KEY,
     RECOVER,
     Commit,
+    CommitReader,
     read_ahead,
     read_commit,
     read_ended,
@@ -67,12 +68,14 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     )
 
 
-def read_followed(shared: Registry, seen: Commit, jobs: Sequence[KeptJob]) -> tuple[Commit, int]:
+def read_followed(
+    reader: CommitReader, seen: Commit, jobs: Sequence[KeptJob]
+) -> tuple[Commit, int]:
     """Reads the commit record for a server that has seen this commit, and these jobs.
 
     Raises `RegistryUnavailable` if that server or another has seen more than the registry has.
     """
-    commit, revision = read_commit(shared)
+    shared, (commit, revision) = reader.registry, reader.read()
     if is_behind(commit, seen):
         raise Outdated(seen, is_earlier=False)
     for each in lacking([*read_ended(shared).values(), commit] if jobs else (), jobs):

@@ -73,6 +73,10 @@ def from_fields(fields: dict[str, Any]) -> Commit:
     return msgspec.convert(fields, Commit, str_keys=True)
 
 
+def has_orders(stored: bytes) -> bool:
+    return msgspec.json.decode(stored, type=_OldCommit).orders is not None
+
+
 def from_keys(stored: bytes, keys_of: Callable[[str], Registry]) -> Commit:
     """Reads the registry's commit, with the orders in its job's keys unless it has its own."""
     old = msgspec.json.decode(stored, type=_OldCommit)

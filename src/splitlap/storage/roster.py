@@ -127,6 +127,28 @@ class RosterView:
         return [m for m in self.members.values() if m.role == role and m.state == "active"]
 
 
+class _Mirror:
+    """Follows the registry's roster, and reads only the entries written since it last did.
+
+    Those must begin with the newest one that it has, or else the registry may have been restored.
+    """
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        self._last: tuple[dict[str, Member], str, Entry] = {}, "", Entry(b"", 0)
+
+    def read(self) -> dict[str, Member]:
+        members, key, newest = self._last
+        entries = self._registry.scan("roster/", newest.revision)
+        if key and entries.get(key) != newest:
+            members, entries = {}, self._registry.scan("roster/")
+        entries.pop(_CHANGES, None)
+        members = members | {(each := _decode(x.value)).name: each for x in entries.values()}
+        key = max(entries, key=lambda key: entries[key].revision, default="")
+        self._last = members, key, entries.get(key, Entry(b"", 0))
+        return members
+
+
 class Roster:
     """Calls block, and may raise `RegistryUnavailable`.
 
@@ -135,6 +157,7 @@ class Roster:
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
+        self._stored = _Mirror(registry)
         self._known: dict[str, Member] = {}
         self._doubted: set[str] = set()
         self._learning = threading.Lock()
@@ -149,8 +172,9 @@ class Roster:
         marker = self._registry.get(_CHANGES)
         seen, seen_at, view = self._scanned
         if marker != seen or time.monotonic() - seen_at > _RESCAN_SECONDS:
-            stored = self._scan("roster/").members
-            view = RosterView(self._learn(stored.values()))
+            stored = self._stored.read()
+            news = (each for each in stored.values() if each != self._known.get(each.name))
+            view = RosterView(self._learn(news))
             if forgotten := [m for m in view.members.values() if m != stored.get(m.name)]:
                 with ThreadPoolExecutor(_WRITERS) as writers:
                     list(writers.map(self._write_back, forgotten))
@@ -306,9 +330,7 @@ class Roster:
 
     def _scan(self, prefix: str) -> RosterView:
         entries = self._registry.scan(prefix)
-        members = [
-            _decode(entry.value) for key, entry in sorted(entries.items()) if key != _CHANGES
-        ]
+        members = [_decode(entries[key].value) for key in sorted(entries)]
         return RosterView({member.name: member for member in members})
 
     def _mark_change(self, count: int = 1) -> None:

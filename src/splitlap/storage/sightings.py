@@ -4,6 +4,7 @@ These are only for the operator's eyes, but for the date on which an office's cr
 sentence in them is a server's own, so they cannot hold an office's text or the name of a file.
 """
 
+import math
 import threading
 import time
 from typing import Any
@@ -13,11 +14,13 @@ from msgspec.structs import replace
 
 from splitlap.protocol.status import Sighting
 from splitlap.storage.registry import Registry
-from splitlap.storage.roster import Member
+from splitlap.storage.roster import Member, RosterView
 from splitlap.wire.credentials import INVITE_LIFETIME
 
 _FOLDER = "seen/"
 OFFICE_SECONDS, OWN_SECONDS = 60, 10  # between writes that only say "still there"
+MOST_A_SECOND = 10  # of those, in the whole tier
+EXPIRY_SECONDS, RESCAN_SECONDS = 30, 3600
 
 _decode = msgspec.json.Decoder(Sighting).decode
 
@@ -34,6 +37,43 @@ def expiry(office: Member, seen: Sighting | None) -> float | None:
     return seen.expires_at if seen and seen.serial == office.serial else None
 
 
+class Expiries:
+    """Finds the offices that cannot come without a new invite.
+
+    A renewal only moves a date on. So between rare scans, it reads only those that seem expired.
+    """
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        self._seen: dict[str, Sighting] = {}
+        self._scanned_at = self._checked_at = -math.inf
+        self._roster, self._expired = RosterView(), frozenset[str]()
+
+    def read(self, roster: RosterView) -> frozenset[str]:
+        now = time.monotonic()
+        if now > self._scanned_at + RESCAN_SECONDS:
+            self._seen = read_sightings(self._registry)
+            self._scanned_at = self._checked_at = now
+        elif now > self._checked_at + EXPIRY_SECONDS:
+            self._checked_at = now
+            self._read_again(self._expired)
+        elif roster is self._roster:
+            return self._expired
+        self._read_again(self._passed(roster) - self._expired)
+        self._roster, self._expired = roster, self._passed(roster)
+        return self._expired
+
+    def _read_again(self, names: frozenset[str]) -> None:
+        for name in self._seen.keys() & names:
+            if entry := self._registry.get(_FOLDER + name):
+                self._seen[name] = _decode(entry.value)
+
+    def _passed(self, roster: RosterView) -> frozenset[str]:
+        now = time.time()
+        ends = ((x, expiry(roster.members[x], self._seen.get(x))) for x in roster.clients)
+        return frozenset(name for name, end in ends if end and end < now)
+
+
 class Sightings:
     """One server's, until they are written."""
 
@@ -41,6 +81,7 @@ class Sightings:
         self._registry, self._name = registry, name
         self.process = f"{name}/{time.time():.3f}"
         self.own: dict[str, Any] = {}  # in each write of its own entry, which a registry may lose
+        self.offices = 0  # in the roster
         self._unwritten: dict[str, dict[str, Any]] = {}
         self._written_at: dict[str, float] = {}
         self._lock = threading.Lock()
@@ -64,7 +105,9 @@ class Sightings:
                         del self._unwritten[name]
 
     def _gap(self, name: str) -> float:
-        return OWN_SECONDS if name == self._name else OFFICE_SECONDS
+        return (
+            OWN_SECONDS if name == self._name else max(OFFICE_SECONDS, self.offices / MOST_A_SECOND)
+        )
 
     def _write(self, name: str, fields: dict[str, Any]) -> bool:
         entry = self._registry.get(_FOLDER + name)

@@ -52,9 +52,11 @@ class SqliteRegistry:
         rows = self._entries.run(statement, tuple[bytes, int], key=key)
         return Entry(*rows[0]) if rows else None
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        statement = f"SELECT key, base64, revision FROM entries WHERE {UNDER_PREFIX} ORDER BY key"
-        rows = self._entries.run(statement, tuple[str, bytes, int], prefix=prefix)
+    def scan(self, prefix: str, since: int = 0) -> dict[str, Entry]:
+        statement = f"""
+            SELECT key, base64, revision FROM entries
+            WHERE revision >= :since AND {UNDER_PREFIX} ORDER BY key"""
+        rows = self._entries.run(statement, tuple[str, bytes, int], prefix=prefix, since=since)
         return {key: Entry(value, revision) for key, value, revision in rows}
 
     def put(self, key: str, value: bytes) -> None:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.member import Member
+from splitlap.lab.simulator.referee import require
 from splitlap.protocol import messages as m
 from splitlap.protocol import regrouping
 from splitlap.protocol.failover_messages import View
@@ -43,7 +44,7 @@ class Lobby:
         elif connection in self._unanswered:
             pass
         elif not isinstance(message, m.Hello):
-            self._hang_up(connection)
+            require(False, "once", "{} outlived its session", message)
         elif member := self._member:
             self.closed(connection)
             connection.up.receiver = member
@@ -68,8 +69,8 @@ class Lobby:
         now, view = self.process.clock.now, self._view()
         if view.generation <= self.invited_to and not view.ended:
             self._hoped_at = now
-        waited = now - self._began
-        waits = regrouping.may_wait(waited, True, now - view.seen_at, now - self._hoped_at)
+        waited, is_in_touch = now - self._began, now - view.seen_at < regrouping.CUT_OFF_SECONDS
+        waits = regrouping.may_wait(waited, True, is_in_touch, now - self._hoped_at)
         for connection in list(self._hellos):
             if not waits or (connection in self._unanswered and waited > regrouping.ANSWER_SECONDS):
                 self._hang_up(connection)

@@ -46,7 +46,7 @@ from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
-LONGEST_SWEEP_SECONDS = 3  # they are a second apart, so the rest of a gap was our own pause
+LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
@@ -146,8 +146,12 @@ class Leader(Core):
 
         Bad tensors from most offices are the model's fault. One office alone cannot show it.
         """
+        if not self.directory.suspects:
+            return False
         answered, roster = self.directory.answered, self.measures.roster
         paused = len(self.directory.suspects.keys() & answered & roster)
+        if 2 * paused <= len(roster) - len(self.measures.attendance.absent):
+            return False
         is_several = paused >= min(2, len(roster.union(self.directory.accounts)))
         return is_several and 2 * paused > len(self.measures.remaining(answered))
 
@@ -269,7 +273,7 @@ class Leader(Core):
             self._withdrawn.add(client)
             self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
-        if now - self._swept_at >= 1:
+        if now - self._swept_at >= self.measures.sweep_seconds:
             self._sweep()
         if self.measures.started_at is None:
             self._start_once_gathered()
@@ -285,7 +289,7 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
-        paused = max(0, elapsed - LONGEST_SWEEP_SECONDS)
+        paused = max(0, elapsed - self.measures.sweep_seconds - LATEST_SWEEP_SECONDS)
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not (is_halted or self.measures.attendance.owing_anchors)
@@ -434,9 +438,10 @@ class Leader(Core):
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
-        returning = self.now - self._began_at < patience
+        if self.now - self._began_at >= patience:
+            return False
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        return returning and bool(away and away - self.evaluator.owing_nothing())
+        return bool(away and away - self.evaluator.owing_nothing())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
@@ -484,8 +489,8 @@ class Leader(Core):
         """Lists the clients that are between two servers."""
         if not self.placement.is_moving(self.now):
             return []
-        away = self.directory.answered - self.directory.owners.keys()
-        return list(filter(self.placement.is_leaving, away))
+        owners, answered = self.directory.owners, self.directory.answered
+        return [x for x in self.placement.leaving if x in answered and x not in owners]
 
     def _slow_servers(self) -> set[str]:
         """Returns those that versions do not wait for. With K = 0 they wait for all."""
@@ -509,7 +514,7 @@ class Leader(Core):
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
     def _close(self, merge: bool, cut: bool = False, blend: Blend | None = None) -> None:
-        if not self.measures.attendance.absent.isdisjoint(self.directory.owners):
+        if not self.directory.owners.keys().isdisjoint(self.measures.attendance.absent):
             self._take_attendance(0)  # or the first steps of one that is back would lack its share
         self.version += 1
         if merge:

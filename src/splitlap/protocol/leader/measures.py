@@ -3,6 +3,7 @@
 from collections.abc import Collection, Container
 from functools import cache
 from statistics import median_low
+from typing import NamedTuple
 
 from splitlap.job import Job
 from splitlap.protocol.leader.attendance import Attendance
@@ -12,7 +13,34 @@ from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
 
+OFFICES_SWEPT_A_SECOND = 1000
+LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
 COST_WITHOUT_GRAPHS = 1.5  # a second forward pass
+
+
+class Figures(NamedTuple):
+    """One account's counts of micro-batches."""
+
+    account: Account
+    work: tuple[int, int]  # unsent, and in all
+    total: int
+    merged: int
+
+
+class FiguresCache:
+    """Counts an account once: few change between two of the leader's sweeps."""
+
+    def __init__(self, epochs: int) -> None:
+        self._epochs = epochs
+        self._last: dict[str, Figures] = {}
+
+    def of(self, client: str, account: Account) -> Figures:
+        figures = self._last.get(client)
+        if figures is None or figures.account is not account:
+            work = count_unsent(account, self._epochs), max(1, account.size(self._epochs))
+            figures = Figures(account, work, account.total(self._epochs), len(account.client_set))
+            self._last[client] = figures
+        return figures
 
 
 class Measures:
@@ -22,6 +50,7 @@ class Measures:
         """`batching` and `accounts` are live. The leader keeps `now` and `record` up to date."""
         self.job, self.record, self.batching, self.accounts = job, record, batching, accounts
         self.now, self._cut_of = now, cache(job.cut_of)
+        self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
         self.attendance = Attendance(job.clients.grace_seconds, record)
@@ -31,6 +60,11 @@ class Measures:
         self._seconds_before = record.seconds
         self.limit_left_at_start = self.limit_left(record.tokens_saved)
         self.count_work()
+
+    @property
+    def sweep_seconds(self) -> float:
+        """Returns the time between two passes over all the offices."""
+        return min(max(1, len(self.roster) / OFFICES_SWEPT_A_SECOND), LONGEST_SWEEP_GAP_SECONDS)
 
     @property
     def seconds(self) -> float:
@@ -105,8 +139,8 @@ class Measures:
         return 1 if self.job.train.has_limit else self.work_left(client)
 
     def work_left(self, client: str) -> int:
-        account = self.accounts[client]
-        return account.total(self.job.train.epochs) - len(account.client_set)
+        figures = self._live.of(client, self.accounts[client])
+        return figures.total - figures.merged
 
     def load_of(self, client: str) -> float:
         """Returns its relative load on a server, which is more with fewer layers of its own."""
@@ -125,7 +159,8 @@ class Measures:
         self.attendance.count_stays(0 if self.started_at is None else seconds)
 
     def count_work(self) -> None:
-        epochs, saved = self.job.train.epochs, self.record.accounts
+        saved = self.record.accounts
+        live = {client: self._live.of(client, each) for client, each in self.accounts.items()}
         self.saved = self.record.saved
         self.reread = {  # since the last checkpoint, so that another is needed
             client
@@ -135,26 +170,21 @@ class Measures:
         self.unfinished = {
             client
             for client in self.roster
-            if client not in saved or count_unsent(saved[client], epochs) or client in self.reread
+            if client not in saved
+            or self._kept.of(client, saved[client]).work[0]
+            or client in self.reread
         }
         # A client that has left counts only with what it saved.
         self.micro_batches = sum(
-            account.total(epochs) if client in self.roster else len(account.client_set)
-            for client, account in self.accounts.items()
+            each.total if client in self.roster else each.merged for client, each in live.items()
         )
-        work = {client: self._work_of(client) for client in self.roster}
+        work = {client: live[client].work if client in live else None for client in self.roster}
         sizes = [each[1] for each in work.values() if each] or [0]
         unseen = (len(work) - len(sizes)) * median_low(sizes)
         self._claims = sum(sizes) + unseen, max(sizes)
         self.attendance.weigh(work, self.limit_left(self.tokens))
         given_up = (each[0] for c, each in work.items() if each and self.attendance.has_departed(c))
         self._expected = self.micro_batches - sum(given_up)
-
-    def _work_of(self, client: str) -> tuple[int, int] | None:
-        if (account := self.accounts.get(client)) is None:
-            return None
-        epochs = self.job.train.epochs
-        return count_unsent(account, epochs), max(1, account.size(epochs))
 
 
 def servers_limit(reports: Collection[Report], measures: Measures, did: bool) -> bool:

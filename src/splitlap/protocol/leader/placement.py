@@ -1,6 +1,6 @@
 """Spreads the clients' work over the servers by their speed, and takes clients from a slow one."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from statistics import median_low
 
 from splitlap.protocol.status import ClientLoad
@@ -34,6 +34,10 @@ class Placement:
     def suspects(self) -> set[str]:
         """Slow in their last report. Not waiting for one costs little, even if that was chance."""
         return {server for server, count in self._slow_reports.items() if count}
+
+    @property
+    def leaving(self) -> Collection[str]:
+        return self._expected_by
 
     def is_moving(self, now: float) -> bool:
         """Whether a client with work left is on its way between two servers."""
@@ -96,11 +100,19 @@ class Placement:
             if server in loads:
                 loads[server] += weigh(client) * paces[server]
         moves, mean = [], sum(loads.values()) / len(loads)
+        is_even = max(loads.values()) - min(loads.values()) <= TOLERANCE * mean
+        if is_even and len(loads) == len(self.servers):
+            return []
         # The job's end waits for the large ones, and a move costs each some ten round trips.
         large = sorted((c for c in settled if weigh(c) > LARGE_SHARE * mean), key=weigh)
-        small = sorted((c for c in settled if c not in large), key=weigh, reverse=True)
+        small = sorted(
+            (c for c in settled if weigh(c) <= LARGE_SHARE * mean), key=weigh, reverse=True
+        )
         for client in small + large:
-            server, weight = settled[client], weigh(client)
+            server = settled[client]
+            if server in loads and loads[server] - min(loads.values()) <= TOLERANCE * mean:
+                continue
+            weight = weigh(client)
             missed, _, emptiest = min(
                 ((client, to) in self._missed_at, load + weight * paces[to], to)
                 for to, load in loads.items()

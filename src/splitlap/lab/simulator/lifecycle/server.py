@@ -26,7 +26,7 @@ from splitlap.protocol.lifecycle.witness import word
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending, Status
 from splitlap.storage.changes import change, read_state
-from splitlap.storage.commit import AHEAD_LEASES, RegistryLost, read_commit
+from splitlap.storage.commit import AHEAD_LEASES, CommitReader, RegistryLost, read_commit
 from splitlap.storage.jobs import JobRegistry, Outdated, read_followed
 from splitlap.storage.rebuilding import stored_jobs
 from splitlap.storage.registry import RegistryUnavailable
@@ -77,7 +77,7 @@ class Server:
         seen = old.jobs[-1].commit if old.jobs else Commit()
         registry.leases.pop(AHEAD_LEASES + self.name, None)
         try:
-            commit = read_followed(registry, seen, old.jobs)[0]
+            commit = read_followed(CommitReader(registry), seen, old.jobs)[0]
             self._view = read_state(JobRegistry(registry, commit.job), lambda: ROSTER)[0]
         except Outdated as outdated:
             return self._wait(outdated.seen, outdated.is_earlier)

@@ -22,8 +22,9 @@ class MemoryRegistry:
     def get(self, key: str) -> Entry | None:
         return self.entries.get(key)
 
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        return {key: entry for key, entry in self.entries.items() if key.startswith(prefix)}
+    def scan(self, prefix: str, since: int = 0) -> dict[str, Entry]:
+        entries = self.entries.items()
+        return {key: x for key, x in entries if key.startswith(prefix) and x.revision >= since}
 
     def put(self, key: str, value: bytes) -> None:
         self.entries[key] = Entry(value, next(self._revisions))

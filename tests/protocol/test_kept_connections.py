@@ -1,0 +1,58 @@
+"""Offices of healthy servers stay connected through a regrouping. Time is virtual."""
+
+import pytest
+from test_failover import members, run, world_of
+
+from splitlap.lab.simulator.lobby import Lobby
+from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import draw
+from splitlap.lab.simulator.world import World
+from splitlap.protocol import regrouping
+from splitlap.protocol.client import Client
+
+
+def connections(world):
+    """By office: its server, and its connection."""
+    serving = world.tier.generation.members.items()
+    return {link.spec.name: (name, link) for name, member in serving for link in member.links}
+
+
+@pytest.mark.parametrize("fault", ["crash", "lose_power", "partition", "restart"])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_only_the_lost_servers_offices_dial_again(fault, rank):
+    world = run(world_of(5, offices=20), 20)
+    before, lost = connections(world), members(world)[rank]
+    getattr(world.tier, fault)(lost, 100)
+    while world.tier.generation.number == 1 or len(connections(world)) < len(before):
+        assert world.clock.now < 35
+        world.clock.step()
+    kept = {name for name, each in connections(world).items() if each == before[name]}
+    assert kept == {name for name, (server, _) in before.items() if server != lost}
+
+
+def the_server_reads_on_before_the_answer(patch):
+    keep = Lobby.keep
+    patch.setattr(
+        Lobby, "keep", lambda self, member: (keep(self, member), self._unanswered.clear())
+    )
+
+
+def a_server_that_is_left_out_keeps_its_offices(patch):
+    patch.setattr(regrouping, "BEGIN_SECONDS", 1000)
+
+
+@pytest.mark.parametrize(
+    "mutate", [the_server_reads_on_before_the_answer, a_server_that_is_left_out_keeps_its_offices]
+)
+def test_that_fails_if(mutate, monkeypatch):
+    mutate(monkeypatch)
+    with pytest.raises(AssertionError):
+        for fault in ("crash", "partition"):
+            test_only_the_lost_servers_offices_dial_again(fault, 1)
+
+
+def test_the_simulator_notices_a_tensor_that_is_sent_in_the_next_session(monkeypatch):
+    monkeypatch.setattr(Client, "session", property(lambda _: 0, lambda *_: None), raising=False)
+    with pytest.raises(Violation, match="session"):
+        for seed in range(200):
+            World(draw(seed)).run()

@@ -1,0 +1,96 @@
+"""A poll of the registry costs what has changed, however many offices there are."""
+
+import time
+from random import Random
+
+import msgspec
+import pytest
+
+from splitlap.storage import sightings
+from splitlap.storage.commit import Commit, CommitReader, swap_commit
+from splitlap.storage.registry import Entry, RegistrySettings, open_registry
+from splitlap.storage.roster import Member, Roster, RosterView
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+def registry(request, tmp_path):
+    if request.param == "etcd":
+        return open_registry(request.getfixturevalue("etcd_settings"))
+    return open_registry(RegistrySettings(path=str(tmp_path / "registry.sqlite")))
+
+
+class Restorable:
+    """A registry whose revisions go back with its entries."""
+
+    def __init__(self):
+        self.entries = {}
+
+    def get(self, key):
+        return self.entries.get(key)
+
+    def scan(self, prefix, since=0):
+        return {
+            k: x for k, x in self.entries.items() if k.startswith(prefix) and x.revision >= since
+        }
+
+    def put(self, key, value):
+        revision = 1 + max((each.revision for each in list(self.entries.values())), default=0)
+        self.entries[key] = Entry(value, revision)
+        return revision
+
+    def swap(self, key, _, value):
+        return self.put(key, value)
+
+
+def test_an_unchanged_commit_is_decoded_once(registry):
+    reader, revision = CommitReader(registry), swap_commit(registry, 0, Commit(generation=1))
+    assert reader.read()[0] is reader.read()[0]
+    swap_commit(registry, revision, Commit(generation=2))
+    assert reader.read()[0].generation == 2
+
+
+def test_one_revocation_costs_a_reader_a_few_entries(registry, monkeypatch):
+    writer, reader, scan, counts = Roster(registry), Roster(registry), registry.scan, []
+    for names in ([f"office-{n}" for n in range(20)], ["last"]):
+        writer.add(Member("client", name, "1") for name in names)
+    reader.read()
+    writer.revoke("office-3")
+    monkeypatch.setattr(registry, "scan", lambda *x: counts.append(len(scan(*x))) or scan(*x))
+    assert reader.read().members["office-3"].state == "revoked"
+    assert (len(reader.read().clients), counts) == (20, [3])
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_reader_follows_every_change_and_mends_every_restore(seed, monkeypatch):
+    monkeypatch.setattr("splitlap.storage.roster._RESCAN_SECONDS", 0)
+    draws, registry, snapshots, known = Random(seed), Restorable(), [{}], set()
+    reader = Roster(registry)
+    for step in range(60):
+        if (move := draws.random()) < 0.55:
+            Roster(registry).add([Member("client", f"office-{step}", "1")])
+            snapshots.append(dict(registry.entries))
+        elif move < 0.7:
+            registry.entries = dict(draws.choice(snapshots))
+        else:
+            known |= Roster(registry).read().clients
+            assert reader.read().clients == known == Roster(registry).read().clients
+
+
+def test_a_date_that_has_passed_is_read_again_before_it_counts(monkeypatch):
+    def note(name, end):
+        seen = sightings.Sighting(serial="1", expires_at=end)
+        registry.put(f"seen/{name}", msgspec.json.encode(seen))
+
+    registry, now = Restorable(), time.time()
+    roster = RosterView({name: Member("client", name, "1", key="key") for name in "abc"})
+    for name in "abc":
+        note(name, now + 100)
+    expiries = sightings.Expiries(registry)
+    assert not expiries.read(roster)
+    registry.scan = pytest.fail
+    monkeypatch.setattr(sightings, "EXPIRY_SECONDS", -1)
+    monkeypatch.setattr(time, "time", lambda: now + 200)
+    note("a", now + 300)
+    assert expiries.read(roster) == {"b", "c"}
+    note("b", now + 300)
+    assert expiries.read(roster) == {"c"}
