@@ -57,6 +57,10 @@ class Lobby:
         del self._hellos[connection]
         self._unanswered.discard(connection)
 
+    def close(self) -> None:
+        for connection in list(self._hellos):
+            self._hang_up(connection)
+
     def kill(self) -> None:
         for connection in self._hellos:
             connection.sever()

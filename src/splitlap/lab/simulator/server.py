@@ -142,6 +142,7 @@ class Server:
                 pace = 2 * self.tier.scenario.server_compute * self.machine.slowdown
                 self.term.after(1, self.tell_rules, self.rules.timed, pace)
             case f.Left():
+                self.lobby.close()
                 self.tier.left(self.name)
             case f.End():
                 self._clear_away()
