@@ -9,6 +9,7 @@ from typing import Any, Protocol
 from splitlap.lab.simulator.clock import Clock, Poller, Process
 from splitlap.lab.simulator.generation import MODEL, Generation, Surroundings, require_copies
 from splitlap.lab.simulator.links import Commit, End, Reference, Registry
+from splitlap.lab.simulator.lobby import Lobby
 from splitlap.lab.simulator.member import Member
 from splitlap.lab.simulator.referee import Checkpoint, require
 from splitlap.lab.simulator.scenario import Scenario
@@ -70,6 +71,7 @@ class Server:
         self.poller = Poller(self.process, 1e-4, self._poll)
         self.links: dict[str, End] = {}
         self.member: Member | None = None
+        self.lobby = Lobby(self.process, lambda: self.rules.view)
         self.anchors = Kept()
         self.commit = Commit()  # as it last read it to change it
         self._leads: Generation | None = None
@@ -86,6 +88,7 @@ class Server:
         self.machine.memory.clear()
         if self.member:
             self.member.kill()
+        self.lobby.kill()
         for link in self.links.values():
             link.close()
 
@@ -165,6 +168,7 @@ class Server:
                 pace = 2 * self.tier.scenario.server_compute * self.machine.slowdown
                 self.term.after(1, self.tell_rules, self.rules.timed, pace)
             case f.Left():
+                self.lobby.close()
                 self.tier.left(self.name)
             case f.End():
                 self._clear_away()
@@ -173,6 +177,7 @@ class Server:
         self.term.alive, self.term = False, Process(self.clock)
         if self.member:
             self.member.close()
+            self.lobby.keep(self.member)
             if self.clock.now >= self.machine.registry_lost_until:
                 leases, number = self.registry.members_until, self.member.generation
                 leases[number] = min(leases[number], self.clock.now)
@@ -269,6 +274,7 @@ class Server:
         match message:
             case Generation():
                 self.rules.invited()
+                self.lobby.invited_to = message.number
                 self._find(message.start, partial(self._arrive, message))
             case Knock(_, newest) if newest and newest not in self.machine.memory:
                 self._find(newest, partial(self._knock, leader, message))
@@ -427,6 +433,7 @@ class Server:
         member = self.member = generation.join(self, partial(self._to_leader, generation.name))
         self._took_part_in, self._unsaved = generation, member.unsaved
         self.rules.met()
+        self.lobby.hand_to(member)
         self._fetch_seconds = 0
         early, self._early = self._early, []
         if generation.name != self.name:
