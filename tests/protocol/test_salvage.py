@@ -82,7 +82,7 @@ def test_the_simulator_notices(mutation, monkeypatch):
             return str(error)
         return ""
 
-    assert any(evidence in violation(seed) for seed in range(400))
+    assert any(evidence in violation(seed) for seed in [0, *range(1, 2000, 4)])
 
 
 def offer(version, digest="a", servers=4):

@@ -375,8 +375,9 @@ class Tier:
         return self._unsaved is not None
 
     async def _offer(self, commit: Commit, base: Contents) -> f.Offer | f.Veto | None:
-        if self._unsaved is None or self._unsaved.is_doubted:
-            return self._unsaved and f.Veto()
+        assert self._unsaved
+        if self._unsaved.is_doubted:
+            return f.Veto()
         made = await asyncio.to_thread(make_offer, self._unsaved, commit, base, self.copies.room)
         if made is None:
             return None

@@ -66,6 +66,7 @@ def _churn(seed: int, rng: Random) -> Result:
         Fault(kind, rng.uniform(2, CHURN_SECONDS), rng.choice([0.1, 1]), rng.randrange(10**6))
         for kind in kinds
     ]
+    faults.append(Fault("pause_in_step", rng.uniform(2, CHURN_SECONDS - 10), 7))
     if rng.random() < 0.5:  # two that miss a generation, and come back with an older one's merge
         at = rng.uniform(4, 10)
         faults += [Fault("pause_server", at, 12, target) for target in (0, 1)]

@@ -21,7 +21,7 @@ SERVER_FAULTS = (
 )
 MACHINE_FAULTS = ("lose_power", "cut_link", "lose_registry", "fill_disk", "busy_disk")
 MEMBERSHIP_FAULTS = ("restart", "stop_registry")
-SALVAGE_FAULTS = ("crash_in_step", "crash_in_salvage", "pause_in_salvage")
+SALVAGE_FAULTS = ("crash_in_step", "pause_in_step", "crash_in_salvage", "pause_in_salvage")
 
 
 @dataclass(frozen=True)

@@ -157,8 +157,8 @@ class World:
             case "crash_in_commit" | "pause_in_commit":
                 step = COMMIT_STEPS[fault.target % len(COMMIT_STEPS)]
                 tier.traps[step] = partial(self._hit_commit, fault, server)
-            case "crash_in_step" | "crash_in_salvage" | "pause_in_salvage":
-                steps = MERGE_STEPS if fault.kind == "crash_in_step" else SALVAGE_STEPS
+            case "crash_in_step" | "pause_in_step" | "crash_in_salvage" | "pause_in_salvage":
+                steps = MERGE_STEPS if fault.kind.endswith("step") else SALVAGE_STEPS
                 tier.traps[self.rng.choice(steps)] = partial(self._hit_commit, fault, server)
             case "slow_server":
                 tier.slow_down(server, SLOWDOWN)
