@@ -71,7 +71,7 @@ def test_a_long_outage_undoes_nothing_though_a_newcomer_is_first_to_the_lease():
     for server in members(run(world, 130)):
         world.tier.lose_registry(server, 280)
     assert run(world, 409).tier.registry.holder == newcomer
-    assert (len(members(run(world, 450))), world.tier.rollbacks) == (4, 0)
+    assert (len(members(run(world, 450))), world.tier.failures) == (4, 0)
 
 
 @pytest.mark.parametrize(
@@ -92,7 +92,7 @@ def test_a_rolling_restart_regroups_once_for_each_server():
     for turn, server in enumerate(world.tier.servers):
         run(world, 20 + 15 * turn).tier.restart(server, 5)
     run(world, 170)
-    assert (world.tier.generation.number, world.tier.rollbacks, len(members(world))) == (10, 0, 8)
+    assert (world.tier.generation.number, world.tier.failures, len(members(world))) == (10, 0, 8)
 
 
 def test_a_planned_stop_does_not_wait_for_a_long_scoring():
@@ -100,7 +100,7 @@ def test_a_planned_stop_does_not_wait_for_a_long_scoring():
     leader = world.tier.generation.leader
     leader.evaluator.scoring, leader.evaluator.advance = leader.measures.record, nothing
     world.tier.restart(members(world)[1], 1000)
-    assert (len(members(run(world, 120))), world.tier.rollbacks) == (3, 0)
+    assert (len(members(run(world, 120))), world.tier.failures) == (3, 0)
 
 
 def test_a_planned_stop_does_not_wait_for_a_save_that_cannot_come():

@@ -92,7 +92,7 @@ def test_a_crash_on_a_disk_that_hangs_loses_no_line_of_saved_work(lab):
     lab.write_notes(offices=4, notes=6)
     job = lab.job("local.servers=4", "train.epochs=10000", "train.max_seconds=120")
     summary = lab.run(job, entry="test_system_disks:with_a_crash_while_the_leaders_disk_hangs")
-    assert (summary.ending, summary.rollbacks) == ("stopped", 1)
+    assert (summary.ending, lab.failures(summary)) == ("stopped", 1)
     report = audit_folder(lab.out)
     assert (report.violations, report.has_gaps) == ([], False)
     for kept in lab.out.glob(f"nodes/*/{OTHERS_NAME}"):
@@ -104,7 +104,7 @@ def test_a_disk_that_hangs_stops_neither_training_nor_saving(lab):
     lab.write_notes(offices=2, notes=6)
     job = lab.job("local.servers=4", "train.epochs=10000", "train.max_seconds=120")
     summary = lab.run(job, entry="test_system_disks:with_a_leaders_disk_that_hangs")
-    assert (summary.ending, summary.rollbacks) == ("stopped", 0)
+    assert (summary.ending, lab.failures(summary)) == ("stopped", 0)
     assert {line["generation"] for line in lab.events("server-*", "resume")} == {1}
     assert {line["source"] for line in lab.events("server-*", "repair")} <= {"upkeep"}
     assert audit_folder(lab.out).violations == []

@@ -32,7 +32,7 @@ def test_a_job_saves_every_micro_batch_and_learns(lab, kind):
     bound = job.train.max_staleness or summary.chosen["train.max_staleness"]  # from timings
     assert 0 < summary.max_age_applied <= bound <= 32
     assert summary.loss_after < summary.loss_before - 0.3
-    assert summary.rollbacks == 0
+    assert lab.failures(summary) == 0
     assert any((lab.out / "model").glob("*.safetensors"))
 
 

@@ -76,7 +76,7 @@ def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab, monkeypatch)
     entry = "altered_nodes:with_known_gradients_outlasting_faults"
     summary = lab.complete(job, FaultPlan(fault=faults), entry)
     assert faults_suffered(lab)["begin"] == len(faults)
-    assert summary.rollbacks >= 2
+    assert lab.failures(summary) >= 2
     assert lab.events("server-*", "replay")
     due, client, server = times_counted(lab, job)
     assert due.sum() == summary.saved
@@ -87,7 +87,7 @@ def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab, monkeypatch)
 def test_no_half_is_lost_when_the_office_that_came_first_restarts(lab):
     lab.write_notes(offices=3, notes=30)
     job = lab.job(*COUNTABLE, "local.servers=1", "train.epochs=2", "clients.gather_seconds=0")
-    assert not lab.complete(job, entry="altered_nodes:with_a_head_start_and_a_crash").rollbacks
+    assert not lab.failures(lab.complete(job, entry="altered_nodes:with_a_head_start_and_a_crash"))
     assert (lab.out / "nodes/client-0" / KILLED_AT).exists()
     due, client, server = times_counted(lab, job)
     torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
@@ -110,14 +110,14 @@ def test_one_of_two_followers_that_are_cut_apart_sits_out_until_their_link_heals
     summary = lab.complete(job, entry="altered_nodes:with_followers_cut_apart")
     sizes = {line["generation"]: len(line["members"]) for line in lab.events("server-*", "resume")}
     assert sizes == {1: 2, 2: 3}
-    assert summary.rollbacks == 0
+    assert lab.failures(summary) == 0
 
 
 def test_a_slow_leader_hands_over_and_sits_out_with_nothing_undone(lab):
     lab.write_notes(offices=4, notes=10)
     job = lab.job(*LINKS, "local.servers=2", "train.epochs=1000", "train.max_seconds=120")
     summary = lab.run(job, entry="altered_nodes:with_a_slow_first_leader")
-    assert (summary.ending, summary.rollbacks) == ("stopped", 0)
+    assert (summary.ending, lab.failures(summary)) == ("stopped", 0)
     members = {line["generation"]: line["members"] for line in lab.events("server-*", "resume")}
     assert members == {1: members[1], 2: members[1][1:]}
     assert audit_folder(lab.out).violations == []
@@ -137,5 +137,5 @@ def test_a_seeded_plan_of_faults_with_etcd_costs_no_promise(lab):
     job = lab.job(*LINKS, "local.servers=3", "local.registry=etcd")
     summary = lab.complete(job, faults, "altered_nodes:outlasting_faults")
     assert faults_suffered(lab)["begin"] >= 5
-    assert summary.rollbacks > 0
+    assert lab.failures(summary) > 0
     assert summary.loss_after < summary.loss_before - 1

@@ -19,7 +19,7 @@ def test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_kille
     job = lab.job(*COUNTABLE, "local.servers=3", "train.batch=4", "train.max_lag=2")
     summary = lab.complete(job, entry="lenders:start_with_failing_lenders")
     assert all((lab.out / fault).exists() for fault in FAULTS.values())
-    assert summary.rollbacks == 1  # the death's
+    assert lab.failures(summary) == 1  # the death's
     assert len(lent(lab)) >= 10
     due, client, server = times_counted(lab, job)
     torch.testing.assert_close(server, due, rtol=0, atol=1e-4)

@@ -43,7 +43,7 @@ def test_sigterm_and_revoke_undo_nothing(lab):
     slow = ["local.rtt_ms=300", "train.window=1", "checkpoint.every_seconds=1000"]
     job = lab.job(*COUNTABLE, *slow, "local.servers=5", "local.sites=2")
     summary = lab.run(job, entry="test_system_membership:with_planned_stops")
-    assert (summary.ending, summary.rollbacks) == ("stopped", 0)
+    assert (summary.ending, lab.failures(summary)) == ("stopped", 0)
     assert len(Cluster.open(lab.out / "cluster").roster.read().servers) == 4
     assert len(lab.events("server-*", "apply")) == summary.saved > 0
     assert audit_folder(lab.out).violations == []

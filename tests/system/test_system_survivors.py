@@ -22,15 +22,11 @@ def complete_through(lab, job, deaths, entry):
     assert all((lab.out / each).exists() for each in deaths)
     assert summary.rollbacks == 0
     assert not audit_folder(lab.out).has_gaps
-    for commit in salvages(lab):
+    for commit in lab.salvages():
         shares = lab.events("server-*", "share")
         last = max(x["merges"] for x in shares if x["generation"] == commit["generation"])
         assert commit["merges"] >= last - 1
     return summary
-
-
-def salvages(lab):
-    return [line for line in lab.events("server-*", "commit") if line.get("salvaged")]
 
 
 def assert_each_counts_once(lab, job):
@@ -56,7 +52,7 @@ def test_each_micro_batch_counts_once_though_a_survivor_dies_too(lab, deaths, en
     lab.write_notes(offices=3, notes=10)
     job = lab.job(*COUNTABLE, NO_CUTS, "local.servers=5", "train.batch=4", "train.max_lag=2")
     complete_through(lab, job, deaths, entry)
-    assert len(salvages(lab)) == 1
+    assert len(lab.salvages()) == 1
     assert_each_counts_once(lab, job)
     for kept in lab.out.glob(f"nodes/*/{OTHERS_NAME}"):
         kept.unlink()
@@ -71,5 +67,5 @@ def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
     summary = complete_through(
         lab, lab.job(*CUTS, NO_CUTS, *keys), [mortals.IN_MERGE], "mortals:start"
     )
-    assert [each["checkpoint"] for each in salvages(lab)] == [1]
+    assert [each["checkpoint"] for each in lab.salvages()] == [1]
     assert summary.loss_after < summary.loss_before - 0.1

@@ -68,6 +68,13 @@ class Lab:
         assert report.counts["saved"] == summary.saved > 0
         return summary
 
+    def salvages(self):
+        return [line for line in self.events("server-*", "commit") if line.get("salvaged")]
+
+    def failures(self, summary):
+        """Counts the generations that ended with unsaved work, whether or not some was salvaged."""
+        return summary.rollbacks + len(self.salvages())
+
     def events(self, nodes, event):
         folders = sorted(self.out.glob(f"nodes/{nodes}"))
         return [line for each in folders for line in read_events(each) if line["event"] == event]

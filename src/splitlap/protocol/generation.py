@@ -51,7 +51,7 @@ ENDED_REST_SECONDS = 1.0
 ABSTAIN_SECONDS = 2 * LEASE_SECONDS  # so that another server takes the lease
 HEAD_START_SECONDS = 1.0
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
-LAST_GATHER_SECONDS = 0.2  # likewise, if one is missing after a failure: that one has died
+LAST_GATHER_SECONDS = 0.35  # likewise, if only one is missing after a failure: it has died
 COLD_GATHER_SECONDS = 20.0
 SALVAGE_SECONDS, SALVAGE_PREPARATIONS = 5.0, 3  # for its copies: the sum of the two
 STEER_SECONDS = 1.0
@@ -432,7 +432,8 @@ class Failover(Core):
         awaited = set(self.view.servers) - excused - self.lineup.linked
         outnumbered = 2 * (1 + len(self.lineup.linked)) < self.view.alive
         until = min(self._gather_until, self._warm_until)
-        if self._has_failed and len(awaited) == 1 and not outnumbered:
+        missing = (awaited | {*self._gone} & {*self.view.servers}) - self._together
+        if self._has_failed and len(missing) == 1 and not outnumbered:
             until = min(until, self._warm_until - WARM_GATHER_SECONDS + LAST_GATHER_SECONDS)
         if (awaited or outnumbered) and self.now < until:
             return

@@ -71,7 +71,9 @@ def _churn(seed: int, rng: Random) -> Result:
         at = rng.uniform(4, 10)
         faults += [Fault("pause_server", at, 12, target) for target in (0, 1)]
         faults.append(Fault("crash_server", at + 12, 5, 2))
-    scenario = Scenario(job, offices, rng.choice([4, 6]), tuple(faults), tier_delay=0.005, seed=seed)
+    scenario = Scenario(
+        job, offices, rng.choice([4, 6]), tuple(faults), tier_delay=0.005, seed=seed
+    )
     world = World(replace(scenario, ledger_delay=rng.choice([0, 0, 0.5])))
     run_for(world, CHURN_SECONDS)
     return end(world)

@@ -50,7 +50,7 @@ def _harmless(seed: int, rng: Random) -> Result:
             tier.lose_registry(rng.choice(followers), seconds)
         run_for(world, seconds + 5)
         await_all(world)
-        require(not tier.rollbacks, "cost", "the {} undid work", kind)
+        require(not tier.failures, "cost", "the {} undid work", kind)
     return end(world)
 
 

@@ -63,6 +63,11 @@ class Tier:
         self._patience = hangs * self.scenario.job.clients.patience_seconds
         self.process.after(1, self._check_times)
 
+    @property
+    def failures(self) -> int:
+        """The generations that have ended with unsaved work, whether or not some was salvaged."""
+        return self.rollbacks + self.referee.counts["salvage"]
+
     def view(self) -> View:
         commit = self.registry.commit
         return View(

@@ -174,6 +174,8 @@ class Leader(Core):
                 self.batching.closing.discard(server)
                 if merged := self._merge_ledger.closed(server, message):
                     self._broadcast(merged)
+            case t.Claim(link=link) if self.finished:
+                self.emit(ToShard(server, t.Deny(link, "the generation is over", for_good=False)))
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
