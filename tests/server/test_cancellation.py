@@ -15,7 +15,7 @@ def test_a_server_that_holds_an_office_does_not_miss_a_cancellation_as_the_wait_
 
         watch = SimpleNamespace(commit=SimpleNamespace(final=None), seen_at=math.inf)
         node = SimpleNamespace(tier=SimpleNamespace(member=None, wait=wait), watch=watch)
-        channel = SimpleNamespace(close=lambda reason: None)
+        channel = SimpleNamespace(closed=True)
         task = asyncio.create_task(Node._await_generation(node, channel, False))
         await asyncio.wait([task])
         return task.cancelled()

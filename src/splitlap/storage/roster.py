@@ -133,15 +133,14 @@ class _Mirror:
     Those must begin with the newest one that it has, or else the registry may have been restored.
     """
 
-    def __init__(self, registry: Registry) -> None:
-        self._registry = registry
+    def __init__(self) -> None:
         self._last: tuple[dict[str, Member], str, Entry] = {}, "", Entry(b"", 0)
 
-    def read(self) -> dict[str, Member]:
+    def read(self, registry: Registry) -> dict[str, Member]:
         members, key, newest = self._last
-        entries = self._registry.scan("roster/", newest.revision)
+        entries = registry.scan("roster/", newest.revision)
         if key and entries.get(key) != newest:
-            members, entries = {}, self._registry.scan("roster/")
+            members, entries = {}, registry.scan("roster/")
         entries.pop(_CHANGES, None)
         members = members | {(each := _decode(x.value)).name: each for x in entries.values()}
         key = max(entries, key=lambda key: entries[key].revision, default="")
@@ -157,7 +156,7 @@ class Roster:
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
-        self._stored = _Mirror(registry)
+        self._stored = _Mirror()
         self._known: dict[str, Member] = {}
         self._doubted: set[str] = set()
         self._learning = threading.Lock()
@@ -172,7 +171,7 @@ class Roster:
         marker = self._registry.get(_CHANGES)
         seen, seen_at, view = self._scanned
         if marker != seen or time.monotonic() - seen_at > _RESCAN_SECONDS:
-            stored = self._stored.read()
+            stored = self._stored.read(self._registry)
             news = (each for each in stored.values() if each != self._known.get(each.name))
             view = RosterView(self._learn(news))
             if forgotten := [m for m in view.members.values() if m != stored.get(m.name)]:
