@@ -16,6 +16,7 @@ turn whose anchors may not have held, so that doubt lasts until the other shift 
 """
 
 from collections.abc import Collection, Mapping
+from functools import cached_property
 from math import ceil
 
 from msgspec import Struct
@@ -29,7 +30,7 @@ MOST_UNANCHORED = 1 / 8  # of the absent shift's text, so that a large tier can 
 MENDING = 1.5  # times the steps that a shift had when the other trained without its anchors
 
 
-class Shifts(Struct, frozen=True):
+class Shifts(Struct, frozen=True, dict=True):
     """What a checkpoint records of them."""
 
     of: dict[str, int] = {}  # by office
@@ -41,12 +42,12 @@ class Shifts(Struct, frozen=True):
     mended_at: dict[int, int] = {}  # by shift that went unanchored: the steps that it must reach
     parted: dict[str, int] = {}  # by rule 5, with the steps that each had saved
 
-    @property
+    @cached_property
     def at_work(self) -> int | None:
         """None while there is only one."""
         return self.current if self.current or any(self.of.values()) else None
 
-    @property
+    @cached_property
     def are_two(self) -> bool:
         return len(set(self.of.values())) == 2
 

@@ -24,7 +24,7 @@ LEAST_GAP_FOR_EACH_SECOND_TAKEN = 4  # even if that leaves the job fewer points
 BASE_AWAITED_SECONDS = 5  # by the first checkpoint
 MOST_TRIES = 3  # for an office's score that no later evaluation could make up for
 RETURN_SECONDS, LAST_RETURN_SECONDS = 15, 60  # for offices that have lost their connection
-KEEP_SECONDS = 3  # of an evaluation, that a crash may cost
+KEEP_SWEEPS = 3  # of an evaluation, that a crash may cost
 EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
 
@@ -187,7 +187,8 @@ class Evaluator:
 
     def owing_nothing(self) -> set[str]:
         """Who has scored the newest checkpoint, and all that it must be compared with."""
-        scored = self._gathered(self.measures.record)
+        if not (scored := self._gathered(self.measures.record)).scores:
+            return set()
         return set(scored.scores).difference(*self.history.lacking(scored, self._voters()).values())
 
     def _gathered(self, record: Record) -> Candidate:
@@ -342,7 +343,7 @@ class Evaluator:
         else:
             self.history = self.history.with_gathered(record.trained, part.scores)
         can_go_on = record.trained in (0, self.measures.record.trained)  # in another generation
-        if can_go_on and now - self._kept_at >= KEEP_SECONDS:
+        if can_go_on and now - self._kept_at >= KEEP_SWEEPS * self.measures.sweep_seconds:
             self._kept_at = now
             self.core.emit(KeepScores())
 
