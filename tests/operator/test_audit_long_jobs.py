@@ -4,6 +4,7 @@ import random
 import tracemalloc
 
 import msgspec
+import pytest
 
 from splitlap.job import Job, Model, Train
 from splitlap.lab.simulator.scenario import draw
@@ -123,3 +124,13 @@ def test_lines_that_another_server_kept_do_not_return_once_their_part_is_deleted
     own.mkdir()
     (own / "events.7.jsonl").write_bytes(msgspec.json.encode(cuts[1]) + b"\n")
     assert list(read_together({"own": own, "other": other})["own"]) == cuts[1:]
+
+
+@pytest.mark.parametrize(("cut_at", "broken"), [(2, set()), (3, {"once"})])
+def test_the_ledger_of_a_cut_is_not_taken_for_that_of_a_salvage_with_its_number(cut_at, broken):
+    log, record = steady_job(2, trips=3)
+    ledger = dict(
+        event="ledger", generation=1, checkpoint=1, restore=0, members=["server"], bound=9
+    )
+    ledger |= dict(cut_at=cut_at, sets={"office": [[0, 2], [0, 2]]})
+    assert audit_events({"server": [*log, ledger]}, JOB, [record]).broken - {"saved"} == broken

@@ -32,7 +32,7 @@ class LogHeads:
             "ledger",
             begin.generation,
             checkpoint=record.number,
-            version=record.version,
+            cut_at=record.version,
             restore=begin.restore,
             members=list(begin.members),
             bound=begin.job.train.bound,

@@ -193,7 +193,7 @@ class LogReader:
                 self._note_cut(generation, event["checkpoint"])
             case "ledger":
                 sets = {name: (_edges(a), _edges(b)) for name, (a, b) in event["sets"].items()}
-                stated = event.get("version"), sets
+                stated = event.get("cut_at"), sets
                 evidence.spool.put("ledger", generation, event["checkpoint"], stated)
                 restated = {"members": list(event["members"]), "bound": int(event["bound"])}
                 evidence.generations[generation].restated = restated
