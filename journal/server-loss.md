@@ -91,9 +91,48 @@ tests. A salvage before the first checkpoint lost the base model's score. Carrie
 before the starting checkpoint was scored. Mending the first raised the real runs' repeated trips from
 14, 15 and 14 to the figures above.
 
-## Recommendation
+## The first recommendation
 
 **Roll back.** Carrying on wins `churn` by 7 points, and rolling back is at the edge of that target. But
 at a loss a day it spares 0.04%, and pays with twice the tier's traffic on every step and a second way to
 make a checkpoint. The larger costs are shared by both designs: the drain when a server returns, and uneven
 placement afterwards. Work on those first ([return.md](return.md)). Carry on only where servers vanish every few minutes.
+
+## Carrying on after all: the salvage
+
+The recommendation above did not last. With eight servers and a kill every 30 s, goodput was 0.2 to 0.25, and nine tenths of the undone trips were on healthy servers.
+Its main objection, twice the traffic at each step, was for the optimizer's moments. Those need not be kept.
+
+### What losing the moments costs
+
+`benchmarks/studies/lost_moments.py`: pythia-14m, rank 16, 256 versions of 8 × 128 tokens, a merge every 2, and offices 1 to 3 versions late. At each death **all** of both blocks' moments go back to the last cut, with no momentum.
+Figures are shares of the gain with no death: 0.2062 and 0.2095 nats for SOAP at 2e-3, and 0.1955 for Adam at 1e-3.
+
+| deaths | SOAP, seeds 1 and 2 | Adam |
+|---|---|---|
+| Three, each 24 versions after a cut | 99.9%, 99.7% | 99.2% |
+| Three, with no cut after version 16 | 99.0%, 99.0% | 98.7% |
+| One, before the first cut | 99.3%, 98.7% | 98.9% |
+| Three, with no cut at all | 98.0%, 98.5% | 97.7% |
+| Twenty, each 8 versions after a cut | 98.8%, 97.5% | 95.9% |
+
+Rolling back would have done two thirds of the last row's work twice. Survivors could keep their own shares, and lose only the dead server's. But a step changes those in place, so each would need a copy
+at every merge, and the shares would have to cross the network. With the checkpoint's moments, each survivor builds the same files from its own memory.
+
+### The choices
+
+- **Only merges are kept, and not every version.** A trip whose office's half has not been merged is sent again anyway, so its server half spares nothing. And a merge is exactly what a cut would have written:
+  the two halves, the layers that servers run for shallow offices, lent gradients and the block's id all need no rule of their own.
+- **The leader carries the ledger, and not the exchange.** It already knows on which side of a close an office's release lies, and no step waits for it.
+- **Sums that wait are gathered at each merge.** The ledger counts them already. Dropping the entries of a merge that was too small would be exact, but A's sum waits for far longer.
+- **One merge in memory, and not two.** Survivors are rarely more than one merge apart, and three are needed for the copies, so two of them agree. The others download it.
+- **Log lines travel, and not a summary.** A summary made from the ledger would have the audit check the ledger against itself. The lines join a log only where they overlap it, or they would hide an old disk's gap.
+- **It may come before the first checkpoint.** The first design lost the base model's score there. Now a merge is kept only if the leader could have cut it, and finished scores go to the registry at once.
+- **One swap commits it and opens the generation,** so the record has no state in between.
+
+### Traps
+
+- A salvage takes the number of any cut that was open. A late `Stored` for a salvage that was given up would have counted as a copy of the next checkpoint. The audit would have read the cut's logged ledger,
+  and `recover` would have chosen between the two by their digests.
+- Every test that a planned stop or an outage "undoes nothing" counted rollbacks, and so passed when the work was salvaged instead. One mutation went unnoticed. They now count both.
+- A new leader waited a second for the dead server. Waiting less if just one is missing first shut out a healthy server, when the dead one was already known and so not counted.

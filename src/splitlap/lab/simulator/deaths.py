@@ -43,7 +43,8 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     faults = (Fault("lose_connection", 1),)  # with none, no work could be sent again
     world = World(Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed))
     tier = world.tier
-    run_for(world, 1)
+    while not world.referee.counts["apply"]:  # for 5 s more, the first score forbids a salvage
+        run_for(world, 1)
     for server in rng.sample(tier.servers, 2):
         await_all(world)
         run_for(world, rng.uniform(12, 30))
