@@ -53,7 +53,7 @@ UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
 LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md
-MOST_SHORTENING = 2  # of the servers' steps for a lag. Twice that where their block is one layer
+LAG_HEADROOM = 2  # the longest lag over that mean. Twice this where the server block is one layer
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
@@ -199,9 +199,13 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
+    noise = _noise((job.train.batch or 1) * trip_tokens(job))
+    return float(RATE * _calm(job) / longer ** (1 / 3) / sqrt(higher) / noise)
+
+
+def _calm(job: Job) -> float:
     tokens = min((job.train.batch or 1) * trip_tokens(job), LARGEST_BATCH_TOKENS)
-    calmer = max(1, tokens / CALM_TOKENS) ** CALM_POWER
-    return float(RATE * calmer / longer ** (1 / 3) / sqrt(higher) / _noise(tokens))
+    return float(max(1, tokens / CALM_TOKENS) ** CALM_POWER)
 
 
 def _max_lag(job: Job, facts: Facts) -> int:
@@ -211,7 +215,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
     A lone server waits for no other.
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
-    borne = MOST_SHORTENING * (1 + _depth(job, facts)) * _harmless_lag(job)
+    borne = LAG_HEADROOM * (1 + _depth(job, facts)) * _harmless_lag(job)
     lag = int(min(STALENESS, borne, _versions(job, facts) / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
 
@@ -222,8 +226,12 @@ def _harmless_lag(job: Job) -> float:
 
 
 def share_for_lag(job: Job, lag: float) -> float:
-    """Shortens SOAP's step on gradients with this mean lag, so that it does not overshoot."""
-    return 1 / max(1, lag / _harmless_lag(job)) if job.train.optimizer == "soap" else 1
+    """Shortens SOAP's step on gradients with this mean lag, so that it does not overshoot.
+
+    A large batch overshoots sooner, since less noise shortens its steps.
+    """
+    excess = lag * _calm(job) / _harmless_lag(job)
+    return 1 / max(1, excess) if job.train.optimizer == "soap" else 1
 
 
 def share_of_rate(tokens: float, fullest: float) -> float:

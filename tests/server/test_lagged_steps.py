@@ -38,6 +38,11 @@ def test_the_rate_times_the_tiers_mean_lag_stays_within_its_bound(lags, share):
     assert step_length(lags, "sgd") == step_length((0, 0), "sgd")
 
 
+def test_that_bound_is_lower_for_a_large_batch():
+    job = Job(Model("unused"), train=Train(learning_rate=1.25e-3, optimizer="soap", batch=128))
+    assert [server_step(job, 0, 2**16, 1, lag).rate for lag in (0, 1)] == [1.25e-3, 6.25e-4]
+
+
 def steady_steps(max_lag, lag):
     """Returns their lengths over the rate, in a large batch whose gradient keeps its sign."""
     job = Job(Model("unused"), train=Train(learning_rate=1e-3, optimizer="soap", max_lag=max_lag))
