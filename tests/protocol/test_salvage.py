@@ -1,0 +1,173 @@
+"""Survivors keep their work: quick seeds, what rolls back, and each rule broken in turn."""
+
+import pytest
+from msgspec.structs import replace
+from test_failover import members, run, times, world_of
+
+from splitlap.lab.simulator.deaths import simulate_deaths
+from splitlap.lab.simulator.referee import Violation
+from splitlap.operator.audit import audit_events
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol import generation, salvage
+from splitlap.protocol.generation import Failover
+from splitlap.protocol.leader.merge_ledger import MergeLedger
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.lifecycle.state import Reference
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.replication import Replication
+from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.shifts import Shifts
+from splitlap.protocol.tier_messages import Merged
+
+
+def a_ledger_is_taken_before_its_step(self, merged, real=Unsaved.told):
+    self._accounts.update(merged.accounts)
+    real(self, merged)
+
+
+def weights_are_taken_before_their_ledger(self, tensors, real=Unsaved.stepped):
+    real(self, tensors)
+    self.tensors = tensors
+
+
+def any_generation_is_offered(self, origin, *more, real=Unsaved.record):
+    return real(self, self.origin, *more)
+
+
+def a_release_counts_after_the_close(self, server, accounts):
+    if self._closing:
+        self._closing.accounts.update(accounts)
+
+
+def a_release_is_overlooked(self, merged, accounts, real=MergeLedger.close):
+    self._told = {name: accounts[name] for name in self._told}
+    real(self, merged, accounts)
+
+
+def one_copy_will_do(self, real=Failover._salvage):
+    if self.replication.holders:
+        self._open(tuple(self.replication.holders))
+    else:
+        real(self)
+
+
+MUTATIONS = {
+    "nothing is kept": (generation, "choose", lambda offers: None, "rolled back"),
+    "an early ledger": (Unsaved, "told", a_ledger_is_taken_before_its_step, "is wrong about"),
+    "early weights": (Unsaved, "stepped", weights_are_taken_before_their_ledger, "is wrong about"),
+    "any generation": (Unsaved, "record", any_generation_is_offered, "saved"),
+    "a late release": (MergeLedger, "note", a_release_counts_after_the_close, "is wrong about"),
+    "no release": (MergeLedger, "close", a_release_is_overlooked, "is wrong about"),
+    "one copy": (Failover, "_salvage", one_copy_will_do, "copies"),
+}
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_deaths_break_no_promise_and_cost_at_most_a_merge(first):
+    for seed in range(first, first + 10):
+        result = simulate_deaths(seed)
+        records = [each.record for each in result.referee.committed.values()]
+        assert not audit_events(result.events, result.referee.scenario.job, records).violations
+
+
+@pytest.mark.parametrize("mutation", MUTATIONS)
+def test_the_simulator_notices(mutation, monkeypatch):
+    *change, evidence = MUTATIONS[mutation]
+    monkeypatch.setattr(*change)
+
+    def violation(seed):
+        try:
+            simulate_deaths(seed)
+        except Violation as error:
+            return str(error)
+        return ""
+
+    assert any(evidence in violation(seed) for seed in [0, *range(1, 2000, 4)])
+
+
+def offer(version, digest="a", servers=4):
+    return f.Offer(version, digest, Reference(1, 1, "0" * 64), servers)
+
+
+@pytest.mark.parametrize(
+    ("offers", "version"),
+    [
+        ([offer(8), offer(8), offer(6), offer(6)], 8),
+        ([offer(8), offer(6), offer(6)], 6),
+        ([offer(8), offer(6), None], None),
+        ([offer(8, servers=1)], 8),
+        ([offer(8), offer(8), offer(8, "b")], None),
+        ([offer(8), offer(8, "b"), offer(6), offer(6)], None),
+        ([offer(8), offer(8), f.Veto()], None),
+    ],
+)
+def test_the_newest_merge_that_two_agree_on_is_kept_unless_any_has_a_doubt(offers, version):
+    chosen = salvage.choose(offers)
+    assert (chosen and chosen.version) == version
+
+
+@pytest.mark.parametrize(("servers", "rollbacks"), [(3, 1), (4, 0)])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_too_few_survivors_for_three_copies_roll_back_at_once(servers, rollbacks, rank):
+    world = run(world_of(servers), 20)
+    world.tier.crash(members(world)[rank], 100)
+    assert times(run(world, 30), "resume", generation=2)[-1] < 22
+    assert world.tier.rollbacks == rollbacks
+
+
+@pytest.mark.parametrize(("fault", "seconds"), [("fill_disk", 2), ("busy_disk", 8)])
+def test_survivors_whose_disks_fail_roll_back_and_train_on(fault, seconds):
+    world = run(world_of(4), 20)
+    getattr(world.tier, fault)(members(world)[2], 100)
+    world.tier.crash(members(world)[1], 100)
+    assert times(run(world, 40), "resume", generation=2)[-1] < 20 + seconds
+    assert world.tier.rollbacks == 1
+
+
+def test_a_late_copy_of_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_number():
+    rules = run(world_of(4), 4).tier.generation.host.rules
+    rules.replication = Replication()
+    rules.replicate(7, 4)
+    asked = [each.server for each in rules.poll(4) if isinstance(each, f.AskToStore)]
+    rules.heard(asked[0], f.Stored(7, is_salvage=True), 4)
+    rules.heard(asked[1], f.Stored(7), 4)
+    assert rules.replication.holders == asked[1:2]
+
+
+def merge(number, lines=b"", **fields):
+    taught = Account("", 9, Ranges.below(number), Ranges.below(number))
+    merged = Merged(number, number, 0, 0, False, True, 0, None, {"a": taught, "b": taught})
+    return replace(merged, lines={"server": lines}, **fields)
+
+
+def record_after(*events):
+    unsaved = Unsaved((1,), 4)
+    for merged in events:
+        if merged == "committed":
+            unsaved.committed()
+        else:
+            unsaved.told(merged), unsaved.stepped(None)
+    return unsaved.record((1,), Record(), 1)
+
+
+def test_no_merge_is_offered_that_the_leader_could_not_have_cut():
+    assert record_after(merge(1)) and not record_after(merge(1), merge(2, may_save=False))
+
+
+def test_a_ruin_that_the_leader_has_seen_is_not_salvaged():
+    leader = run(world_of(4), 20).tier.generation.leader
+    assert leader._merged(False).may_save
+    leader.evaluator.loss_rose = True
+    assert not leader._merged(False).may_save
+
+
+def test_a_salvage_of_two_shifts_is_in_doubt_until_its_balance():
+    shifts = Shifts({"a": 0, "b": 1})
+    record = record_after(merge(1, shifts=(shifts, shifts)), merge(2))
+    assert record.shifts == shifts and record.history.is_in_doubt(1)
+
+
+def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():
+    flood = merge(2, bytes(salvage.MOST_LINE_BYTES + 1))
+    assert not record_after(merge(1, is_cut=True), flood, "committed", merge(3))
+    assert record_after(merge(1), flood, merge(3, is_cut=True), "committed", merge(4))
