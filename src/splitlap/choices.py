@@ -16,6 +16,7 @@ _LABELS = {
     "train.schedule": "schedule",
     "train.batch": "batch",
     "train.window": "window",
+    "train.max_lag": "lag",
     "wire.bits": "bits",
     "train.merge_every": "versions a merge",
     "train.text": "text",

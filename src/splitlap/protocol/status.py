@@ -14,7 +14,10 @@ Ending = Literal["complete", "incomplete", "limit", "stopped", "diverged", "fail
 Step = Literal["model", "check", "text", "layers"]  # of getting ready to train
 LAST_ENDINGS = ("complete", "incomplete", "limit")  # after the others, offices await a resume
 # "data plan" is only in the status files of release 0.1.0.
-Stage = Literal["client compute", "upload", "download", "round trips", "servers", "data plan"]
+Stage = Literal[
+    "client compute", "upload", "download", "round trips", "servers", "versions", "room for graphs",
+    "exchange between servers", "data plan",
+]  # fmt: skip
 
 
 class ClientLoad(Struct, frozen=True):

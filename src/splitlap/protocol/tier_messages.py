@@ -11,6 +11,7 @@ from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ClientLoad, ServerLoad
+from splitlap.protocol.waits import Waits
 
 Sketch = tuple[float, ...]  # a few channels of a trip's mean output, if the job has a limit
 
@@ -105,6 +106,7 @@ class Report(Message, frozen=True):
     load: ServerLoad
     clients: dict[str, ClientLoad]  # those with work left
     sketches: dict[str, list[Sketch]] = field(default_factory=dict)  # of their trips since the last
+    waits: Waits = field(default_factory=dict)
 
 
 # From the leader.

@@ -22,6 +22,15 @@ ADVICE: dict[Stage, str] = {
     "download": "Offices wait for their downlinks. Fewer wire.bits, or faster links, would help.",
     "round trips": "Offices wait for answers. Use async mode, or a larger train.window.",
     "servers": "Offices wait for the servers. Add servers, cores or a GPU.",
+    "versions": (
+        "Servers have work, but wait for each batch's last micro-batches. Use async mode, or a "
+        "larger train.max_lag or train.batch."
+    ),
+    "room for graphs": "Servers lack memory to keep their forward passes. Raise server.memory_mib.",
+    "exchange between servers": (
+        "Servers wait while they exchange and apply each step. Give them faster links to each "
+        "other, or use a larger train.batch."
+    ),
     "data plan": "Small offices are paced so that their text lasts. The largest sets the length.",
 }
 

@@ -35,6 +35,7 @@ from splitlap.protocol.shard.effects import (
     ToClient,
 )
 from splitlap.protocol.shard.feed import Feed
+from splitlap.protocol.shard.lane_waits import lane_waits
 from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.shard.scoring import Scoring
@@ -42,6 +43,7 @@ from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session, Tri
 from splitlap.protocol.shard.tallying import Tallying
 from splitlap.protocol.shard.trips import Trips
 from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.waits import LaneClock
 
 SLOW_LINK_BYTES_A_SECOND = 100_000
 SLOWEST_LINK_BYTES_A_SECOND = 4_000
@@ -90,6 +92,7 @@ class Shard(Core):
         self._merging: deque[tuple[int, bool]] = deque()  # each one's version, and whether a cut
         self._claims: dict[int, m.Hello] = {}
         self._free_slots = 0
+        self._lane_clock = LaneClock()
         self._has_just_scored = False
         self._swept_at = 0.0
         self._trained = 0, 0.0  # the results so far, and when the last was seen
@@ -362,7 +365,8 @@ class Shard(Core):
         working = [each for each in self.sessions.values() if not each.is_down_to_reserve]
         sketches = {each.client: self._sketches[each.client] for each in working}
         self._sketches.clear()
-        return t.Report(load, {each.client: each.load for each in working}, sketches)
+        loads = {each.client: each.load for each in working}
+        return t.Report(load, loads, sketches, self._lane_clock.recent())
 
     def _sweep(self) -> None:
         now = self._swept_at = self.now
@@ -436,6 +440,11 @@ class Shard(Core):
             self._has_just_scored = isinstance(task, HeldOutPass)
             self.emit(task)
         self._borrow(bool(graphs))
+        is_stepping = outdated or pipeline.version > pipeline.weights_version
+        exchanges, spare = is_stepping and len(self.addresses) > 1, self._spare_bytes()
+        lacks_slots = bool(slots_wanted or (outdated and waiting))
+        waits = lane_waits(self.trips, self.running, spare, lacks_slots, exchanges)
+        self._lane_clock.note(waits, now)
         tally_at = self.tallying.next_at(len(expiring), bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
