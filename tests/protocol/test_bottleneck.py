@@ -37,3 +37,21 @@ def test_idle_servers_are_not_blamed_for_an_office_that_may_use_them_all():
     loads = {"a": ClientLoad(0.05, trip_seconds=1)}
     leader.from_shard("s", Report(ServerLoad(busy_share=0.5), loads), 1)
     assert overview(leader, 0, 0).bottleneck == "round trips"
+
+
+@pytest.mark.parametrize(
+    ("busy", "waits", "trip_seconds", "stage"),
+    [
+        (0.5, {"versions": 0.4, "offices": 0.1}, 1, "versions"),
+        (0.5, {"versions": 0.1, "exchange between servers": 0.3}, 1, "exchange between servers"),
+        (0.5, {"room for graphs": 0.5}, 1, "room for graphs"),
+        (0.5, {"versions": 0.5}, 0.06, "client compute"),
+        (1, {"repeats": 0.2}, 1, "room for graphs"),
+        (1, {"versions": 0.2}, 1, "servers"),  # the other lanes have the idle ones' cores
+    ],
+)
+def test_lanes_that_wait_with_work_in_hand_are_named(busy, waits, trip_seconds, stage):
+    leader = Leader(Job(Model("any")), 1, Record(accounts={"a": Account("", 100)}), 1, ["s"], "", 0)
+    loads = {"a": ClientLoad(0.05, trip_seconds=trip_seconds)}
+    leader.from_shard("s", Report(ServerLoad(busy_share=busy), loads, waits=waits), 1)
+    assert overview(leader, 0, 0).bottleneck == stage

@@ -15,10 +15,11 @@ from splitlap.cli.common import add_job_arguments, positive_count
 from splitlap.client.hours import Hours
 from splitlap.job import load_job
 from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
-from splitlap.operator.monitoring.words import duration
+from splitlap.operator.monitoring.words import ADVICE, duration
 from splitlap.text import printable
 
 OFFICES_SHOWN = 12
+AT_AN_OFFICE = ("client compute", "upload", "download", "round trips")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,16 +54,27 @@ def run(arguments: argparse.Namespace) -> int:
     lockstep, overlapped = (each.tokens_per_second for each in plan.forecasts)
     if lockstep:
         console.print(f"Overlap is {overlapped / lockstep:.1f} times as fast as lockstep.")
+    console.print(f"When overlapped: {ADVICE[plan.forecasts[1].bottleneck]}")
     if plan.pseudonym_seconds:
         console.print(
             f"The largest office needs about {duration(plan.pseudonym_seconds)} for its "
             "pseudonyms. It trains meanwhile, or can do that ahead with `splitlap prepare`."
         )
     console.print(
-        f"Measured on this machine, with cores for a server: {plan.server_cores} "
-        f"({job.local.device}), and for an office: {plan.office_cores}. Each office is taken to "
-        f"have a box of its own, and to be on {'in those hours' if arguments.hours else 'all day'}."
+        f"Measured on this machine, with cores for a server: {plan.timed_server_cores} "
+        f"({job.local.device}), and for an office: {plan.timed_office_cores}. Each office is taken "
+        "to have a box of its own, and to be on "
+        f"{'in those hours' if arguments.hours else 'all day'}."
     )
+    for node, wanted, timed in (
+        ("A server", plan.server_cores, plan.timed_server_cores),
+        ("An office", plan.office_cores, plan.timed_office_cores),
+    ):
+        if wanted > timed:
+            console.print(
+                f"{node}'s times are scaled from {timed} to {wanted} cores, as if its pace "
+                "followed its cores. That is the best case."
+            )
     return 0
 
 
@@ -86,7 +98,7 @@ def _modes(plan: Plan) -> Table:
 
 
 def _figures(plan: Plan, forecast: Forecast) -> dict[str, str]:
-    office = "" if forecast.bottleneck == "servers" else f" at {printable(forecast.slowest_office)}"
+    office = f" at {printable(forecast.slowest_office)}" * (forecast.bottleneck in AT_AN_OFFICE)
     traffic = sum(each.bytes_up + each.bytes_down for each in forecast.offices)
     figures = {"Training time": duration(forecast.seconds)}
     if forecast.calendar_seconds:

@@ -21,6 +21,7 @@ from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
 from splitlap.lab.plan.model import Depth, Model, Office, Share
+from splitlap.lab.plan.scaling import Cores
 from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import base_folder
@@ -34,6 +35,7 @@ from splitlap.protocol.leader.evaluator import (
     POINTS_A_JOB,
 )
 from splitlap.protocol.status import Stage
+from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
 from splitlap.recipe import resolve
 from splitlap.records.earlier_jobs import inherit_all
 from splitlap.records.pseudonyms.options import KEEP_NAMES
@@ -47,7 +49,6 @@ from splitlap.wire.probe import bytes_carried
 
 MODELLED_TRIPS = 10_000  # a longer job is modelled in miniature
 MODELLED_TRIPS_AN_OFFICE = 25
-SATURATED = 0.75
 COMMIT_SECONDS = 0.05  # the syncs and the registry
 DEADLINES = (1 / 2, 1 / 4, 1 / 10)  # of the whole job's time
 NEARLY_ALL = 0.9  # of its text: a limit paces the small offices, which then just miss their end
@@ -105,6 +106,8 @@ class Forecast(Struct):
 class Plan(Struct):
     server_cores: int
     office_cores: int
+    timed_server_cores: int  # with fewer than those above, the times are scaled
+    timed_office_cores: int
     pseudonym_seconds: float  # at the largest office, unless it has prepared ahead
     forecasts: list[Forecast]
 
@@ -115,12 +118,13 @@ def plan_job(
     """`tokens` stands in for the data: one epoch of all the offices together."""
     if tokens is None and job.local.data is None:
         raise UserError("the job names no data. Set local.data, or give its size with --tokens.")
-    cores = plan_cores(job.local, usable_cores())
-    if office_cores is not None and office_cores > len(usable_cores()):
-        raise UserError(f"--office-cores is above this machine's {len(usable_cores())}. Lower it.")
+    here, wanted = usable_cores(), job.local.server_cores
+    cores = plan_cores(replace(job.local, server_cores=wanted and min(wanted, len(here))), here)
     if job.local.device != "cpu":
         require_gpu()
-    bench = Bench(job.local.device, cores.servers[0])  # it forks, so it comes before any thread
+        wanted = None  # a GPU's pace does not follow the cores
+    of_server = Cores(wanted or len(cores.servers[0]), len(cores.servers[0]))
+    bench = Bench(job.local.device, cores.servers[0], of_server)  # it forks, so before any thread
     model = base_folder(job := with_start(job))
     check_job(model, job)
     base = Base(model, job)
@@ -129,16 +133,17 @@ def plan_job(
     if job.local.shaper == "none":
         links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
     office_cores = office_cores or cores.client_threads(len(holdings))
+    of_office = Cores(office_cores, min(office_cores, len(here)))
     office, server = Speed(), Speed()
     if has_choice(job, base.width, len(base.layers)):
-        office, server = bench.speeds(model, job, office_cores)
+        office, server = bench.speeds(model, job, of_office)
     profiles = [_profile(name, holdings[name], links[name], office) for name in holdings]
     facts = gathered_facts(base, job, profiles, len(profiles), [server], job.local.servers)
     jobs = [resolve(choose_cut(each, facts), facts) for each in _both_modes(job)]
     forecasts = []
     for each in jobs:
         timed, depths = _depths(each, holdings, office)
-        timing = bench.time(model, timed, office_cores)
+        timing = bench.time(model, timed, of_office)
         forecasts.append(forecast(each, timing, holdings, links, depths))
     if hours:
         now = time.time()
@@ -149,7 +154,9 @@ def plan_job(
     size = job.train.micro_batch * job.train.length * job.local.pseudonymise
     largest = size * max(each.micro_batches for each in holdings.values())
     finding_names = largest / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
-    return Plan(len(cores.servers[0]), office_cores, finding_names, forecasts)
+    return Plan(
+        of_server.wanted, office_cores, of_server.timed, of_office.timed, finding_names, forecasts
+    )
 
 
 def forecast(
@@ -165,9 +172,12 @@ def forecast(
     stages = _stages(model, offices[slowest])
     lanes, lasted = machines.costs.lanes * job.local.servers, model.clock.now
     busy = model.lane_seconds / (lasted * lanes)
-    tier_busy = busy + model.stepping_seconds / lasted
     office_busy = offices[slowest].done * max(stages.values()) / lasted
-    by_servers = tier_busy > min(SATURATED, office_busy)
+    waits = {wait: seconds / lasted for wait, seconds in model.waits.items()}
+    tier_busy = busy + waits.get("exchange between servers", 0)
+    bottleneck = "servers" if busy > office_busy else max(stages, key=stages.__getitem__)
+    if busy > BUSY_SERVERS or office_busy < max(busy, IDLE_OFFICE):
+        bottleneck = tier_bottleneck(busy > BUSY_SERVERS, [waits]) or bottleneck
 
     seconds = model.seconds + (scale - 1) * lasted
     scorings = min(_checkpoints(job, timing, model, scale), _scorings(job, timing, model, seconds))
@@ -208,7 +218,7 @@ def forecast(
         share=min(1, sum(trained) / sum(whole)),
         offices_cut_short=_cut_short(trained, whole),
         tokens_per_second=sum(trained) / seconds,
-        bottleneck="servers" if by_servers else max(stages, key=stages.__getitem__),
+        bottleneck=bottleneck,
         slowest_office=slowest,
         server_busy_share=busy,
         client_seconds=sum(machines.client),

@@ -3,6 +3,7 @@
 It has no faults, checkpoints or held-out scoring, and each office stays with its first server.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from statistics import fmean
@@ -27,6 +28,7 @@ from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Outcome, Pass
 from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.waits import Wait
 from splitlap.server.poller import TICK_SECONDS
 
 NEVER = 10**9
@@ -64,6 +66,7 @@ class Machines:
     merge: float = 0  # what a merge adds to a version's close
     news_a_block: int = 8  # the whole client block is as long as this many merges' news
     news_share: float = 1  # of a contribution's bytes. A is in every one, but in few merges' news
+    alone: float = 1  # how many times as quick a pass is while the other lanes are idle
 
     @property
     def pace(self) -> float:
@@ -96,7 +99,8 @@ class Model(Process):
         patient = Clients(gather_seconds=NEVER, patience_seconds=NEVER)
         self.job = job = replace(job, clients=patient, checkpoint=Checkpoint(every_versions=NEVER))
         self.machines, self.done = machines, 0
-        self.lane_seconds = self.stepping_seconds = 0.0
+        self.lane_seconds = 0.0  # as long as the passes take while every lane is busy
+        self.waits: defaultdict[Wait, float] = defaultdict(float)  # seconds of the whole tier
         names = [f"server-{number}" for number in range(job.local.servers)]
         self.leader = Leader(job, 1, Record(), 1, names, "", 0)
         self.poller = Poller(self, TURN_SECONDS, self._poll)
@@ -136,7 +140,6 @@ class Model(Process):
     def step(self, server: "Server", step: s.Step) -> None:
         self._stepping[server.name], merge = step, step.close.merge
         if len(self._stepping) == len(self.servers):
-            self.stepping_seconds += self.machines.step + merge * self.machines.merge
             steps, self._stepping = self._stepping, {}
             for name, server in self.servers.items():
                 if step.close.settles:
@@ -163,6 +166,9 @@ class Server:
         self.shard.set_pace(self.machines.pace)
         self.poller = Poller(model, TURN_SECONDS, self._poll)
         self._ends: dict[int, float] = {}  # of the passes under way
+        self._passes: dict[int, tuple[Pass | GuestPass, list[Outcome]]] = {}
+        self._graph_bytes = 0  # of the last, by which a worker judges whether the next has room
+        self._speed = 1.0  # of each, with the idle lanes' cores
         self.lent: dict[int, Pass] = {}  # by the loan's number
         self._sending_until = 0.0  # to the other servers
         self._lane_seconds = 0.0  # that it has yet to report
@@ -218,6 +224,7 @@ class Server:
                 case s.Step():
                     if len(self._ends) == self.machines.costs.lanes:  # no core is free for it
                         self._ends = {k: v + self.machines.step_work for k, v in self._ends.items()}
+                        self._await_first_end()
                     model.step(self, effect)
         return self.shard.wake_at or model.next_tick
 
@@ -226,7 +233,10 @@ class Server:
         busy = min(1, self._lane_seconds / lanes / seconds)
         self._lane_seconds -= busy * lanes * seconds
         load = ServerLoad(busy_share=busy, seconds_per_micro_batch=self.model.machines.pace)
-        self.model.after(self.delay, self.model.from_shard, self.name, self.shard.report(load))
+        report = self.shard.report(load)
+        for wait, share in report.waits.items():
+            self.model.waits[wait] += share * seconds / len(self.model.servers)
+        self.model.after(self.delay, self.model.from_shard, self.name, report)
         self.model.after(gap, self._report, gap)
 
     def _carry(self, size: int) -> float:
@@ -243,8 +253,8 @@ class Server:
         machines, count, outcome = self.machines, len(work.trips), Outcome(PAYLOAD)
         depth = fmean(self.model.depths[trip.session.client].server for trip in work.trips)
         graph_bytes = round(depth * machines.graph_bytes)
-        if work.kind == "forward" and 0 < graph_bytes < task.spare_bytes:
-            seconds = machines.graph_trip[0]
+        if work.kind == "forward" and graph_bytes and self._graph_bytes < task.spare_bytes:
+            seconds, self._graph_bytes = machines.graph_trip[0], graph_bytes
             outcome = Outcome(PAYLOAD, graph=PAYLOAD, graph_bytes=graph_bytes)
         elif work.kind == "forward":
             seconds = machines.forward.of(count)
@@ -254,17 +264,30 @@ class Server:
             seconds = machines.backward.of(count)
         self.model.lane_seconds += depth * seconds
         self._lane_seconds += depth * seconds
-        self._ends[id(task)] = self.model.clock.now + depth * seconds
-        self._finish(task, [outcome] * count)
+        self._ends[id(task)] = self.model.clock.now + depth * seconds / self._speed
+        self._passes[id(task)] = task, [outcome] * count
+        self._share_cores()
+
+    def _share_cores(self) -> None:
+        """Moves the end of each pass under way, since one more or one fewer now has the cores."""
+        if self._ends:
+            now, before, machines = self.model.clock.now, self._speed, self.machines
+            self._speed = min(machines.alone, machines.costs.lanes / len(self._ends))
+            self._ends = {k: now + (v - now) * before / self._speed for k, v in self._ends.items()}
+            self._await_first_end()
+
+    def _await_first_end(self) -> None:
+        self.model.at(min(self._ends.values()), self._end_first, self._ends)
+
+    def _end_first(self, ends: dict[int, float]) -> None:
+        if ends is self._ends:  # or they have moved since
+            self._finish(*self._passes.pop(min(ends, key=ends.__getitem__)))
 
     def _finish(self, task: Pass | GuestPass, outcomes: list[Outcome]) -> None:
-        now = self.model.clock.now
-        if now < self._ends[id(task)]:
-            self.model.at(self._ends[id(task)], self._finish, task, outcomes)
-            return
         del self._ends[id(task)]
+        self._share_cores()
         if isinstance(task, Pass):
-            self.shard.pass_finished(task, outcomes, now)
+            self.shard.pass_finished(task, outcomes, self.model.clock.now)
         else:
             gradient = PAYLOAD if task.loan.kind == "backward" else None
             self.shard.guest_finished(task, outcomes, gradient)

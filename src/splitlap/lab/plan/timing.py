@@ -17,16 +17,17 @@ from torch import Tensor
 from splitlap.client.trial import try_block, usual_seconds
 from splitlap.job import Job
 from splitlap.lab.plan.model import Machines, PassTime
+from splitlap.lab.plan.scaling import Cores, scaled_server, scaled_speed
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
 from splitlap.learning.speed import made_up_tokens, measure_server, measure_speed
-from splitlap.learning.threads import use_cores
+from splitlap.learning.threads import trim_heap, use_cores
 from splitlap.profiles import Speed
 from splitlap.recipe import trip_tokens
 from splitlap.server.collective import Collective
-from splitlap.server.lanes import Lanes, count_lanes
+from splitlap.server.lanes import NARROW_VALUES, Lanes, count_lanes
 from splitlap.server.replica import Replica, exchanged_dtype
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.wire.codec import output_kind
@@ -50,27 +51,30 @@ class Timing:
 
 
 class Bench:
-    def __init__(self, device: str, server_cores: list[int]) -> None:
-        self._device, self._cores = device, server_cores
+    def __init__(self, device: str, server_cores: list[int], server: Cores) -> None:
+        """Times a server on those cores, and scales its times to as many as are wanted."""
+        self._device, self._cores, self._server = device, server_cores, server
         with _pinned(server_cores):
             self._lanes = Lanes(device, len(server_cores))
 
-    def speeds(self, model: Path, job: Job, office_cores: int) -> tuple[Speed, Speed]:
+    def speeds(self, model: Path, job: Job, office_cores: Cores) -> tuple[Speed, Speed]:
         """An office's and a server's, as each reports it before a job's first step."""
-        use_cores(office_cores)
+        use_cores(office_cores.timed)
         office = replace(measure_speed(model, job), box=None)  # each will have its own
+        office = scaled_speed(office, office_cores.gain)
         if self._device != "cpu":
             return office, Speed()
         with _pinned(self._cores):
             use_cores(len(self._cores))
             values = trip_tokens(job) * describe(model, job).width
-            lanes = count_lanes(model, values, len(self._cores))
+            lanes = count_lanes(model, values, self._server.wanted)
             server = measure_server(model, job, len(self._cores))
-            return office, replace(server, lanes=lanes, box=None)
+            return office, replace(scaled_speed(server, self._server.gain), lanes=lanes, box=None)
 
-    def time(self, model: Path, job: Job, office_cores: int) -> Timing:
+    def time(self, model: Path, job: Job, office_cores: Cores) -> Timing:
         """`job` is resolved."""
-        use_cores(office_cores)
+        job = replace(job, train=replace(job.train, window=1))  # more would only take memory
+        use_cores(office_cores.timed)
         client_weights, weights = initial_weights(model, job)
         block = ClientBlock(model, job)
         tokens = made_up_tokens(job, block)
@@ -80,16 +84,18 @@ class Bench:
         codec, mask = sizes.codec, np.packbits(np.ones(tokens.shape, bool)).tobytes()
         item = Item(codec.encode(1, activation)[0], b"", codec.encode(3, gradient)[0], mask)
         use_cores(1)
+        trim_heap()
         with _pinned(self._cores):
-            passes, graph_bytes, graph_trip = asyncio.run(
+            passes, graph_bytes, graph_trip, alone = asyncio.run(
                 self._passes(model, job, sizes, item, weights.to(self._device))
             )
+        trim_heap()
         step_work, step_wire = self._step(job, describe(model, job).server, shared_width=None)
         learnt = Learnt(block.layout, job).layout
         merge = sum(self._step(job, learnt, shared_width=block.width))
         news = torch.full((learnt.size,), 1e-3)
         merge += usual_seconds(lambda: codec.encode_news(news, 2 * news))
-        use_cores(office_cores)
+        use_cores(office_cores.timed)
         draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
         trial = try_block(block, job, draft)
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
@@ -99,7 +105,7 @@ class Bench:
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
             costs,
-            tuple(each + OFFICE_HANDLING_SECONDS for each in office),
+            tuple(each / office_cores.gain + OFFICE_HANDLING_SECONDS for each in office),
             *passes,
             graph_bytes,
             graph_trip,
@@ -109,13 +115,17 @@ class Bench:
             merge,
             round(block_bytes / costs.contribution_bytes / news_share),
             news_share,
+            alone=alone,
         )
+        if self._server.gain > 1:
+            lanes = count_lanes(model, sizes.values, self._server.wanted)
+            machines = scaled_server(machines, self._server.gain, lanes)
         checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
         return Timing(machines, block_bytes, sizes.held_out_codec.size(1), checkpoint_bytes)
 
     async def _passes(
         self, model: Path, job: Job, sizes: Sizes, item: Item, weights: Tensor
-    ) -> tuple[tuple[PassTime, PassTime], int, tuple[float, float]]:
+    ) -> tuple[tuple[PassTime, PassTime], int, tuple[float, float], float]:
         await self._lanes.load(model, job, sizes)
         count = min(sizes.pass_size, LARGEST_TIMED_PASS)
         small, _ = await self._trip([item], weights, 0)
@@ -133,12 +143,16 @@ class Bench:
         kept, graph_bytes = small, 0
         if sizes.keeps_graphs:
             kept, graph_bytes = await self._trip([item], weights, sys.maxsize)
-        return (passes[0], passes[1]), graph_bytes, (kept[0] + there, kept[1] + back)
+        alone = 1.0
+        if self._lanes.count > 1 and sizes.values > NARROW_VALUES:  # those lanes share their cores
+            lone, _ = await self._trip([item], weights, sizes.keeps_graphs * sys.maxsize, lanes=1)
+            alone = max(1, sum(kept) / sum(lone))
+        return (passes[0], passes[1]), graph_bytes, (kept[0] + there, kept[1] + back), alone
 
     async def _trip(
-        self, items: list[Item], weights: Tensor, spare: int
+        self, items: list[Item], weights: Tensor, spare: int, lanes: int | None = None
     ) -> tuple[list[float], int]:
-        """The seconds of each kind of pass while every lane is busy, and a kept graph's bytes."""
+        """Times each kind of pass on that many lanes, or all. Also returns a graph's bytes."""
 
         async def one_trip() -> tuple[list[float], int]:
             newer, times = weights.clone(), [time.perf_counter()]
@@ -158,9 +172,9 @@ class Bench:
                 timings.append((await one_trip())[0])
             return timings
 
-        lanes = range(self._lanes.count)
-        (_, graph_bytes), *_ = await asyncio.gather(*(one_trip() for _ in lanes))  # to warm up
-        timings = await asyncio.gather(*(keep_busy() for _ in lanes))
+        busy = range(lanes or self._lanes.count)
+        (_, graph_bytes), *_ = await asyncio.gather(*(one_trip() for _ in busy))  # to warm up
+        timings = await asyncio.gather(*(keep_busy() for _ in busy))
         return np.concatenate(timings).mean(0).tolist(), graph_bytes
 
     def _step(self, job: Job, layout: Layout, shared_width: int | None) -> tuple[float, float]:

@@ -14,11 +14,10 @@ from splitlap.protocol.status import (
     Stage,
     Status,
 )
+from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
 from splitlap.text import duration
 
-BUSY_SERVERS = 0.85
 NAMES_SHOWN = 5
-IDLE_OFFICE = 0.5  # the share of its time in its longest stage
 
 
 def overview(leader: Leader, tokens_per_second: float, progress_per_second: float) -> Status:
@@ -312,13 +311,17 @@ def _bottleneck(leader: Leader, loads: dict[str, ClientLoad]) -> Stage | None:
     }
     if not stages:
         return None
-    if median(report.load.busy_share for report in reports) > BUSY_SERVERS:
-        return "servers"
+    is_busy = median(report.load.busy_share for report in reports) > BUSY_SERVERS
+    in_tier = tier_bottleneck(is_busy, [report.waits for report in reports])
+    if is_busy:
+        return in_tier
     offices = list(stages)
     if not train.has_limit:  # the job ends with the one that needs longest
         offices = [max(stages, key=lambda c: leader.measures.share_of(c) * max(stages[c].values()))]
     seconds, stage = max((median(stages[c][x] for c in offices), x) for x in stages[offices[0]])
     is_idle = seconds < IDLE_OFFICE * median(loads[client].trip_seconds for client in offices)
+    if is_idle and in_tier:
+        return in_tier
     reaches = (leader.broker.reach.get(leader.directory.owners.get(x, ""), 1) for x in offices)
     if is_idle and leader.batching.max_lag and min(reaches) > 1:
         return "round trips"  # every lane is open to it and none waits, so its window is too small

@@ -18,10 +18,12 @@ class Graphs:
     def __init__(self, pipeline: Pipeline, budget: Budget, workload: Workload) -> None:
         self.pipeline, self.budget, self.workload = pipeline, budget, workload
         self.bytes_each = self.held_bytes = 0
+        self.offered_bytes = 0  # of the last graph, even if it found no room
         self._closed_at = float("-inf")
         self._version_seconds = float("inf")
 
     def keep(self, trip: Trip, outcome: Outcome, version: int) -> None:
+        self.offered_bytes = outcome.graph_bytes or self.offered_bytes
         is_usable = outcome.graph is not None and self.pipeline.can_use(version)
         if is_usable and self.budget.reserve(outcome.graph_bytes):
             trip.weights_at = version
