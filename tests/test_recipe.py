@@ -135,9 +135,25 @@ def test_slower_links_merge_less_often():
     assert slow.train.merge_every > quick.train.merge_every == 1
 
 
-def test_lockstep_gets_the_same_recipe_and_one_trip_in_flight():
+def test_a_lockstep_window_is_the_largest_offices_share_of_a_batch_within_its_memory():
+    def window(*settings, **facts):
+        return resolved("train.mode=sync", *settings, **facts).train.most_in_flight
+
+    assert window() == 8  # 5.8% of 128
+    assert window("train.batch=8") == 1
+    assert window("train.batch=8", offices=1) == 8
+    assert window("train.batch=8", "train.max_seconds=60", offices=4) == 2
+    assert window("clients.memory_mib=512", offices=1) < window(offices=1) < 128
+
+
+def test_a_lockstep_window_leaves_k_alone_and_a_begun_job_keeps_its_own():
+    assert resolved("train.mode=sync", offices=1).train.max_staleness == 10
+    begun = resolved("train.mode=sync", "train.window=1")
+    assert continued(begun, make_job("train.mode=sync")).train.most_in_flight == 1
+
+
+def test_lockstep_gets_the_same_recipe():
     ours, theirs = resolved(), resolved("train.mode=sync")
-    assert theirs.train.most_in_flight == 1
     assert (theirs.model, theirs.wire, theirs.rate) == (ours.model, ours.wire, ours.rate)
 
 

@@ -285,5 +285,5 @@ class Pace:
         fitting = int(room / max(1, graph))
         if cut == 1:  # there is no other choice
             fitting = MOST_WINDOW
-        asked = job.train.window or (1 if job.train.mode == "sync" else 0)
+        asked = job.train.window or 0
         return 0 if fitting < max(1, asked) else asked or min(fitting, largest_window(job))

@@ -4,7 +4,8 @@ They trade against each other, so each is derived from those before it:
 
 1. Tensor 2 gets fewer bits where links are the limit, since a refresh cancels its error.
 2. The window keeps the largest office's link full at those bits, and K makes room for it. In a
-   short job it is shorter, so that the offices' text stays mixed.
+   short job it is shorter, so that the offices' text stays mixed. In lockstep it is that office's
+   share of a batch, which then travels at once.
 3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
    learns less, so it never grows for the sake of the offices or the servers.
 4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
@@ -32,6 +33,7 @@ EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers all
 WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
 LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
 WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
+LOCKSTEP_SLACK = 0.4  # so that a share is rounded up, unless it is only just over a whole number
 FLIGHT_SHARE = 0.008  # of a job's trips that may be in flight, if only the offices' layers learn
 FEWEST_TURNS = 16  # windows in the largest office's text
 OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
@@ -132,14 +134,15 @@ def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
 
 
 def _window(job: Job, facts: Facts) -> int:
-    if not job.train.bound:
-        return 1
     largest = _largest(facts)
+    graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
+    fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
+    if not job.train.bound:
+        share = (job.train.batch or _batch(job, facts)) / _active_offices(job, facts)
+        return max(1, min(round(share + LOCKSTEP_SLACK), fitting, largest_window(job)))
     pace = _active_offices(job, facts) / min(_tier_rate(job, facts), _offices_rate(job, facts))
     headroom = WINDOW_HEADROOM + BURST_HEADROOM * _resent(job, facts, largest)
     needed = headroom * _trip_seconds(job, facts, largest) / pace
-    graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
-    fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
     window = min(max(LEAST_WINDOW, ceil(needed)), fitting, largest_window(job))
     trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
     # A window often arrives in one piece, and versions in a row then chase one office's answers.
@@ -153,13 +156,15 @@ def _window(job: Job, facts: Facts) -> int:
 
 def largest_window(job: Job) -> int:
     """Returns the most that K has room for. K grows only if a refresh mends old gradients."""
+    if job.train.mode == "sync":  # all of an office's trips are in one version
+        return job.train.batch or MOST_WINDOW
     may_grow = job.train.max_staleness is None and job.train.refreshes
     bound = MOST_STALENESS if may_grow else job.train.bound
     return min(ceil(bound / OVERTAKEN) + 1, MOST_WINDOW)
 
 
 def _max_staleness(job: Job, facts: Facts) -> int:
-    window = job.train.window or 1
+    window = (job.train.bound and job.train.window) or 1
     return min(MOST_STALENESS, max(STALENESS, ceil(OVERTAKEN * (window - 1))))
 
 

@@ -10,6 +10,7 @@ import pytest
 from splitlap.cli.main import main
 from splitlap.client.introduction import LEAST_TIMED_BYTES
 from splitlap.job import Job, Model, with_settings
+from splitlap.lab.cores import usable_cores
 from splitlap.lab.network.links import LinkSettings
 from splitlap.lab.plan import forecasts, timing
 from splitlap.lab.plan.forecasts import Holding, forecast
@@ -140,7 +141,7 @@ def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     assert main([*words, "--tokens=1e9", "--set=local.clients=20", "--hours=Sun", "--json"]) == 0
     plan = json.loads(capsys.readouterr().out)
     lockstep, overlapped = plan["forecasts"]
-    assert lockstep["chosen"]["train.window"] == 1 < overlapped["chosen"]["train.window"]
+    assert 1 < lockstep["chosen"]["train.window"] < lockstep["chosen"]["train.batch"]
     largest = max(office["tokens"] for office in lockstep["offices"])
     assert plan["pseudonym_seconds"] == pytest.approx(largest / 850, rel=0.02)
     assert lockstep["tokens"] == pytest.approx(1e9, rel=0.01)
@@ -162,3 +163,74 @@ def test_a_small_jobs_traffic_has_what_an_office_sends_to_time_its_link():
     )
     assert far.bytes_up - near.bytes_up == pytest.approx(LEAST_TIMED_BYTES, rel=0.01)
     assert far.bytes_down - near.bytes_down == pytest.approx(LEAST_TIMED_BYTES, rel=0.01)
+
+
+GRAPH_BYTES = 400 * 2**20
+LARGE = replace(
+    INSTANT,
+    costs=replace(INSTANT.costs, lanes=4),
+    forward=PassTime(0, 1.6),
+    backward=PassTime(0, 4),
+    graph_bytes=GRAPH_BYTES,
+    graph_trip=(1.8, 2.2),
+    step=0.1,
+)
+
+
+@pytest.mark.parametrize(
+    ("settings", "step", "stage", "cure"),
+    [
+        (["train.max_lag=0", "train.batch=8"], 0.1, "versions", "train.max_lag=3"),
+        (["train.mode=sync", "train.batch=8"], 0.1, "versions", "train.batch=64"),
+        (
+            ["server.memory_mib=900", "train.max_lag=0"],
+            0.1,
+            "room for graphs",
+            "server.memory_mib=4096",
+        ),
+        (["server.memory_mib=500"], 0.1, "room for graphs", "server.memory_mib=4096"),
+        ([], 16, "exchange between servers", "train.batch=96"),
+        ([], 0.1, "servers", "local.servers=6"),
+    ],
+)
+def test_the_named_bottleneck_is_one_whose_cure_helps(settings, step, stage, cure):
+    keys = "local.servers=4", "train.batch=32", "train.max_lag=2", *settings
+    inputs = {"machines": replace(LARGE, step=step), "work": (25,) * 24}
+    before, after = expect(*keys, **inputs), expect(*keys, cure, **inputs)
+    assert before.bottleneck == stage
+    assert after.seconds < 0.85 * before.seconds
+
+
+def test_steps_that_run_beside_the_passes_do_not_make_the_servers_look_full():
+    machines = replace(LARGE, client=(1, 1, 1), step=4)
+    keys = "local.servers=4", "train.batch=8", "train.max_lag=4"
+    assert expect(*keys, machines=machines, work=(100,) * 4).bottleneck == "client compute"
+
+
+def test_a_pass_that_is_alone_has_the_idle_lanes_cores():
+    keys = "train.mode=sync", "train.batch=1", "local.servers=1"
+    shared = expect(*keys, machines=replace(LARGE, alone=2, step=0), work=(100,))
+    assert shared.seconds == pytest.approx(100 * (4 / 2 + 0.4), rel=0.03)
+
+
+def test_the_command_scales_to_more_cores_than_it_has(tmp_path, capsys, monkeypatch):
+    write_builtin_model(small_model := tmp_path / "model", layers=2, width=32)
+    monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 300)
+    monkeypatch.setattr(forecasts, "usable_cores", lambda: usable_cores()[:1])
+    monkeypatch.setattr(timing, "TIMING_SECONDS", 0.1)
+    monkeypatch.setattr(time, "perf_counter", itertools.count(step=0.005).__next__)
+    (tmp_path / "job.toml").write_text(f'[model]\nname = "{small_model}"\n')
+    timed = []
+    monkeypatch.setattr(
+        forecasts, "forecast", lambda *x: timed.append(x[1].machines) or forecast(*x)
+    )
+    words = ["plan", str(tmp_path / "job.toml"), "--tokens=1e6", "--set=wire.bits=[4,4,4,4]"]
+    assert main([*words, "--set=local.server_cores=1", "--office-cores=1"]) == 0
+    assert "scaled" not in capsys.readouterr().out
+    assert main([*words, "--set=local.server_cores=4", "--office-cores=2"]) == 0
+    said = " ".join(capsys.readouterr().out.split())
+    assert "A server's times are scaled from 1 to 4 cores" in said
+    assert "An office's times are scaled from 1 to 2 cores" in said
+    assert "Lag 0 0" in said
+    assert (timed[3].costs.lanes, timed[3].pace) == (4, pytest.approx(timed[1].pace / 4))
+    assert sum(timed[3].client) < 0.7 * sum(timed[1].client)
