@@ -38,6 +38,7 @@ from splitlap.protocol.leader.evaluator import (
 )
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
+from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
 from splitlap.protocol.ledger import Account, Record, oldest_before_merge
 from splitlap.protocol.messages import Message
@@ -303,6 +304,12 @@ class Leader(Core):
         self._offer_lanes(self.broker.review(self.now), {})
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
+        is_draining = self._request == "stopped" and self.batching.total("open_trips")
+        if is_draining and not self.evaluator.moved:
+            moves = spread_for_scoring(self.placement, self.directory, self.measures, self.now)
+            self.evaluator.moved.update(moves)
+            for client, server in moves.items():
+                self.emit(ToShard(self.directory.owners[client], t.Move(client, server, False)))
 
     def _offer_lanes(self, borrowers: Collection[str], grants: dict[str, int]) -> None:
         for server in borrowers:

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from math import log
+from math import inf, log
 
 from msgspec.structs import replace
 
@@ -24,6 +24,7 @@ LEAST_GAP_FOR_EACH_SECOND_TAKEN = 4  # even if that leaves the job fewer points
 BASE_AWAITED_SECONDS = 5  # by the first checkpoint
 MOST_TRIES = 3  # for an office's score that no later evaluation could make up for
 RETURN_SECONDS, LAST_RETURN_SECONDS = 15, 60  # for offices that have lost their connection
+ARRIVAL_SECONDS = 5  # for a moved office. If it takes longer, it scores in a round of its own
 KEEP_SECONDS = 3  # of an evaluation, that a crash may cost
 EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
@@ -53,6 +54,7 @@ class Evaluator:
         self._left_at: dict[str, float] = {}
         self._led_since = measures.now
         self.is_stopping = False
+        self.moved: set[str] = set()  # to other servers for a stop, which must not cost their votes
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
         self._scorecards: dict[int, Scorecards] = {}
@@ -145,6 +147,9 @@ class Evaluator:
 
     def score_last(self, newest: Record, now: float) -> bool:
         """Like `score`. First, those who missed the start score the weights before training."""
+        on_their_way = (self._left_at.get(x, -inf) for x in self.moved - self._present())
+        if now - max(on_their_way, default=-inf) < ARRIVAL_SECONDS:
+            return True
         unscored = self._present() - self._scored_base() | self._untested()
         unscored -= self._caught_up
         has_use = newest.trained or self.history.began_untrained
@@ -267,6 +272,8 @@ class Evaluator:
             if too_few and self._may_return(
                 self.directory.accounts.keys() - self._mute() - done, now
             ):
+                return
+            if self._may_return(self.moved - done, now):
                 return
         if not self._scores_kept(record, now):
             self._conclude(record, now)

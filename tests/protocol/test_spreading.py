@@ -1,0 +1,65 @@
+"""A stop spreads the offices over the servers before it scores them."""
+
+from random import Random
+
+import pytest
+
+from splitlap.job import Train
+from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from splitlap.lab.simulator.world import World
+from splitlap.protocol.leader import spreading
+from splitlap.protocol.leader.evaluator import RETURN_SECONDS
+from splitlap.protocol.leader.spreading import even_out
+
+STOP_AT, SMALL = 150, 24
+
+
+def stop(*faults):
+    """Returns the seconds that it took, and the offices that scored the last checkpoint."""
+    sizes = [2400, *[100] * SMALL]
+    offices = tuple(OfficeSpec(f"client-{n}", size, 8, rtt=0.2) for n, size in enumerate(sizes))
+    job = make_job(Train(sequence_length=TOKENS, batch=8), budget_trips=1000)
+    world = World(Scenario(job, offices, faults=faults, server_compute=0.12))
+    world.tier.process.after(STOP_AT, world.tier.stop_for_good)
+    while world.tier.final is None:
+        world.clock.step()
+    scorers = {each.name for each in world.tier.final.clients if each.loss_after is not None}
+    return world.clock.now - STOP_AT, scorers
+
+
+def test_a_stop_is_quicker_and_loses_no_score(monkeypatch):
+    seconds, scorers = stop()
+    monkeypatch.setattr(spreading, "even_out", lambda *_: {})
+    unspread, as_before = stop()
+    assert scorers == as_before and len(scorers) == 1 + SMALL
+    assert seconds < 0.8 * unspread
+
+
+def test_the_verdict_waits_for_an_office_that_is_late_at_its_new_server():
+    _, scorers = stop(Fault("crash", STOP_AT + 7, seconds=12, target=9))
+    assert len(scorers) == 1 + SMALL
+
+
+def test_an_office_that_vanishes_on_its_way_does_not_hold_the_stop_for_ever():
+    seconds, scorers = stop(Fault("vanish", STOP_AT + 1.5, target=9))
+    assert len(scorers) == SMALL
+    assert seconds < stop()[0] + RETURN_SECONDS
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_moves_shorten_the_longest_scoring_by_enough_or_are_not_made(seed):
+    rng = Random(seed)
+    paces = {f"server-{n}": rng.uniform(0.1, 1) for n in range(rng.randint(1, 6))}
+    homes = {f"office-{n}": rng.choice(list(paces)) for n in range(rng.randint(0, 200))}
+    costs = {office: rng.uniform(0.3, 1.5) for office in homes}
+
+    def longest(places):
+        return max(
+            pace * sum(costs[x] for x in places if places[x] == s) for s, pace in paces.items()
+        )
+
+    moves = even_out({s: {x: costs[x] for x in homes if homes[x] == s} for s in paces}, paces)
+    even = sum(costs.values()) / sum(1 / pace for pace in paces.values())
+    slack = 0 if moves else spreading.LEAST_SAVED_SECONDS
+    assert longest(homes | moves) <= even + 1.5 + slack
+    assert not moves or longest(homes | moves) <= longest(homes) - spreading.LEAST_SAVED_SECONDS
