@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from benchmarks.bench import LOCKSTEP, Bench
+from benchmarks.bench import Bench
 from benchmarks.corpora import use_random_weights_if_asked
 from benchmarks.quality import hold_out, scored_run
 from benchmarks.results import Measure
@@ -24,7 +24,7 @@ def measure(bench: Bench) -> Iterator[Measure]:
     bench.use(hold_out(bench))
     use_random_weights_if_asked(bench)
     batch = f"train.batch={TRIPS_A_SERVER * bench.job.local.servers}"
-    arms = {"async": (batch,), "derived": (), "lockstep": (batch, *LOCKSTEP)}
+    arms = {"async": (batch,), "derived": (), "lockstep": (batch, "train.mode=sync")}
     for name, settings in arms.items():
         if run := bench.arm(name, _run, *settings, optional=name != "async"):
             yield from slice_measures(name, run)

@@ -7,7 +7,7 @@ Names are kept, so the days leave out the offices' preparation.
 
 from collections.abc import Iterator
 
-from benchmarks.bench import LOCKSTEP, Bench, Figures
+from benchmarks.bench import Bench, Figures
 from benchmarks.corpora import equal_data
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import endure, train
@@ -31,7 +31,7 @@ def measure(bench: Bench) -> Iterator[Measure]:
     death = Fault(kind="kill", target=f"server-{local.servers - 1}", at=seconds / 2 + 1)
     runs = {
         "async": bench.arm("async", train),
-        "lockstep": bench.arm("lockstep", train, *LOCKSTEP),
+        "lockstep": bench.arm("lockstep", train, "train.mode=sync"),
         "death": bench.arm("death", endure, faults=FaultPlan(fault=(death,))),
         "one-layer": bench.arm("one-layer", train, "model.client_layers=1", optional=True),
         "auto": bench.arm("auto", train, "model.client_layers=auto", optional=True),

@@ -38,12 +38,14 @@ def with_choices(job: Job, chosen: Choices) -> Job:
     return filled(job, {key: value for key, value in chosen.items() if key in DERIVED})
 
 
-def in_words(chosen: Choices) -> dict[str, str]:
+def in_words(chosen: Choices, mode: str) -> dict[str, str]:
     words = {
         label: "/".join(map(str, value)) if isinstance(value, tuple) else str(value)
         for key, label in _LABELS.items()
         if (value := chosen.get(key)) is not None
     }
+    if mode == "sync" and "lag" in words:  # the job keeps its own for a resume in async mode
+        words["lag"] = "0"
     if "train.prose_length" in chosen:
         words["longest chat"] = str(chosen.get("train.sequence_length"))
     if FEWEST_LAYERS in chosen:
@@ -52,5 +54,5 @@ def in_words(chosen: Choices) -> dict[str, str]:
     return words
 
 
-def describe_choices(chosen: Choices) -> str:
-    return ", ".join(f"{label} {value}" for label, value in in_words(chosen).items())
+def describe_choices(chosen: Choices, mode: str = "async") -> str:
+    return ", ".join(f"{label} {value}" for label, value in in_words(chosen, mode).items())

@@ -48,6 +48,7 @@ class Gathering:
         # What this server has stored, in case the registry loses it.
         self._offices: dict[str, OfficeProfile] = {}
         self._speed: Speed | None = None
+        self._is_delicate: bool | None = None  # found while the offices are awaited
 
     async def introduce(self, name: str, profile: OfficeProfile) -> None:
         """Returns once the job is resolved. Raises `RegistryUnavailable`."""
@@ -90,6 +91,7 @@ class Gathering:
             seconds = passes * one.layer_seconds / lanes, one.fixed_seconds / lanes
             speed = Speed(*seconds, lanes=lanes, box=one.box, int8=one.int8)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
+        self._is_delicate = await asyncio.to_thread(_needs_fine_bits, base, job)
         self._speed = speed
 
     async def _stop(self) -> None:
@@ -121,7 +123,9 @@ class Gathering:
             return False
         speeds = list(servers.values())
         invited = len(known) + len(awaited)
-        facts = gathered_facts(base, job, known, invited, speeds, len(roster.servers))
+        facts = gathered_facts(
+            base, job, known, invited, speeds, len(roster.servers), self._is_delicate
+        )
         seen = read_sightings(self.registry)
         facts = replace(facts, in_shifts=work_in_shifts(known, seen, len(awaited)))
         resolved = resolve(choose_cut(job, facts), facts)
@@ -154,6 +158,10 @@ def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting], awai
     return least + unknown >= LEAST_ANCHORED * (total - least)
 
 
+def _needs_fine_bits(base: Base, job: Job) -> bool:
+    return job.wire.codec == "compact" and is_delicate(base.folder, job)
+
+
 def gathered_facts(
     base: Base,
     job: Job,
@@ -161,6 +169,7 @@ def gathered_facts(
     invited: int,
     speeds: list[Speed],
     servers: int,
+    delicate: bool | None = None,
 ) -> Facts:
     """Those that have not come yet are taken to be like an even sample of those that have."""
     by_size, missing = sorted(offices, key=lambda each: each.per_epoch), invited - len(offices)
@@ -174,6 +183,6 @@ def gathered_facts(
         tuple(speeds[index % len(speeds)] for index in range(servers)),
         len({base.layer_layout(index).shapes for index in range(len(base.layers))}) == 1,
         assistant=is_assistant(base.folder),
-        delicate=job.wire.codec == "compact" and is_delicate(base.folder, job),
+        delicate=_needs_fine_bits(base, job) if delicate is None else delicate,
         longest_input=longest_input(base.folder),
     )

@@ -130,7 +130,8 @@ def notice(status: Status) -> str:
 
 
 def settings(status: Status) -> str:
-    return printable(f"Settings: {describe_choices(status.chosen)}.") if status.chosen else ""
+    chosen = describe_choices(status.chosen, status.mode)
+    return printable(f"Settings: {chosen}.") if chosen else ""
 
 
 def attendance(status: Status) -> str:
