@@ -23,6 +23,7 @@ from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick, read_head
+from splitlap.operator.lineage import taught_to
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
@@ -437,6 +438,8 @@ def export_checkpoint(
         record.steps,
         record.older_split,
         snapshots=tuple(sorted([*as_first.values(), *splits])),
+        taught=taught_to(record, saved.job),
+        run=folder.resolve() if is_run(folder) else None,
     )
     return record.number
 

@@ -169,6 +169,8 @@ class Leader(Core):
                 self._note_accounts(server, accounts)
                 self.batching.tallies[server] = tally
                 self.batching.closing.discard(server)
+            case t.Claim(link=link) if self.finished:  # it may bring text that the ending lacks
+                self.emit(ToShard(server, t.Deny(link, "the generation is over", for_good=False)))
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
