@@ -85,9 +85,6 @@ class OwnCut(Section, frozen=True):
     cost: Positive = 1  # of its trip to a server, over the mean
 
 
-<<<<<<< HEAD
-class Model(Section, frozen=True, dict=True):
-=======
 class Taught(Section, frozen=True, array_like=True):
     """An office's account in the last job in which it trained a model, or one of its ancestors."""
 
@@ -98,8 +95,7 @@ class Taught(Section, frozen=True, array_like=True):
     saved: tuple[Annotated[int, Meta(ge=0, le=2**56)], ...]  # first epoch: starts and stops
 
 
-class Model(Section, frozen=True):
->>>>>>> next
+class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
