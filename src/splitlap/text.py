@@ -3,6 +3,8 @@
 
 def printable(text: str, keep: str = "") -> str:
     """Spells out control and direction characters, which a terminal or a page would obey."""
+    if text.isprintable():
+        return text
     return "".join(c if c.isprintable() or c in keep else ascii(c)[1:-1] for c in text)
 
 

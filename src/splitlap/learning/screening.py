@@ -54,6 +54,7 @@ LONGEST_TOKENS, TOKEN_ROUNDING = 4, 0.03  # in rows: ten times the most seen bet
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
 CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
+OFFICES_COMPARED = 128  # the latest to contribute, whose median length is the usual one
 SKETCH_VALUES = 4096
 
 
@@ -183,6 +184,9 @@ class ContributionScreen:
         length = float(gradient.norm())
         ours = math.hypot(*(self._passes[office].pop(seq, 0) for seq in seqs))
         scales = math.sqrt(trips), math.sqrt(tokens or 1), ours or math.sqrt(trips)
+        self._lengths.pop(office, None)
+        if len(self._lengths) >= OFFICES_COMPARED:
+            del self._lengths[next(iter(self._lengths))]
         own = self._lengths[office] = tuple(length / scale for scale in scales)
         usual = map(median_high, zip(*self._lengths.values(), strict=True))
         shares = [

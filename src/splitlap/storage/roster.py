@@ -127,7 +127,7 @@ class RosterView:
         return [m for m in self.members.values() if m.role == role and m.state == "active"]
 
 
-class _Mirror:
+class Mirror:
     """Follows the registry's roster, and reads only the entries written since it last did.
 
     Those must begin with the newest one that it has, or else the registry may have been restored.
@@ -154,9 +154,9 @@ class Roster:
     `vouches_for`, `last_read` and `doubt` do neither.
     """
 
-    def __init__(self, registry: Registry) -> None:
+    def __init__(self, registry: Registry, mirror: Mirror | None = None) -> None:
         self._registry = registry
-        self._stored = _Mirror()
+        self._stored = mirror or Mirror()
         self._known: dict[str, Member] = {}
         self._doubted: set[str] = set()
         self._learning = threading.Lock()
