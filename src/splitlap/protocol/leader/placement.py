@@ -8,6 +8,7 @@ from splitlap.protocol.tier_messages import Report
 
 BUSY_SHARE = 0.6
 FADE = 0.2  # for each report
+REPORTS_AVERAGED = 120  # for a move, which drops trips in flight and must pay for minutes
 SLOW_FACTOR = 3
 SLOW_REPORTS_IN_A_ROW = 2
 LAGGARD_FACTOR = 5  # a server that only shares its core is quick at its steps once it has no passes
@@ -23,7 +24,10 @@ class Placement:
         self.reports: dict[str, Report] = {}
         self.loads: dict[str, ClientLoad] = {}  # the last that each client measured
         self.paces = dict.fromkeys(servers, 1.0)  # the time for a micro-batch, over the median
-        self.lasting_paces = dict(self.paces)  # a move takes seconds, so it ignores a moment's
+        self.lasting_paces = dict(self.paces)  # over some seconds
+        self._mean_paces = dict(self.paces)  # over minutes
+        self._scatters = dict.fromkeys(servers, 0.0)  # how far paces lie from that, as a share
+        self._counts = dict.fromkeys(servers, 0)
         self._slow_reports = dict.fromkeys(servers, 0)
         self._slow_until = dict.fromkeys(servers, float("-inf"))
         self._moved: dict[str, tuple[float, str]] = {}
@@ -70,10 +74,18 @@ class Placement:
         elif not self.is_slow(server, now):
             self.paces[server] += FADE * (1 - self.paces[server])
         self.lasting_paces[server] += FADE * (self.paces[server] - self.lasting_paces[server])
+        if self.paces[server] <= SLOW_FACTOR:  # or it would be shunned long after it has recovered
+            self._average(server)
         slow = busy and self.paces[server] > SLOW_FACTOR
         self._slow_reports[server] = self._slow_reports[server] + 1 if slow else 0
         if self._slow_reports[server] >= SLOW_REPORTS_IN_A_ROW and not self.is_slow(server, now):
             self._slow_until[server] = now + COOL_OFF_SECONDS  # no longer, since it may recover
+
+    def _average(self, server: str) -> None:
+        count = self._counts[server] = min(self._counts[server] + 1, REPORTS_AVERAGED)
+        pace, mean = self.paces[server], self._mean_paces[server]
+        self._mean_paces[server] += (pace - mean) / count
+        self._scatters[server] += (abs(pace / mean - 1) - self._scatters[server]) / count
 
     def moves(
         self, owners: dict[str, str], weigh: Callable[[str], float], now: float
@@ -95,12 +107,13 @@ class Placement:
             for client in report.clients
             if owners.get(client) == server and client not in under_way
         }
-        paces = self.lasting_paces
+        paces = self._mean_paces
         for client, server in (settled | under_way).items():
             if server in loads:
                 loads[server] += weigh(client) * paces[server]
         moves, mean = [], sum(loads.values()) / len(loads)
-        is_even = max(loads.values()) - min(loads.values()) <= TOLERANCE * mean
+        tolerance = (TOLERANCE + median_low(self._scatters.values())) * mean
+        is_even = max(loads.values()) - min(loads.values()) <= tolerance
         if is_even and len(loads) == len(self.servers):
             return []
         # The job's end waits for the large ones, and a move costs each some ten round trips.
@@ -110,7 +123,7 @@ class Placement:
         )
         for client in small + large:
             server = settled[client]
-            if server in loads and loads[server] - min(loads.values()) <= TOLERANCE * mean:
+            if server in loads and loads[server] - min(loads.values()) <= tolerance:
                 continue
             weight = weigh(client)
             missed, _, emptiest = min(
@@ -120,7 +133,7 @@ class Placement:
             added = weight * paces[emptiest]
             if server in loads:
                 gap = loads[server] - loads[emptiest]
-                if missed or client in self._moved or gap <= max(1.5 * added, TOLERANCE * mean):
+                if missed or client in self._moved or gap <= max(1.5 * added, tolerance):
                     continue
                 loads[server] -= weight * paces[server]
             loads[emptiest] += added

@@ -1,0 +1,48 @@
+# Thousands of offices
+
+**Problem.** With 2,500 offices, release 0.2.0 kept 37% of its rate, and its leader needed 0.9 of a core at 10,000. Nearly all of those offices are idle at any moment, yet most loops visited every one.
+
+| what visited every office | how often | now |
+|---|---|---|
+| A shard's tally, credit and sweep | Each poll | Idle sessions are summed in priority queues. Twenty seeds write the same logs with that switched off. |
+| A newcomer's place in line; a contribution's usual length | Each arrival; each contribution | The median of 64 sessions; of the last 128 contributors. The second was 5% of a core with 1,250 offices. |
+| The leader's test for a blow-up, and its list of movers | Each poll | They begin from the suspects and the movers. |
+| Its recount of ranges | Each second | Once for each changed account. With the next row, a sweep and status of 10,000 fell from 744 to 166 ms. |
+| Placement's sort, with a quadratic test of membership | Each second | It ends early when the loads are even. |
+| The rest of a sweep, the status, and storing scores | Each 1 to 3 s | Rarer by the thousands of offices, up to five times. Attendance and shifts were not made incremental: their rules guard answers, and go by tens of seconds. |
+| `Job.cut_of` | Each greeting | A dictionary. |
+| Decoding the commit record and the job | Each poll of the registry | Only when their bytes change. |
+| The roster | Each change, and each 30 s | Only entries from the newest known one on. If that one is not there unchanged, the registry may have been restored, and all are read. |
+| Sightings, for expiry | Each 30 s | Hourly. A date that seems to have passed is read again. |
+| Writing "still there" | Each minute | At most ten a second in the tier. |
+
+Only the figures in that table were taken for one change alone.
+
+**Idle offices took the graphs' memory.** A server kept a whole window's bytes free for every session, so 312 of them left none for graphs. We had expected 64 servers to be the hard case, and found 16 at 70%.
+It now provides for no more offices than it can have trips open. `version_waits`, with 5,000 offices, a batch of 128 and a lag of 3:
+
+| trips/s | 16 servers | 64 |
+|---|---|---|
+| Before | 7.8, all refreshed | 44.9 |
+| After | 11.3 | 44.6 (3.9x) |
+| After, with a lag of 1 | 11.3 | 28.3 (2.5x) |
+
+`many_offices` at 1750858b, on 32 idle cores, with a profiler on the leader at 5,000. One run each, of 20 s just after the last office had enrolled:
+
+| offices, servers | trips/s | leader's loop | another's | `status`, page, `/metrics` |
+|---|---|---|---|---|
+| 400, 4 | 136 | 0.22 | 0.17 | 0.8, 0.3, 0.3 s |
+| 5,000, 4 | 123 (90%) | 0.57 | 0.47 | 2.1, 1.4, 1.7 s |
+| 5,000, 16 | 441 | 0.51 | 0.28 | 2.5, 1.7, 1.9 s |
+
+The budget limits that rate, and not the cores, so a tier whose one core is full would lose more. In the profile, the largest part of the loop that is left is heartbeats.
+
+`studies.leader_load` times the leader's reports, sweeps, statuses and checkpoints with no processes. On a busy machine, one run each:
+
+| share of a core | 400 offices | 5,000 | 10,000 |
+|---|---|---|---|
+| Before | 0.034 | 0.51 | 1.02 |
+| After | 0.011 | 0.031 | 0.094 |
+
+**A restarted server's late return.** We blamed the storm of handshakes. But a rollback begins a scoring, whose length grows with the offices, and a join waited for it.
+In the simulator, a server that was back at 28 s rejoined at 32 s with no scoring, and at 146 s with one that ended at 143 s.
