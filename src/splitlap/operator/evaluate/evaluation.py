@@ -12,18 +12,20 @@ from tempfile import TemporaryDirectory
 from typing import Any, Generic, NamedTuple, Never, TypeVar
 
 import msgspec
+import torch
 from msgspec import Struct
 from tqdm import tqdm
 
 from splitlap.errors import UserError
 from splitlap.job import SEQUENCE_LENGTH, Job, Model, Train
 from splitlap.learning import stock
-from splitlap.learning.answering import continuations
+from splitlap.learning.threads import executor, use_cores
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.operator.evaluate import bare_pairs, gain, recall, split
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.operator.evaluate.models import Compared, open_export, open_rival
 from splitlap.operator.evaluate.prompts import PROMPT_ANSWER_TOKENS, Prompt, read_prompts
+from splitlap.operator.evaluate.quick import continuations, quicken
 from splitlap.operator.pages import require_own_report
 from splitlap.protocol.intervals import wilson
 from splitlap.records.fixed_text import held_out_batch, other_batch
@@ -195,7 +197,12 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     def results(model: Compared, label: str) -> _Results:
         say(f"Asking the {label}.")
         return _ask(
-            model.load(request.device), f"The {label}", sequences, asked, tokenizer, longest
+            quicken(model.load(request.device)),
+            f"The {label}",
+            sequences,
+            asked,
+            tokenizer,
+            longest,
         )
 
     with stock.quiet():
@@ -244,11 +251,16 @@ def _ask(
             for ids in written
         ]
 
-    readings = []
-    with _progress(f"{label} reads", sum(len(x.inputs) for x in sequences), "tokens") as bar:
-        for each in sequences:
-            readings.append(recall.read(model, each))
-            bar.update(len(each.inputs))
+    readings, cores = [], torch.get_num_threads()
+    threads = 2 - cores % 2  # two passes side by side wait less for each other than one on all
+    with (
+        _progress(f"{label} reads", sum(len(x.inputs) for x in sequences), "tokens") as bar,
+        executor("read", cores // threads, threads) as pool,
+    ):
+        for reading in pool.map(partial(recall.read, model), sequences):
+            readings.append(reading)
+            bar.update(len(reading.guessed) - 1)
+    use_cores(cores)
     general = answers(asked[0], ANSWER_TOKENS, "instructions")
     return _Results(readings, general, answers(asked[1], PROMPT_ANSWER_TOKENS, "prompts"))
 

@@ -25,6 +25,7 @@ from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 from splitlap.records.snapshot import IGNORED_LABEL, Batch
 
 PASSAGE_TOKENS, NEW_TOKENS = 24, 8  # with fewer new ones, it only rearranges the text before it
+CACHED_ROWS = 8  # of logits, whose softmax then never goes to memory
 LEAST_CONTEXT = 4  # tokens
 SHOWN_CONTEXT = 80  # characters
 
@@ -84,8 +85,9 @@ class Name(NamedTuple):
 def read(model: Any, sequence: Sequence) -> Reading:
     ids, labels = sequence.ids.to(model.device), sequence.labels.to(model.device)
     logits = model(input_ids=ids[None, :-1], use_cache=False).logits[0]
-    losses = torch.nn.functional.cross_entropy(logits, labels, reduction="none")
-    guessed = (logits.argmax(1) == ids[1:]).tolist()
+    pieces = zip(logits.split(CACHED_ROWS), labels.split(CACHED_ROWS), strict=True)
+    losses = torch.cat([torch.nn.functional.cross_entropy(*x, reduction="none") for x in pieces])
+    guessed = (logits.amax(1) == logits.gather(1, ids[1:, None])[:, 0]).tolist()
     return Reading(losses[labels != IGNORED_LABEL].tolist(), [False, *guessed])
 
 
