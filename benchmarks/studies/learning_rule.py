@@ -27,7 +27,7 @@ import torch
 from torch import Tensor
 
 from benchmarks.bench import trip_length
-from splitlap.job import Job, Model, with_settings
+from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.base import Base
 from splitlap.learning.head import Head
 from splitlap.learning.layout import Layout, Learnt
@@ -103,7 +103,8 @@ class Study:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.job = job = with_settings(
-            Job(model=Model(name="EleutherAI/pythia-14m")), options.settings
+            Job(Model("EleutherAI/pythia-14m"), train=Train(max_lag=max(options.lags))),
+            options.settings,
         )
         folder, length = resolve_model(job.model.name), trip_length(job)
         tokens = read_tokens(options.corpus, folder)
@@ -216,7 +217,8 @@ class Study:
                 inbox[due].add(own, 0, cut)
                 inbox[due].ages.append(due - held)
                 inbox[next_merge].add(own, cut, layers)
-            change = upper.change(total, server_step(job, progress, self.batch * length, 1))
+            step = server_step(job, progress, self.batch * length, 1, fmean(options.lags))
+            change = upper.change(total, step)
             if (merge := inbox.pop(version, None)) and (count := len(merge.ages)):
                 sizes = count * length, count / self.batch, fmean(merge.ages)
                 step = shared_step(job, progress, *sizes, self.base.width)

@@ -50,6 +50,7 @@ from splitlap.protocol.status import LAST_ENDINGS, ClientLoad, Ending
 from splitlap.protocol.terms import Objection
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import SNAPSHOT
+from splitlap.records.snapshot_file import read_accepted
 from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
@@ -77,6 +78,10 @@ TOOK_NO_PART = (
 )
 LEFT_OUT = "Job {} does not include this office. Waiting for one that does."
 SERVERS_NOT_READY = "Waiting for the servers, which are loading the model or regrouping."
+STUCK_PREPARING = (
+    "This box is stuck in preparing its text, and counts as absent until that goes on. Check its "
+    "memory, its disk and the data folder's share, and restart it."
+)
 OVERTAKEN = (
     "another copy of this office went on training after this one replaced its lost snapshot, so "
     "some text would be learnt twice. Stop that copy, and give --reread."
@@ -118,7 +123,9 @@ async def run_client(options: OfficeOptions) -> Ending:
                     ending = await _train(dialler, compute, log)
                 events = read_events(dialler.options.job_folder)
                 if ending in LAST_ENDINGS and not any(x["event"] == "apply" for x in events):
-                    _log.warning(TOOK_NO_PART)
+                    own = read_accepted(dialler.options.job_folder)
+                    if not own or own.training.sequences or own.later:  # or nothing was new
+                        _log.warning(TOOK_NO_PART)
                 if not options.stay:
                     return ending
                 just_ended = settings.id if ending in LAST_ENDINGS else None
@@ -415,6 +422,9 @@ class Office:
             self.dialler.commentary.say("Making again the text that this office had prepared.")
             await asyncio.sleep(LOAD_SECONDS)
         self._is_behind = False
+        while self.parts.is_stuck(self._measured[2]):
+            self.dialler.commentary.say(STUCK_PREPARING, gap=FOLDER_SECONDS)
+            await asyncio.sleep(LOAD_SECONDS)
 
     async def sit_out_pause(self) -> None:
         reason, self._paused_for = self._paused_for, None
@@ -632,6 +642,9 @@ class Office:
             if self.parts.has_news(self.learner.snapshot):
                 self.dialler.worked()
                 channel.close("the office has prepared more text")
+                return
+            if self.parts.is_stuck(self._measured[2]):  # only an absent office's grace runs out
+                channel.close("the office is stuck in preparing its text")
                 return
             if cores > 1:
                 self.compute.submit(use_cores, spare.count())
