@@ -20,6 +20,7 @@ from splitlap.errors import UserError
 
 LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
+LEAST_BUDGET_MIB, BUDGET_MIB_A_LANE = 4096, 1024  # of a server, unless the job sets one
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
 MOST_WINDOW, MOST_BOOST = 1024, 32
@@ -217,7 +218,18 @@ class Wire(Section, frozen=True):
 
 
 class Server(Section, frozen=True):
-    memory_mib: Positive = 4096
+    given_mib: Positive | msgspec.UnsetType = field(default=msgspec.UNSET, name="memory_mib")
+
+    @property
+    def memory_mib(self) -> float:
+        """The budget that every server has at least."""
+        return self.budget_mib(0)
+
+    def budget_mib(self, lanes: int) -> float:
+        """That of a server with so many lanes that keep graphs."""
+        if self.given_mib is msgspec.UNSET:
+            return max(LEAST_BUDGET_MIB, lanes * BUDGET_MIB_A_LANE)
+        return self.given_mib
 
 
 class Clients(Section, frozen=True):
@@ -355,6 +367,12 @@ def continued(saved: Job, new: Job) -> Job:
     model = replace(new.model, start_is_export=saved.model.start_is_export)
     model = replace(model, start_taught=saved.model.start_taught)
     return filled(replace(new, model=model), kept)
+
+
+def keeping_budget(saved: Job, new: Job) -> Job:
+    """A job that began with the former fixed default for `server.memory_mib` keeps it."""
+    was_default = (saved.server, new.server) == (Server(LEAST_BUDGET_MIB), Server())
+    return replace(new, server=saved.server) if was_default else new
 
 
 def keeping_length(saved: Job, new: Job) -> Job:

@@ -21,9 +21,7 @@ from splitlap.protocol.status import Status
 from splitlap.storage.commit import HEAD_KEY, Commit, Restore
 from splitlap.storage.registry import RegistrySettings
 
-JOB = Job(
-    model=Model(name="any"), train=Train(epochs=2, max_staleness=2), server=Server(memory_mib=1)
-)
+JOB = Job(model=Model(name="any"), train=Train(epochs=2, max_staleness=2), server=Server(1))
 PER_EPOCH = 2
 SERVERS = ["server-0", "server-1"]
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitlap.errors import UserError
-from splitlap.job import Job, keeping_length
+from splitlap.job import Job, keeping_budget, keeping_length
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
 from splitlap.lab.faults.injector import Injector
@@ -68,8 +68,8 @@ def run_job(
     """
     started = _Start(time.time(), last_serial(control.cluster_folder(out)))
     with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
-        job = keeping_length(folder.record.job, job) if folder.record else job
         if folder.record:
+            job = keeping_budget(folder.record.job, keeping_length(folder.record.job, job))
             require_same_text(job, folder.record.job, folder.path)
         if summary := folder.finished(job, own_folders(job, folder.path)):
             return summary

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from splitlap.choices import Choices
 from splitlap.errors import UserError
-from splitlap.job import SEQUENCE_LENGTH, Job, filled
+from splitlap.job import SEQUENCE_LENGTH, Job, filled, keeping_budget
 from splitlap.lab.deal import changes
 from splitlap.lab.outputs import RECORD
 from splitlap.lab.run import run_job
@@ -35,7 +35,8 @@ def offices(run: Path) -> list[str]:
 
 def require_same_job(job: Job, run: Path, shared: Choices) -> None:
     """A run may resume with new settings, but its curve would then mix two jobs."""
-    if (record := _record(run)) and filled(record.job, shared) != filled(job, shared):
+    record = _record(run)
+    if record and filled(record.job, shared) != filled(keeping_budget(record.job, job), shared):
         raise UserError(
             f"{run} holds a run with other settings. Remove it to run that mode again, "
             "or give --out a new folder."

@@ -68,7 +68,7 @@ def make_job(train: Train, budget_trips: int = AMPLE_TRIPS, **checkpoint: int) -
     return Job(
         model=Model(name="symbolic"),
         train=train,
-        server=Server(memory_mib=budget_trips * TRIP_BYTES / 2**20),
+        server=Server(budget_trips * TRIP_BYTES / 2**20),
         clients=Clients(gather_seconds=5, grace_seconds=200),
         checkpoint=Checkpoint(**checkpoint),
     )

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from math import ceil
 
+from splitlap.job import Job
+
 BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
 LONGEST_COMPUTING = 10  # seconds that a client is believed to need for a trip
@@ -40,6 +42,11 @@ class Budget:
             self._least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
             self.checkpoints = max(0, min(needed, limit - self._least))
         self.total, self.peak = limit - self.checkpoints, self.checkpoints
+
+    @classmethod
+    def of(cls, job: Job, costs: Costs) -> "Budget":
+        keeps_graphs = costs.pass_size == 1
+        return cls(int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20), costs)
 
     @property
     def free(self) -> int:

@@ -67,7 +67,7 @@ class Shard(Core):
         self.feed = Feed(self, generation, record, block)
         self._window = job.train.most_in_flight
         self.sessions: dict[int, Session] = {}
-        self.budget = Budget(int(job.server.memory_mib * 2**20), costs)
+        self.budget = Budget.of(job, costs)
         self.pipeline = Pipeline(job.train, costs, record.version)
         sessions, budget = self.sessions.values(), self.budget
         self.desk = CreditDesk(self, budget, costs, sessions, job.train, self.feed)
