@@ -147,6 +147,13 @@ def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
+def test_an_office_that_can_take_no_layer_does_not_keep_the_others_from_taking_some():
+    facts = facts_of(speed=Speed(0.05, 0.06, lanes=4))
+    offices = replace(facts.offices[0], per_epoch=300_000), *facts.offices[1:]
+    job = choose_cut(AUTO, replace(facts, offices=offices))
+    assert job.cut_of("office-0").layers == 1 and job.model.cut > 6
+
+
 def test_an_office_is_told_its_own_cut_and_nothing_of_the_others():
     job = chosen(speed=Speed(0.04, 0.1))
     told = job.for_client("office-0")

@@ -246,8 +246,10 @@ class Pace:
     def _job_rate(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
-        by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
-        return min(1 / longest, by_window / self._margins.least_window) / office.share
+        seconds = self._margins.least_window * self._trip_seconds(office, cut)
+        if cut == 1:  # it can shed no layer, and the queues would drain if the job waited for it
+            seconds = self._trip_seconds(office, cut, queueing=0)
+        return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
@@ -260,10 +262,10 @@ class Pace:
         computing += CHANGE_SECONDS * contribution / CHANGE_BYTES
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
-    def _trip_seconds(self, office: Office, cut: int) -> float:
+    def _trip_seconds(self, office: Office, cut: int, queueing: float = QUEUEING) -> float:
         computing, uploading = self._stages(office, cut)
         before = self._paces[cut if self.job.train.has_limit else 1]
-        serving = self._lanes * (self._paces[cut] + QUEUEING * before)
+        serving = self._lanes * (self._paces[cut] + queueing * before)
         missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
         news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
         return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving
