@@ -69,7 +69,7 @@ class Shard(Core):
         self.feed = Feed(self, generation, record, block)
         self._window = job.train.most_in_flight
         self.sessions: dict[int, Session] = {}
-        self.budget = Budget(int(job.server.memory_mib * 2**20), costs)
+        self.budget = Budget.of(job, costs)
         self.pipeline = Pipeline(job.train, costs, record.version)
         sessions, budget = self.sessions.values(), self.budget
         self.idle = Idle()
@@ -272,6 +272,7 @@ class Shard(Core):
         in_cut = () if close.cut is None else self.sessions.values()
         self.tallying.closed = {session.client: session.ledger for session in in_cut}
         if close.merge:
+            self.tallying.note_merge(self.sessions.values())
             self._merging.append((self.pipeline.version, close.cut is not None))
         # Now, because the leader reads from the order of Closed and Release which side of the cut
         # a released ledger lies on.
