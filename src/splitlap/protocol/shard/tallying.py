@@ -1,6 +1,6 @@
 """Keeps the leader informed of a server's part in the open version, but not too often."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from math import ceil
 
 from splitlap.protocol import tier_messages as t
@@ -8,7 +8,7 @@ from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.idle import Idle
-from splitlap.protocol.shard.session import LEAST_STALL_SECONDS
+from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.shard.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
