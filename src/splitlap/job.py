@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from math import sqrt
 from operator import attrgetter
 from pathlib import Path
@@ -20,6 +21,7 @@ from splitlap.errors import UserError
 
 LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
+LEAST_BUDGET_MIB, BUDGET_MIB_A_LANE = 4096, 1024  # of a server, unless the job sets one
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
 MOST_WINDOW, MOST_BOOST = 1024, 32
@@ -94,7 +96,7 @@ class Taught(Section, frozen=True, array_like=True):
     saved: tuple[Annotated[int, Meta(ge=0, le=2**56)], ...]  # first epoch: starts and stops
 
 
-class Model(Section, frozen=True):
+class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
@@ -110,6 +112,10 @@ class Model(Section, frozen=True):
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
     start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
+
+    @cached_property
+    def cuts_by_client(self) -> dict[str, OwnCut]:
+        return {each.client: each for each in reversed(self.cuts or ())}
 
     @property
     def cut(self) -> int:
@@ -217,7 +223,18 @@ class Wire(Section, frozen=True):
 
 
 class Server(Section, frozen=True):
-    memory_mib: Positive = 4096
+    given_mib: Positive | msgspec.UnsetType = field(default=msgspec.UNSET, name="memory_mib")
+
+    @property
+    def memory_mib(self) -> float:
+        """The budget that every server has at least."""
+        return self.budget_mib(0)
+
+    def budget_mib(self, lanes: int) -> float:
+        """That of a server with so many lanes that keep graphs."""
+        if self.given_mib is msgspec.UNSET:
+            return max(LEAST_BUDGET_MIB, lanes * BUDGET_MIB_A_LANE)
+        return self.given_mib
 
 
 class Clients(Section, frozen=True):
@@ -276,9 +293,9 @@ class Job(Section, frozen=True):
     local: Local = field(default_factory=Local)
 
     def cut_of(self, client: str) -> OwnCut:
-        listed = [each for each in self.model.cuts or () if each.client in (client, "")]
+        listed = self.model.cuts_by_client
         usual = OwnCut(client, self.model.cut, self.train.most_in_flight)
-        own = max(listed, key=attrgetter("client"), default=usual)
+        own = listed.get(client) or listed.get("") or usual
         return replace(own, window=min(own.window, usual.window))
 
     def for_client(self, client: str) -> "Job":
@@ -355,6 +372,12 @@ def continued(saved: Job, new: Job) -> Job:
     model = replace(new.model, start_is_export=saved.model.start_is_export)
     model = replace(model, start_taught=saved.model.start_taught)
     return filled(replace(new, model=model), kept)
+
+
+def keeping_budget(saved: Job, new: Job) -> Job:
+    """A job that began with the former fixed default for `server.memory_mib` keeps it."""
+    was_default = (saved.server, new.server) == (Server(LEAST_BUDGET_MIB), Server())
+    return replace(new, server=saved.server) if was_default else new
 
 
 def keeping_length(saved: Job, new: Job) -> Job:

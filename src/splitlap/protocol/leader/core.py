@@ -9,6 +9,7 @@ and ledgers, never a micro-batch.
    the version waits for the contributions.
 3. A checkpoint is a merge that is also written: Close with a cut, Copied from every server,
    Persist, `committed`. Training goes on meanwhile.
+4. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
@@ -28,7 +29,7 @@ from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.broker import Broker
-from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint
+from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, commit_fields
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.evaluator import (
@@ -37,6 +38,7 @@ from splitlap.protocol.leader.evaluator import (
     Evaluator,
 )
 from splitlap.protocol.leader.measures import Measures, servers_limit
+from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
@@ -47,7 +49,7 @@ from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
-LONGEST_SWEEP_SECONDS = 3  # they are a second apart, so the rest of a gap was our own pause
+LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
@@ -94,6 +96,7 @@ class Leader(Core):
         self._withdrawn: set[str] = set()  # for the next `Close`
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
+        self._merge_ledger = MergeLedger(servers, record.accounts)
         self.finished = False
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
@@ -147,8 +150,12 @@ class Leader(Core):
 
         Bad tensors from most offices are the model's fault. One office alone cannot show it.
         """
+        if not self.directory.suspects:
+            return False
         answered, roster = self.directory.answered, self.measures.roster
         paused = len(self.directory.suspects.keys() & answered & roster)
+        if 2 * paused <= len(roster) - len(self.measures.attendance.absent):
+            return False
         is_several = paused >= min(2, len(roster.union(self.directory.accounts)))
         return is_several and 2 * paused > len(self.measures.remaining(answered))
 
@@ -166,6 +173,10 @@ class Leader(Core):
                 self._note_accounts(server, accounts)
                 self.batching.tallies[server] = tally
                 self.batching.closing.discard(server)
+                if merged := self._merge_ledger.closed(server, message):
+                    self._broadcast(merged)
+            case t.Claim(link=link) if self.finished:  # it may bring text that the ending lacks
+                self.emit(ToShard(server, t.Deny(link, "the generation is over", for_good=False)))
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
@@ -175,6 +186,7 @@ class Leader(Core):
                 self.anchoring.recall()
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
+                self._merge_ledger.note(server, {client: account})
                 self.evaluator.note_release(client, now)
                 self.balancer.note_release(client)
                 self.anchoring.note_release(client)
@@ -237,15 +249,7 @@ class Leader(Core):
         self._move_clients()
         if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
-        self.log(
-            "commit",
-            checkpoint=record.number,
-            version=record.version,
-            tokens_saved=record.tokens_saved,
-            saved=self.measures.saved,
-            merges=record.merges,
-            merged={client: seqs.edges for client, seqs in record.merged.items()},
-        )
+        self.log("commit", **commit_fields(record))
 
     def _note_accounts(self, server: str, accounts: dict[str, Account]) -> None:
         """Records a server's ledgers.
@@ -270,7 +274,7 @@ class Leader(Core):
             self._withdrawn.add(client)
             self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
-        if now - self._swept_at >= 1:
+        if now - self._swept_at >= self.measures.sweep_seconds:
             self._sweep()
         if self.measures.started_at is None:
             self._start_once_gathered()
@@ -286,7 +290,7 @@ class Leader(Core):
         elapsed, self._swept_at = self.now - self._swept_at, self.now
         self.measures.attendance.given_up = self.directory.given_up(self.now)
         self.measures.attendance.end_grace(self.directory.lost_text)
-        paused = max(0, elapsed - LONGEST_SWEEP_SECONDS)
+        paused = max(0, elapsed - self.measures.sweep_seconds - LATEST_SWEEP_SECONDS)
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not (is_halted or self.measures.attendance.owing_anchors)
@@ -441,9 +445,10 @@ class Leader(Core):
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
-        returning = self.now - self._began_at < patience
+        if self.now - self._began_at >= patience:
+            return False
         away = self.measures.roster - self.directory.owners.keys() - self.directory.suspects.keys()
-        return returning and bool(away and away - self.evaluator.owing_nothing())
+        return bool(away and away - self.evaluator.owing_nothing())
 
     def _send_plan(self, admitting: bool, collecting: bool) -> None:
         gap, measures, now = PLAN_GAP_SECONDS * len(self.servers), self.measures, self.now
@@ -491,8 +496,8 @@ class Leader(Core):
         """Lists the clients that are between two servers."""
         if not self.placement.is_moving(self.now):
             return []
-        away = self.directory.answered - self.directory.owners.keys()
-        return list(filter(self.placement.is_leaving, away))
+        owners, answered = self.directory.owners, self.directory.answered
+        return [x for x in self.placement.leaving if x in answered and x not in owners]
 
     def _slow_servers(self) -> set[str]:
         """Returns those that versions do not wait for. With K = 0 they wait for all."""
@@ -516,7 +521,7 @@ class Leader(Core):
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
     def _close(self, merge: bool, cut: bool = False, blend: Blend | None = None) -> None:
-        if not self.measures.attendance.absent.isdisjoint(self.directory.owners):
+        if not self.directory.owners.keys().isdisjoint(self.measures.attendance.absent):
             self._take_attendance(0)  # or the first steps of one that is back would lack its share
         self.version += 1
         if merge:
@@ -534,6 +539,8 @@ class Leader(Core):
         self._broadcast(replace(close, settles=self.broker.close_version()))
         self._withdrawn.clear()
         self.batching.close(self.batch, lag)
+        if merge:
+            self._merge_ledger.close(self._merged(cut), self.directory.accounts)
         if number is not None:
             accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
             self.open = OpenCheckpoint(
@@ -544,6 +551,23 @@ class Leader(Core):
             self._work_at_cut = 0
             self.evaluator.note_cut(self.now)
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
+
+    def _merged(self, is_cut: bool) -> t.Merged:
+        """Describes the merge that is closing, but for what the servers have yet to report."""
+        measures, evaluator, now = self.measures, self.evaluator, self.now
+        must_score = evaluator.is_at_scored_start or not measures.record.trained
+        owes_score = evaluator.holds_up_cut(now) or (self._start_unscored and must_score)
+        is_balancing = measures.balance != measures.record.balance
+        return t.Merged(
+            self.version,
+            self.merges,
+            measures.tokens_before,
+            measures.seconds,
+            is_cut,
+            not (owes_score or is_balancing or self.has_diverged),
+            0 if self._start_unscored else evaluator.seconds_to_spare(now),
+            (measures.attendance.shifts, measures.attendance.seen),
+        )
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
         record = self.measures.record
