@@ -44,3 +44,12 @@ Four would miss "1,250". The warning needs a tenth of all answers, so only free 
 Five sums over documents for each measure. They add over offices, and give a cluster-robust interval; the jackknife of `evaluate` would need each document's figures. Shares take Wilson's interval at Kish's count of documents. Tests hold their coverage above 92%.
 
 They are not fields of `Sums`. An office with only a test folder has no loss to rank by, and the table copies one score's fields into another. They are kept for three checkpoints at most, at about 50 bytes an office for prose alone, and up to 200.
+
+## A test's exchange under another opening
+
+An answer was withheld by the digest of all that leads to it. Phrases traced through four jobs on a cluster showed the gap: of four copies of test chats, the two that had a system prompt or a greeting before them were learnt, with no notice. Rewrapped, quoted, HTML and CSV copies were not.
+
+| Withhold | Result |
+|---|---|
+| Every like question and answer | Not built. One test of "Is it assignable?" "Yes", with its lease as the system prompt, would drop every such "Yes" and teach only "No". |
+| Those that stand alone in either folder | Chosen. That someone asks it with no context shows that it needs none. The log names the files with the other kind. |

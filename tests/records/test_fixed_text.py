@@ -110,3 +110,25 @@ def test_each_mistake_exits_2_with_its_cause(tmp_path, capsys):
         words += "--exclude", "/own/a.jsonl", "--test-data"
         assert main([*map(str, ["client", tmp_path / "invite", *words, tmp_path / folder])]) == 2
         assert cause in capsys.readouterr().err
+
+
+def exchange(n, *before):
+    turns = [*before, ("user", f"Flat {n}?"), ("assistant", f"<{n}>")]
+    return {"messages": [{"role": role, "content": text} for role, text in turns]}
+
+
+@pytest.mark.parametrize("is_given_late", [False, True])
+def test_an_exchange_that_stands_alone_on_either_side_is_a_copy(tmp_path, model, is_given_late):  # noqa: F811
+    system, other = [("system", "Lease A.")], [("system", "Lease B.")]
+    greeting = [("user", "Hello"), ("assistant", "Good morning.")]
+    pairs = [([], system), ([], greeting), (system, []), (greeting, []), (system, other)]
+    for side, folder in enumerate(["tests", "data"]):
+        for n, pair in enumerate(pairs):
+            write(tmp_path / folder / f"{n}.jsonl", [exchange(n, *pair[side])])
+    write(tmp_path / "data/rest.jsonl", map(exchange, range(5, 30)))
+    node, privacy = tmp_path / "node", Privacy(keep_names=True, test_data=tmp_path / "tests")
+    for each in [replace(privacy, test_data=None)] * is_given_late + [privacy]:
+        text = open_snapshot(tmp_path / "data", node, model, JOB, 1, privacy=each)
+    assert numbers("".join(each.learnt for each in text.sequences(model))) == set(range(4, 30))
+    notice = open_fixed_text(node, node, model, JOB, 1, privacy).copies_in(text)
+    assert "may flatter: 4.jsonl." in notice

@@ -113,7 +113,7 @@ def inherit(earlier_node: Path, node: Path) -> None:
 
 
 def _evidence(source: Source) -> tuple[set[bytes], ...]:
-    parts = [x.clues[0] for x in source.answers] or [x.digest for x in source.pieces]
+    parts = [x.exchange for x in source.answers] or [x.digest for x in source.pieces]
     return {source.digest}, {each[:KEY_BYTES] for each in parts if each}, source.marks
 
 

@@ -27,6 +27,11 @@ class Answer(NamedTuple):
     turn: tuple[int, int] = (0, 0)  # among the chat's answers to those, and how many it has
 
     @property
+    def exchange(self) -> bytes:
+        """Digests it with its question, whatever comes before that."""
+        return self.clues[0]
+
+    @property
     def is_short(self) -> bool:
         return len(self.clues) == 1
 

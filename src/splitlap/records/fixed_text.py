@@ -27,6 +27,10 @@ from splitlap.text import counted
 
 FOLDER = "test"  # within the job's
 MOST_NAMED = 10
+IN_OTHER_CONTEXT = (
+    "These teach a test's question and answer under another system prompt or after other turns, so "
+    "the test scores may flatter: {}."
+)
 
 
 class Scored(NamedTuple):
@@ -67,15 +71,20 @@ class FixedText:
         return bool(self._watch and self._watch.finds_any())
 
     def copies_in(self, data: Snapshot) -> str:
-        """Names the files to learn that hold whole test documents. Empty if there are none."""
+        """Names the files to learn that hold whole test documents, or teach a test's exchange."""
         if not (self.snapshot and data.manifest.contents):
             return ""
-        own = {each.digest for each in self.snapshot.manifest.read_contents().sources}
-        held = data.manifest.read_contents().held
-        if not (copies := {name: both for name in held if (both := own & held[name])}):
-            return ""
-        count = counted(len(set().union(*copies.values())), "document")
-        return f"Not learnt, since the test folder has the same: {count} in {some(copies)}."
+        tests, contents = self.snapshot.manifest.read_contents(), data.manifest.read_contents()
+        own, held, lines = {each.digest for each in tests.sources}, contents.held, []
+        if copies := {name: both for name in held if (both := own & held[name])}:
+            count = counted(len(set().union(*copies.values())), "document")
+            lines += [f"Not learnt, since the test folder has the same: {count} in {some(copies)}."]
+        asked = {x.exchange for each in tests.sources for x in each.answers}
+        taught = (x for each in contents.sources if each.pieces for x in each.answers)
+        alike = {x.piece for x in taught if x.exchange in asked}
+        if files := [name for name in held if alike & held[name]]:
+            lines += [IN_OTHER_CONTEXT.format(some(files))]
+        return "\n".join(lines)
 
     def describe(self) -> str:
         assert self.snapshot is not None

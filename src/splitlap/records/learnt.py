@@ -99,7 +99,7 @@ def said(segment: Segment, entries: Iterable[Entry]) -> Iterator[bytes]:
     """Yields the keys of these documents' sentences and exchanges."""
     for entry in entries:
         yield from segment.families.sentences[entry.digest]
-        yield from (answer.clues[0][:KEY_BYTES] for answer in entry.answers)
+        yield from (answer.exchange[:KEY_BYTES] for answer in entry.answers)
 
 
 def _sizes(segment: Segment, entry: Entry) -> dict[int, tuple[Piece, float]]:

@@ -53,7 +53,7 @@ class Repeats:
             if not is_back and (each in unchanged or each.piece in self._withdrawn):
                 stayed.add(each)
         self.has_waiting |= bool(stayed)
-        old = {at for at, each in own.items() if each.piece in self._seen or each in stayed}
+        old = {at for at, x in own.items() if self._seen & {x.piece, x.exchange} or x in stayed}
         new = [each for at, each in own.items() if at not in old]
         turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
         return Chat(()) if old and not new else Chat(tuple(turns), chat.tools), new

@@ -41,7 +41,17 @@ class Earlier:
     tested: Collection[bytes] = ()  # the test folder's, which go as if no file held them
 
     def is_tested(self, source: Source) -> bool:
-        return any(name in self.tested for piece in source.pieces for name in piece.digests)
+        return bool(self._tested_in(source))
+
+    def _tested_in(self, source: Source) -> list[bytes]:
+        """Lists the digests of its pieces that are copies of test text."""
+        asked = {each.piece for each in source.answers if each.exchange in self.tested}
+        return [
+            name
+            for piece in source.pieces
+            if piece.digest in asked or any(each in self.tested for each in piece.digests)
+            for name in piece.digests
+        ]
 
     def copy(self, writer: Writer, tokeniser: Tokeniser, held: Iterable[Owned]) -> Manifest:
         """Writes the sequences without the documents and pieces that no file holds.
@@ -57,8 +67,7 @@ class Earlier:
         changed: dict[int, dict[int, int]] = defaultdict(dict)  # tokens, by row and column
         present = set() if self.is_current else self.contents.present
         for source in filter(self.is_tested, self.contents.sources if self.tested else ()):
-            names = (x.digests for x in source.pieces if any(y in self.tested for y in x.digests))
-            present.difference_update([source.digest], *names)
+            present.difference_update([source.digest], self._tested_in(source))
         for source, places in self._places(lambda x: not (self.is_current or x.digest in present)):
             now = self._withdraw(source, flat[places], present, prose)
             for at in np.flatnonzero(now != flat[places]).tolist():

@@ -1,7 +1,7 @@
 """What an office's test folder holds. That counts as seen already, so no copy of it is learnt."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -34,10 +34,24 @@ def withheld(privacy: Privacy, columns: Sequence[str] = ()) -> set[bytes]:
             )
         found.add(digest_of(document))
         if isinstance(document, Chat):
-            found.update(answer.piece for _, answer in answers(document))
+            found.update(_copies_of(document))
         else:
             found |= digests_of(lines_of(document.text))
     return found
+
+
+def _copies_of(chat: Chat) -> Iterator[bytes]:
+    """Digests each answer as it stands, and alone. One that stands alone is known anywhere.
+
+    Where both sides have a context, that may be what the question is about, as a contract is.
+    """
+    roles = [message.role for message in chat.messages]
+    for at, answer in answers(chat):
+        first = at
+        while first and roles[first - 1] not in ("system", "assistant"):
+            first -= 1
+        ((_, alone),) = answers(Chat(chat.messages[first : at + 1]))
+        yield from (answer.piece, answer.exchange if alone.piece == answer.piece else alone.piece)
 
 
 def require_apart(test_data: Path, *others: Path) -> None:
