@@ -38,3 +38,7 @@ The table has the share of their gain after the first job that is left after the
 The guess was 0.25, which was far too little. 0.75 is the least of these that keeps 90% in every column. The newest quarter's gain on unseen text was then 0.169 and 0.115, against 0.181 and 0.117 with `"all"`.
 
 So a job costs 1.75 times what is new. That saves little in the second quarter, and 56% in the fourth, by arithmetic. Not measured: more quarters, in which each old one is replayed less; larger models; chats; and an office that has nothing new, and so replays nothing.
+
+## Text that is changed back
+
+What was learnt first only grew from job to job. So a fee that went from one figure to another and back was left out of the third job, and the model had last been taught the wrong one. Now each reading keeps only what the folder still holds. A file that is away for one job is therefore taught again, which errs on the safe side, and the record no longer outgrows the folder.

@@ -228,3 +228,21 @@ def test_a_stock_sentence_of_the_text_that_is_left_out_costs_no_vote(office, mon
     before = text.held_out_digest
     text.leave_taught_unscored(office.node, office.folder)
     assert text.held_out and text.held_out_digest == before
+
+
+@pytest.mark.parametrize("kind", ["chat", "note"])
+@pytest.mark.parametrize("is_reread", [False, True])
+def test_text_that_is_changed_back_is_taught_again(office, kind, is_reread):
+    first, second = next(office.marks), next(office.marks)
+    office.files = {kind: [first]}
+    office.begin(Export())
+    start = office.export()
+    if is_reread:
+        office.begin(start)
+    office.files = {kind: [second]}
+    office.read() if is_reread else office.begin(start)
+    start = office.export()
+    assert start.learnt == {first, second}
+    office.files = {kind: [first]}
+    office.begin(start)
+    assert office.taught() == {first: 1}

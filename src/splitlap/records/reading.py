@@ -128,7 +128,9 @@ class Reading:
             options = self.privacy, screen, self.on_progress
             segment = Segment(texts, found, report, contents, *options, indents, tested)
             contents.take_reading(files, segment.held, segment.unread, self.columns, report)
-            contents.learnt |= history.learnt or set()
+            # What has left the folder may be taught over, so it is new if it comes back.
+            learnt = contents.learnt if had else history.learnt or set()
+            contents.learnt = {name for own in contents.held.values() for name in own & learnt}
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)
             entries, taught, split = segment.entries, segment.entries, None
