@@ -130,9 +130,27 @@ at every merge, and the shares would have to cross the network. With the checkpo
 - **It may come before the first checkpoint.** The first design lost the base model's score there. Now a merge is kept only if the leader could have cut it, and finished scores go to the registry at once.
 - **One swap commits it and opens the generation,** so the record has no state in between.
 
+### What it gains and costs
+
+Single runs of 8 servers and 24 offices of a tiny model, which the links limit, on two or three shared cores. Five servers are killed in turn, one of them the leader, and each starts again after 10 s.
+Goodput is saved tokens a second, over a clean run's. Every audit was clean.
+
+| a kill every | rolling back | salvage |
+|---|---|---|
+| 30 s | 0.21 | 0.85 |
+| 60 s | 0.67, in an earlier run of 60 offices | 0.94 |
+
+The second column also has offices that stay connected, and the parts were not run apart. From the logs of the two: a kill undid 5 to 25 s of work, and now undoes about 2. The next generation began after 1.8 s, and now after 1.2,
+since its leader waits less for the dead one. Scoring the start again cost about 2 s of work, and a salvage keeps the time of the next scoring. The server's return still costs about 2 s.
+
+With no faults, that job saved 1,696 tokens a second before, and 1,727 and 1,734 now. A job that its processors limit (8 servers, the built-in model, 200 trips a second, a merge at every version) had five runs of 20 s each way, in turn:
+a median of 24,100 tokens a second before (19,600 to 25,900), and 26,000 now (21,100 to 27,700). So no cost shows, but that spread could hide 2%. A job whose A learns at the offices gathers more at each merge, and was not timed.
+
 ### Traps
 
 - A salvage takes the number of any cut that was open. A late `Stored` for a salvage that was given up would have counted as a copy of the next checkpoint. The audit would have read the cut's logged ledger,
   and `recover` would have chosen between the two by their digests.
 - Every test that a planned stop or an outage "undoes nothing" counted rollbacks, and so passed when the work was salvaged instead. One mutation went unnoticed. They now count both.
 - A new leader waited a second for the dead server. Waiting less if just one is missing first shut out a healthy server, when the dead one was already known and so not counted.
+- Five of the first 5,000 seeds failed the limit of one merge. The one that was traced killed a server while the base model's score held up the first cut, where the rules roll back. The scenario now waits for training to begin.
+- The first seeds were too short to catch four of seven mutations. Weights without their ledger needed a leader that pauses in a merge: one that crashes closes its links before the step ends.
