@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from itertools import accumulate, pairwise
 from math import prod
 from typing import Self
 
@@ -31,6 +32,12 @@ class Layout(msgspec.Struct, frozen=True):
             name: piece.view(shape)
             for name, shape, piece in zip(self.names, self.shapes, pieces, strict=True)
         }
+
+    def spans(self, parts: int = 1) -> dict[str, slice]:
+        """Where each tensor lies, for the first of that many equal parts."""
+        edges = pairwise(accumulate(map(prod, self.shapes), initial=0))
+        names = self.names[: len(self.names) // parts]
+        return {name: slice(*ends) for name, ends in zip(names, edges, strict=False)}
 
     def untrained_adapter(self, generator: torch.Generator) -> Tensor:
         """peft's default: Kaiming-uniform A, zero B."""
@@ -69,15 +76,23 @@ class Learnt:
         shapes = zip(layout.names, layout.shapes, strict=True)
         kept = {name: shape for name, shape in shapes if with_a or not (is_lora and is_a(name))}
         self.layout = Layout(tuple(kept), tuple(kept.values()))
-        self._blank = first_layers_a(self.layout)  # and not left out, so that layers are alike
         # Evening costs gain, so a long job evens only the MLP's neurons, and merges more text.
         evens = is_lora and job.train.optimizer != "sgd"
         fewest = widest_input(layout) if job.model.learns_a else 0
-        self._evened = [x for x, shape in kept.items() if evens and shape[is_a(x)] >= fewest]
+        evened = {x for x, shape in kept.items() if evens and shape[is_a(x)] >= fewest}
+        # Like layers go through each call together, since each call queues for the interpreter.
+        kinds = [(layout.shapes[at], is_a(x)) for at, x in enumerate(layout.names)]
+        cut = job.model.cut
+        self._rows = rows = cut if kinds == kinds[: len(kinds) // cut] * cut else 1
+        self._taken = [at for name, at in layout.spans(rows).items() if name in kept]
+        spans = self.layout.spans(rows).items()
+        self._evened = [(at, kept[x], 1 if is_a(x) else 2) for x, at in spans if x in evened]
+        # These are zeroed and not left out, so that layers are alike.
+        self._blank = [*map(self.layout.spans().__getitem__, first_layers_a(self.layout))]
 
     def take(self, flat: Tensor) -> Tensor:
-        views = self._whole.views(flat)
-        return torch.cat([views[name].flatten() for name in self.layout.names])
+        rows = flat.reshape(self._rows, self._whole.size // self._rows)
+        return torch.cat([rows[:, at] for at in self._taken], 1).flatten()
 
     def evened(self, gradient: Tensor) -> Tensor:
         """Returns what one micro-batch gives to a merge: `take`, with each neuron equally long.
@@ -85,12 +100,13 @@ class Learnt:
         A rare token moves a few neurons far, and their rows of the merge would then point at it.
         """
         part = self.take(gradient)
-        views = self.layout.views(part)
-        for name in self._blank:
-            views[name].zero_()
-        for name in self._evened:
-            lengths = views[name].square().sum(0 if is_a(name) else 1, keepdim=True).sqrt_()
-            views[name].div_(lengths.clamp_min(1e-20)).mul_(lengths.norm() / lengths.numel() ** 0.5)
+        for at in self._blank:
+            part[at] = 0
+        for at, shape, axis in self._evened:
+            matrices = part.view(self._rows, -1)[:, at].view(self._rows, *shape)
+            squares = matrices.square().sum(axis, keepdim=True)
+            usual = squares.mean((1, 2), keepdim=True).sqrt_()
+            matrices.div_(squares.sqrt_().clamp_min_(1e-20)).mul_(usual)
         return part
 
     def put(self, flat: Tensor, part: Tensor) -> Tensor:

@@ -1,6 +1,7 @@
 """A run of the model's own layers, as a function of one flat vector of trainable weights."""
 
 import threading
+from collections.abc import Callable
 from contextlib import nullcontext
 from copy import copy, deepcopy
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch._utils import _flatten_dense_tensors
 from torch.utils.weak import WeakTensorKeyDictionary
 from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
@@ -19,13 +21,13 @@ from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
-from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.layout import Layout
 from splitlap.learning.projection import Projection
 from splitlap.learning.rounding import rounded
 from splitlap.learning.sharing import between_layers
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
+_flattened: Callable[[list[Tensor]], Tensor] = _flatten_dense_tensors  # in one call
 LEAST_HALVED_BYTES = 2**20  # smaller tensors cost more time than they save memory
 LENGTHS_KEPT = 32  # with their masks and positions: chats have every length
 
@@ -104,14 +106,11 @@ class Graph:
         inputs = [self.inputs] if self.inputs.requires_grad else []
         wanted = [leaf for leaf in leaves if leaf.requires_grad]
         found = iter(torch.autograd.grad(self.outputs, wanted + inputs, gradient))
-        parts = [(next(found) if x.requires_grad else torch.zeros_like(x)).ravel() for x in leaves]
+        parts = [next(found) if x.requires_grad else torch.zeros_like(x) for x in leaves]
         if not parts:
             return None, next(found, None)
-        size = max(size, own := sum(map(len, parts)))
-        flat = empty(size) if gradient.is_cpu else torch.empty(size, device=gradient.device)
-        flat[:-own] = 0
-        torch.cat(parts, out=flat[-own:])
-        return flat, next(found, None)
+        zeros = torch.zeros(max(0, size - sum(x.numel() for x in parts)), device=parts[0].device)
+        return _flattened([zeros, *parts]), next(found, None)
 
 
 class Stack:
@@ -287,9 +286,10 @@ class _Saved:
         self.sizes: dict[int, int] = {}
 
     def pack(self, tensor: Tensor) -> tuple[Tensor, torch.dtype]:
+        # Even a call to torch that changes nothing must queue for the interpreter afterwards.
+        held = tensor if tensor.is_leaf else tensor.detach()
         if _address(tensor) in self._shared:
-            return tensor.detach(), tensor.dtype
-        held = tensor.detach()
+            return held, tensor.dtype
         if self._lean and tensor.dtype == torch.float32 and tensor.nbytes >= LEAST_HALVED_BYTES:
             held = self._halved[tensor] if tensor in self._halved else held.bfloat16()
             self._halved[tensor] = held
@@ -298,7 +298,8 @@ class _Saved:
 
 
 def _unpack(packed: tuple[Tensor, torch.dtype]) -> Tensor:
-    return packed[0].to(packed[1])
+    held, dtype = packed
+    return held if held.dtype == dtype else held.to(dtype)
 
 
 def _set(module: nn.Module, name: str, tensor: Tensor) -> None:

@@ -19,6 +19,8 @@ from splitlap.wire.sockets import tune
 
 READ_BYTES = 64 * 1024
 RECORD_BYTES = 16 * 1024
+_HEADER_BYTES = 5
+_DATA_HEADERS = b"\x17\x03\x03", b"\x17\x03\x03\x41\x00"  # to the longest that TLS 1.3 allows
 _UNKNOWN_CA = "TLSV1_ALERT_UNKNOWN_CA"
 _ALERTS = {
     "SSLV3_ALERT_CERTIFICATE_EXPIRED": "this node's certificate or invite has expired",
@@ -56,6 +58,25 @@ class _Scratch(threading.local):
 _scratch = _Scratch()
 
 
+class _Records:
+    """Follows where TLS records end. A read before that only queues for the interpreter."""
+
+    def __init__(self) -> None:
+        self._header, self._missing = b"", 0
+
+    def is_worth_reading(self, data: memoryview) -> bool:
+        """Takes the next bytes. Anything but the middle of a sound record of data is."""
+        has_ended = False
+        while data:
+            if wanted := _HEADER_BYTES - len(self._header):
+                self._header += data[:wanted]
+                self._missing, data = int.from_bytes(self._header[3:]), data[wanted:]
+            self._missing, data = max(0, self._missing - len(data)), data[self._missing :]
+            if len(self._header) == _HEADER_BYTES and not self._missing:
+                self._header, has_ended = b"", True
+        return has_ended or not _DATA_HEADERS[0] < self._header <= _DATA_HEADERS[1]
+
+
 class TlsStream(asyncio.BufferedProtocol):
     """Its owner sets the three callbacks. `on_data` runs for every read, even of half a record."""
 
@@ -65,7 +86,7 @@ class TlsStream(asyncio.BufferedProtocol):
         """Dials `host`, or answers if there is none."""
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, host is None, host)
-        self._spoke_at = 0.0
+        self._spoke_at, self._records = 0.0, _Records()
         self.peer: Identity | None = None
         self.peer_expires_at = 0.0
         self.peer_issuer = ""
@@ -114,7 +135,10 @@ class TlsStream(asyncio.BufferedProtocol):
         if self.closed is None:
             self.bytes_received += nbytes
             self._incoming.write(_scratch.buffer[:nbytes])
-            self._advance()
+            if self._records.is_worth_reading(_scratch.buffer[:nbytes]) or self.peer is None:
+                self._advance()
+            else:
+                self.on_data(b"")
 
     def pause_writing(self) -> None:
         self.writable = False

@@ -4,11 +4,10 @@
 //
 // With -DHALVED the products are of bf16, and the backward pass reads q, k and v from `kept`.
 
-#include <pthread.h>
-#include <stdlib.h>
 #include <string.h>
 
 #include "floats.h"
+#include "scratch.h"
 
 enum { ROWS = LANES / 2 };
 enum { BLOCK = 32, VECTORS = BLOCK / LANES };
@@ -208,19 +207,6 @@ static void attend_head(const Attention *a, long sequence, long head, float *scr
     if (!a->d_q.at) return;
     store(a, d_k, a->d_k, sequence, head, 0, length);
     store(a, d_v, a->d_v, sequence, head, 0, length);
-}
-
-static pthread_key_t scratch_key;
-__attribute__((constructor)) static void make_key(void) { pthread_key_create(&scratch_key, free); }
-
-// Each thread keeps its own, which then stays in its cache.
-static float *own_scratch(long floats) {
-    static _Thread_local long size;
-    float *scratch = pthread_getspecific(scratch_key);
-    if (scratch && size >= floats) return scratch;
-    free(scratch);
-    pthread_setspecific(scratch_key, scratch = aligned_alloc(64, (size = floats) * sizeof(float)));
-    return scratch;
 }
 
 static void attend_heads(const void *problem, long from, long to) {

@@ -110,7 +110,7 @@ class _Counts(NamedTuple):
 
 def _multiply(
     x: Tensor,
-    counts: _Counts,
+    counts: _Counts | None,
     y: Tensor | None,
     frozen: Frozen,
     down: Tensor,
@@ -122,8 +122,8 @@ def _multiply(
     factor: Tensor | None = None,
     is_counted: bool = False,
     backward: Sequence[Tensor | None] = (),
-) -> Tensor:
-    """Runs wide.c's `Product`. Returns x times the half of the LoRA pair that it meets first.
+) -> Tensor | None:
+    """Runs wide.c's `Product`. Going forward, it fills in `counts` and returns x times `down`.
 
     `backward` has the buffers that only that direction uses, in their order there.
     """
@@ -136,13 +136,14 @@ def _multiply(
         inputs, outputs = outputs, inputs
     assert x.shape[-1] == inputs and x.dtype == down.dtype == up.dtype == torch.float32
     room = rank + -rank % LANES
-    low = torch.empty(len(counts.strips) * BAND, room)
-    scratch = torch.empty(inputs, room), torch.empty(outputs, rank)
+    low = torch.empty(tokens + -tokens % BAND, room) if counts else None
+    made = None, None, *(counts or (None, None)), low
     weight = frozen.tiles, frozen.units, frozen.lengths, bias
     activation = factor, *(*slopes, None, None)[:2]
-    buffers = addresses(x, *weight, down, up, *scratch, *counts, low, y, *activation, *backward)
+    buffers = addresses(x, *weight, down, up, *made, y, *activation, *backward)
     sizes = tokens, inputs, outputs, rank, room, bool(backward), team.each(), is_counted
-    library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve)))
+    if not library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve))):
+        raise MemoryError
     return low
 
 
@@ -183,12 +184,12 @@ class WideProject(torch.autograd.Function):
     @staticmethod
     def backward(ctx: Any, d_y: Tensor) -> tuple[Tensor | None, ...]:
         (down, up, low, strips, scales, *slopes), frozen = ctx.saved_tensors, ctx.frozen
-        shape, counts = (*d_y.shape[:-1], frozen.inputs), _Counts.room_for(d_y, frozen.dtype)
+        shape = *d_y.shape[:-1], frozen.inputs
         d_x = empty(*shape) if ctx.reaches_x else None
         d_factor = empty(*shape) if len(slopes) == 2 else None
         d_down, d_up = None if strips is None else torch.empty_like(down), torch.empty_like(up)
         backward = d_factor, strips, scales, low, d_down, d_up
-        _multiply(d_y, counts, d_x, frozen, down, up, slopes, backward=backward)
+        _multiply(d_y, None, d_x, frozen, down, up, slopes, backward=backward)
         return d_x, d_factor, d_down, d_up, None, None, None
 
 
