@@ -27,3 +27,5 @@ So the bound needs no count of the ways in which a checkpoint can be held.
 - If the budget is full and the disk is too, or hangs for 2 s, the buffer is in memory. Trips then give up their room, down to 128, and `status` and `audit` count the bytes. Past that the bound gives way, since the other choice is to stop saving.
 - Scratch pages show in RSS until the kernel wants them. A folder on tmpfs is memory whatever we do.
 - At a cut, the optimizer still copies its own share of the state for a moment. With one server that is all of it.
+
+pythia-70m in full, with checkpoints of 205 MiB and a budget of 32, saved seven on two servers. They peaked at 1,241 and 1,318 MiB outside mapped files. We did not run the old code there.

@@ -167,3 +167,26 @@ its own, fixed by its place, so that any share of a step moves that share of the
 | pythia-160m, LoRA, cut 2, 30 steps | int8, fp32 | 3.060 | 3.241 | 3.237 |
 
 These ran the product's blocks, codec and export in one process, with plain Adam on single sequences, at rates too high for pythia-160m.
+
+## Bytes without VNNI
+
+With only AVX2, [fused layers](fused-layers.md) gained just 7%. Its int16 products were about 86% of a trip and near their peak, so only fewer bits could help.
+
+| one Zen 5 core held to AVX2 | billions of multiply-adds a second, at most |
+|---|---|
+| int16 | 89 |
+| Bytes, widened to int32 after each product | 103 |
+| **Bytes, added up in int16** | 178 |
+
+A sum of 16 products fits int16 if the token's 16 values are no longer than 190, and the weight's no longer than 172. Units are chosen so, which costs half a bit.
+Going backward the groups lie across rows, and those that are too long are shortened. We first chose units for that by a row's RMS, which left a weight of rank 1 over 6% wrong. Now they grow until shortening costs less than rounding.
+
+| phi-1_5, against int16 | VNNI | AVX2 |
+|---|---|---|
+| Divergence on two passages of 256 tokens, nats | 0.0010, 0.0007 | 0.0021, 0.0016 |
+| The gradient's error | 5.1%, 5.8% | 7.8%, 8.6% |
+
+A trip of 9 layers on 4 cores held to AVX2 went from 1,829 ms to 1,137, with a lane on each core (one run each).
+In 120 steps of Adam, distilgpt2 gained 0.2194, 0.2174 and 0.2047 nats with the units by RMS, and 0.2192, 0.2174 and 0.2053 in int16. phi-1_5's gain was not compared.
+
+Only servers use it. At a cut of 16 an office's known answer was 4.2% off, against 2.4% with VNNI, and it is refused at 5%.
