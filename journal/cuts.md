@@ -119,3 +119,54 @@ The charge for depth stays: on phi-1_5, 20 layers [cost 3 to 7 points](deep-cuts
 
 The batches differ, since only `"auto"` times the machines, so a part of that gain is the recipe's. The pace alone is 1.6x, against at most 1.4x the tokens in the study.
 For the real size we have only a product of two models: 2.1x the pace, and about 1.2x the tokens.
+
+## Why the cuts were shallow, and the large offices fell behind
+
+At a quarter of the real size, the second largest office [made 7.1% of the trips with 10.9% of the text](real-size.md#a-cut-for-each-office), while no office was a quarter busy.
+We did not have those logs, so the causes are from `plan`'s model, which shows the same lag.
+
+- **The largest office's server borrowed too much.** It could have two loans open for each lane that it needed, and lenders run a loan first. So its dear trips ran a third or more ahead of their share, at the others' cost.
+  Under a lag it now lends only the share of its forward passes that its reach calls for. Fewer open loans left it 35% ahead, and so did counting its trips at lenders. Rationing with no lag made a small job a tenth slower.
+- **Layers were timed and sized in int16.** On one core phi-1_5's take 0.29 s and 96 MiB there, and 0.20 s and 48 MiB in int8. Offices now report both, and servers whether the model bears int8 at every cut.
+  The timed layer was also the first, which needs no gradient for its inputs, and so was a fifth too quick. A mixture's experts now count in fp32.
+- **An office whose memory bound its window had no headroom,** and its cores were counted on for 80% of the time. Over an epoch it now keeps a quarter of a window, and 35%.
+
+These are single slices of `cut_pace.py`, which now counts A's bytes and the servers' merging. It still **assumes** its pass times, has equal servers, and moves no office.
+
+| 400 offices, 16 servers | mean cut | trips/s | days by the tier; by the last office |
+|---|---|---|---|
+| One layer | 1 | 13.2 | 1.72; 1.78 |
+| **All three** | 16.3 | 30.5 | 0.74; 0.83 |
+| Without int8 | 12.9 | 24.7 | 0.91; 0.97 |
+| Without rationed loans | 16.3 | 29.5 | 0.77; 0.92 |
+| Without the headroom | 16.9 | 32.4 | 0.70; 0.77 |
+| All three, with servers' passes 25% shorter than timed and offices' 30% longer | 16.3 | 38.9 | 0.58; 0.63 |
+| The same without the headroom | 16.9 | 40.9 | 0.55; 0.70 |
+| All three, with 5,500 MiB | 17.3 | 32.3 | 0.70; 0.80 |
+| All three, at skew 1.0 | 7.2 | 17.6 | 1.29; 1.66 |
+| A quarter of the size, scaled up | 14.1 | 26.4 | 0.85; 0.90 |
+| The same without rationed loans | 14.1 | 23.2 | 0.98; 1.35 |
+
+So the headroom costs 7% where the timings are exact, and gains 10% where they are not. We had expected it to be the main cure. A whole epoch of 40,000 trips came to 0.78 days, with its start and end.
+Its first form also applied to an office with one layer, which made skew 1.0 look bound by a window, and gave everyone one layer.
+
+**The price is traffic.** A small office downloads the whole block for nearly every trip, so `plan` counts 31 TB of merges in place of 1.2, and 51 GB at the smallest office. Half of that block is A, which seldom changes. Leaving it out was not built.
+
+## Memory, again
+
+One `Learner` on phi-1_5 with made-up trips and merges, by its peak MiB:
+
+| layers × trips in flight | 23 × 1 | 22 × 2 | 8 × 8 | 12 × 3, int16 and no A |
+|---|---|---|---|---|
+| Tensors on the heap | 3,624 | | 4,841 | |
+| With the kernels' [reused buffers](memory.md) | | 3,880 | 3,478 | 3,287 |
+
+The excess grows with the graphs, and not with the weights. So weights now count as they are, and graphs and copies with 40% more. A large office that looks for names while it trains sets 600 MiB aside; the detector took 511.
+At 8 × 8, trimming the heap after each forward pass gave 3,045 for 5% more time, and mapping every large tensor 2,778 for 35%. Neither was built, since 1,400 MiB more buy only 6% of the pace.
+
+One gap is left. A server with no VNNI that had not reported when the job was resolved tells its new offices to use int16, and they then take 48 MiB more for each layer.
+
+## The default
+
+`"auto"` is the default where it was [scored](recipe-on-phi.md): overlapped jobs of at least 30M tokens of prose, on a model at least 2,048 wide. There it has 2.3 times the pace in the model, had 1.5 times on real machines, and needs at most 1.25 times the tokens.
+Narrower models also skip the timing at the start. Offices in shifts always keep one layer, since under anchors a deep cut kept only 71% of the gain.

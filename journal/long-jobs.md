@@ -56,6 +56,6 @@ Less damping and a higher rate make a lag dearer, though lag 1 still beats the r
 
 ## What is not settled
 
-- **A billion tokens on a 1.3B model is an extrapolation,** from a model a hundredth of its size and a thirtieth of the tokens. Its rate is three times the release's.
+- **A billion tokens on a 1.3B model is an extrapolation,** from a model a hundredth of its size and a thirtieth of the tokens. Its rate is three times the release's. [Short runs on phi-1_5](recipe-on-phi.md) bore that, but not the lag.
 - **The rank of a wide model stays 16.** On pythia-14m that keeps only 87% of rank 64's gain, and a billion tokens probably want more too. But rank 64 quadruples every exchange and merge, and no wide model was scored for long enough to price that.
 - Deep cuts and chats were not scored at the higher rates, and no lag was scored over 30M tokens.

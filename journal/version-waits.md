@@ -64,7 +64,7 @@ The loss follows the rate times the lag. Adding the last step once more wins bac
 
 ## The choice for each job
 
-`max_lag` was first 0.0025 over the rate, [which phi-1_5 does not bear](recipe-on-phi.md). At that product pythia-14m loses about 2 points and phi-1_5 about 4, and a point is worth 6% of the tokens. A job pays that much only where it needs the whole lag, and there it ran 1.7 times as fast or more with a lag of 2.
+`max_lag` is 0.0025 over the rate. In larger batches phi-1_5 bears that [only with shorter steps](recipe-on-phi.md). At that product pythia-14m loses about 2 points and phi-1_5 about 4, and a point is worth 6% of the tokens. A job pays that much only where it needs the whole lag, and there it ran 1.7 times as fast or more with a lag of 2.
 The doubtful case is a `max_lag` of 1 with no more trips in a batch than lanes: 12 to 14% more speed for about 9% more tokens. An earlier trial of phi-1_5 lost a third of its gain to a lag of 1 at 3e-3, over 24 versions, so short jobs stay exact.
 
 The leader allows a lag only while the servers limit the job. Small models get none, since they keep no graphs and fill their waits with forward passes. Whether it would pay for them on many servers was not measured.
