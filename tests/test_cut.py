@@ -53,7 +53,7 @@ def on_one_box(offices, cores, free_gib):
 def test_offices_on_one_box_share_its_cores_and_its_free_memory():
     assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 1
     assert on_one_box(20, range(8), 100) == 1
-    assert 1 < on_one_box(20, range(8, 28), 30) < 30 * 1024 / 20 / (96 + 26) * 0.75
+    assert 1 < on_one_box(20, range(8, 28), 40) < 40 * 1024 / 20 / (96 + 26) * 0.75
     assert on_one_box(20, range(8, 28), 8) == 1
 
 
@@ -133,7 +133,8 @@ def test_under_a_limit_one_busy_server_gets_one_deep_cut():
 def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory):
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
-    assert 1 < cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert cuts[0].layers <= cuts[-1].layers == job.model.cut
+    assert (cuts[0].layers > 1) == (memory > 2048)  # a few layers do not pay
     assert cuts[0].layers < job.model.cut or memory < 4096  # where one cut for all does as well
     assert job.cut_of("a newcomer").layers <= job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
@@ -143,7 +144,7 @@ def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory
 def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]
-    assert cuts[0].layers < cuts[-1].layers == job.model.cut
+    assert (cuts[0].layers < cuts[-1].layers == job.model.cut) == (memory > 2048)
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
@@ -152,6 +153,13 @@ def test_an_office_that_can_take_no_layer_does_not_keep_the_others_from_taking_s
     offices = replace(facts.offices[0], per_epoch=300_000), *facts.offices[1:]
     job = choose_cut(AUTO, replace(facts, offices=offices))
     assert job.cut_of("office-0").layers == 1 and job.model.cut > 6
+
+
+def test_the_cost_of_a_deep_offices_trip_includes_its_merges():
+    job = chosen()
+    shallow, deep = (job.cut_of(f"office-{number}") for number in (0, 399))
+    passes = [0.1 + 0.06 * (24 - each.layers) for each in (shallow, deep)]
+    assert deep.cost / shallow.cost > 1.1 * passes[1] / passes[0]
 
 
 def test_an_office_is_told_its_own_cut_and_nothing_of_the_others():

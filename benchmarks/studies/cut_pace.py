@@ -33,7 +33,7 @@ class Case:
     lanes: int = 4
     server_layer: float = 0.05  # seconds for a trip from a kept graph, on all its cores
     server_head: float = 0.06
-    server_merging: float = 0.001  # for each layer of a trip's contribution
+    server_merging: float = 0.006  # for each layer of a trip's contribution
     office_layer: float = 0.09  # in int8
     office_head: float = 0.15
     server_error: float = 1.0  # the real times, over those from which the cuts are chosen

@@ -43,7 +43,7 @@ MERGES_A_JOB = 20_000  # a longer job's merges are rarer than that
 CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, and worked on
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
-QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one that is before it
+MERGING_SECONDS = 1e-8  # that a server loses for each byte of contributions and news
 RATE_STEP = 1.03  # between the paces that are tried
 SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
 
@@ -55,11 +55,13 @@ class Margins(NamedTuple):
     link_duty: float
     window: float  # over what Little's law gives
     least_window: float  # likewise, which its memory must hold
+    queueing: float  # a trip's wait at a busy server, over the passes of one that is before it
 
 
 # An epoch waits for its last office, so each must be able to catch up after its owner's work, or
 # with servers that are quicker than they were timed. A link's load is steadier there.
-UNDER_A_LIMIT, OVER_AN_EPOCH = Margins(0.8, EFFICIENCY, 1.5, 1), Margins(0.65, 0.8, 2, 1.25)
+UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5, 1, 0.5)
+OVER_AN_EPOCH = Margins(0.65, 0.8, 2, 1.25, 0.8)
 
 
 class Choice(NamedTuple):
@@ -237,7 +239,8 @@ class Pace:
         between = max(OFFICES_A_MERGE, self._trips_a_merge)
         missed = min(MERGES_A_BLOCK, max(1, len(self.offices) / between))
         carrying = (1 + missed) * self._change_bytes(cut) / SERVER_BYTES_A_SECOND
-        return 1 / sum(1 / max(1e-6, each / SERVER_DUTY, carrying) for each in seconds)
+        merging = MERGING_SECONDS * (1 + self.learns_a + missed) * self._change_bytes(cut)
+        return 1 / sum(1 / max(1e-6, (each + merging) / SERVER_DUTY, carrying) for each in seconds)
 
     def _change_bytes(self, cut: int) -> float:
         """Of one merge's news of B, beyond those of the first layer."""
@@ -248,7 +251,7 @@ class Pace:
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
         seconds = self._margins.least_window * self._trip_seconds(office, cut)
         if cut == 1:  # it can shed no layer, and the queues would drain if the job waited for it
-            seconds = self._trip_seconds(office, cut, queueing=0)
+            seconds = self._trip_seconds(office, cut, waits=False)
         return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
@@ -262,10 +265,10 @@ class Pace:
         computing += CHANGE_SECONDS * contribution / CHANGE_BYTES
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
-    def _trip_seconds(self, office: Office, cut: int, queueing: float = QUEUEING) -> float:
+    def _trip_seconds(self, office: Office, cut: int, waits: bool = True) -> float:
         computing, uploading = self._stages(office, cut)
         before = self._paces[cut if self.job.train.has_limit else 1]
-        serving = self._lanes * (self._paces[cut] + queueing * before)
+        serving = self._lanes * (self._paces[cut] + waits * self._margins.queueing * before)
         missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
         news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
         return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving
