@@ -131,6 +131,8 @@ def test_each_mistake_names_its_cure(site, tmp_path, capsys):
         (tmp_path / name).write_text(text)
     for name, answer in ("list", ["a"]), ("blank", " "), ("long", "a b " * 200):
         (tmp_path / f"{name}.jsonl").write_text(json.dumps({"prompt": "?", "answer": answer}))
+    for name, field in ("typo.jsonl", "Awnser"), ("saved.jsonl.txt", "answer"):
+        (tmp_path / name).write_text(json.dumps({"prompt": "?", field: "Yes"}))
     shutil.copytree(site / "merged", site / "alien")
     (site / "alien/chat_template.jinja").write_text(bare_pairs.TEMPLATE)
     shutil.copytree(site / "adapter", site / "cut")
@@ -147,6 +149,8 @@ def test_each_mistake_names_its_cure(site, tmp_path, capsys):
         ("adapter", ["--prompts", tmp_path / "list.jsonl"], "$.answer"),
         ("adapter", ["--prompts", tmp_path / "blank.jsonl"], "is empty"),
         ("adapter", ["--prompts", tmp_path / "long.jsonl"], "200 tokens"),
+        ("adapter", ["--prompts", tmp_path / "typo.jsonl"], "Awnser"),
+        ("adapter", ["--prompts", tmp_path / "saved.jsonl.txt"], "ends in .jsonl"),
         ("adapter", ["--against", tmp_path / "none"], "none holds no model"),
         ("adapter", ["--against", site / "cut"], "cannot load"),
         ("adapter", ["--against", site / "alien"], "do not compare"),

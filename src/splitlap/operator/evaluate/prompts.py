@@ -1,5 +1,7 @@
 """The user's own questions, and the answers that some of them expect."""
 
+import re
+from difflib import get_close_matches
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +12,7 @@ from splitlap.learning.tokenizer import ModelTokenizer, Refused
 
 PROMPT_ANSWER_TOKENS = 200
 MOST_PROMPTS = 500
+JSON_PROMPT = re.compile(r'[\[{\s]*"prompt"\s*:')
 
 
 class Prompt(NamedTuple):
@@ -40,6 +43,10 @@ def read_prompts(
     for number, line in enumerate(map(str.strip, lines), 1):
         if line:
             place, is_json = f"line {number} of {file}", file.suffix.lower() == ".jsonl"
+            if not is_json and JSON_PROMPT.match(line):
+                raise UserError(
+                    f"{place} is JSON. Give one object a line, in a file whose name ends in .jsonl."
+                )
             prompts.append(_decoded(line, place, tokenizer) if is_json else Prompt(line))
             _require_askable(prompts[-1].text, place, tokenizer, room)
     if not 0 < len(prompts) <= MOST_PROMPTS:
@@ -56,6 +63,9 @@ def _decoded(line: str, place: str, tokenizer: ModelTokenizer) -> Prompt:
             f"{error}. Correct it."
         ) from error
     if fields.answer is None:
+        for name in msgspec.json.decode(line, type=dict[str, msgspec.Raw]):
+            if name != "answer" and get_close_matches(name.lower(), ["answer"], cutoff=0.8):
+                raise UserError(f'{place} has the field {name!r}. Call it "answer".')
         return Prompt(fields.prompt)
     answer = str(fields.answer).strip()
     _refuse_controls(answer, place, tokenizer)
