@@ -132,3 +132,13 @@ def test_an_exchange_that_stands_alone_on_either_side_is_a_copy(tmp_path, model,
     assert numbers("".join(each.learnt for each in text.sequences(model))) == set(range(4, 30))
     notice = open_fixed_text(node, node, model, JOB, 1, privacy).copies_in(text)
     assert "may flatter: 4.jsonl." in notice
+
+
+def test_a_pattern_for_the_data_is_not_said_to_exclude_nothing(tmp_path, model, caplog):  # noqa: F811
+    write(tmp_path / "tests/a.jsonl", map(document, range(9)))
+    (tmp_path / "tests/.splitlapignore").write_text("drafts/")
+    privacy = Privacy(keep_names=True, test_data=tmp_path / "tests", exclude=("SEALED/",))
+    text = open_fixed_text(tmp_path / "node", tmp_path / "node", model, JOB, 1, privacy)
+    assert not text.has_excluded_file()
+    for said in text.describe(), caplog.text:
+        assert "drafts/" in said and "SEALED/" not in said

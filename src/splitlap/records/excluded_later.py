@@ -48,7 +48,11 @@ def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str
 class ExclusionWatch:
     """Tells whether a file has been excluded, cheaply enough to be asked before every tensor."""
 
-    def __init__(self, manifest: Manifest, data: Path, patterns: Sequence[str]) -> None:
+    def __init__(
+        self, manifest: Manifest, data: Path, patterns: Sequence[str], may_idle: Sequence[str] = ()
+    ) -> None:
+        """`may_idle` has the patterns that are not named if they exclude nothing here."""
+        self._may_idle = may_idle
         self._search = _Search(files_in(manifest), data, patterns)
         self._likely = {self._search.top / IGNORE_FILE}  # and the ignore files that exist
         self._rests_until = self._last_spent = 0.0
@@ -67,7 +71,7 @@ class ExclusionWatch:
         ignore_files = {x: len(now) > 1 for x, now in changed.items() if x.name == IGNORE_FILE}
         self._likely |= {x for x, exists in ignore_files.items() if exists}
         if any(exists or search.patterns for exists in ignore_files.values()):
-            _name_idle_patterns(search.data, search.patterns)
+            _name_idle_patterns(search.data, search.patterns, self._may_idle)
         return False
 
 
@@ -168,11 +172,11 @@ class _Search:
         return not (folder in self._listed or is_clutter(folder))
 
 
-def _name_idle_patterns(data: Path, patterns: Sequence[str]) -> None:
+def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[str]) -> None:
     report = Report()
     with suppress(UserError):
         deque(list_files(data, report, None, patterns), maxlen=0)
-    if idle := report.idle_patterns:
+    if idle := [each for each in report.idle_patterns if each not in may_idle]:
         named = "..., " * (len(idle) > PLACES_NAMED) + ", ".join(idle[-PLACES_NAMED:])
         _log.warning("Patterns that exclude nothing (case counts): %s", named)
 

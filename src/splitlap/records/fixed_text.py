@@ -23,7 +23,7 @@ from splitlap.records.reading import privacy_mark
 from splitlap.records.report import some
 from splitlap.records.snapshot import SNAPSHOT, Batch, Snapshot, open_snapshot
 from splitlap.records.withheld import withheld
-from splitlap.text import counted
+from splitlap.text import counted, printable
 
 FOLDER = "test"  # within the job's
 MOST_NAMED = 10
@@ -126,4 +126,6 @@ def open_fixed_text(
         job_dir=own,
         on_progress=on_progress,
     )
-    return FixedText(snapshot, ExclusionWatch(snapshot.manifest, folder, privacy.exclude))
+    report, of_data = snapshot.report, [*map(printable, privacy.exclude)]
+    report.idle_patterns = [each for each in report.idle_patterns if each not in of_data]
+    return FixedText(snapshot, ExclusionWatch(snapshot.manifest, folder, privacy.exclude, of_data))
