@@ -53,3 +53,5 @@ An answer was withheld by the digest of all that leads to it. Phrases traced thr
 |---|---|
 | Every like question and answer | Not built. One test of "Is it assignable?" "Yes", with its lease as the system prompt, would drop every such "Yes" and teach only "No". |
 | Those that stand alone in either folder | Chosen. That someone asks it with no context shows that it needs none. The log names the files with the other kind. |
+
+A completion that opens with a space has the same tokens as one without, and another digest. Stored snapshots fix the digests, so the test folder is digested in each spacing.

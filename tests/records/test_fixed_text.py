@@ -4,6 +4,7 @@ import json
 import re
 import textwrap
 from dataclasses import replace
+from itertools import product
 from random import Random
 
 import pytest
@@ -142,3 +143,14 @@ def test_a_pattern_for_the_data_is_not_said_to_exclude_nothing(tmp_path, model, 
     assert not text.has_excluded_file()
     for said in text.describe(), caplog.text:
         assert "drafts/" in said and "SEALED/" not in said
+
+
+def test_a_copy_may_open_its_messages_with_a_space(tmp_path, model):  # noqa: F811
+    for n, gaps in enumerate(product(product(["", " "], repeat=2), repeat=2)):
+        for folder, (a, b) in zip(["tests", "data"], gaps, strict=True):
+            row = {"prompt": f"{a}Flat {n}?", "completion": f"{b}<{n}>"}
+            write(tmp_path / folder / f"{n}.jsonl", [row])
+    write(tmp_path / "data/rest.jsonl", map(exchange, range(16, 30)))
+    privacy = Privacy(keep_names=True, test_data=tmp_path / "tests")
+    text = open_snapshot(tmp_path / "data", tmp_path / "node", model, JOB, 1, privacy=privacy)
+    assert numbers("".join(each.learnt for each in text.sequences(model))) == set(range(16, 30))

@@ -2,9 +2,11 @@
 
 import os
 from collections.abc import Iterator, Sequence
+from itertools import product
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.records.documents import Chat
@@ -34,10 +36,19 @@ def withheld(privacy: Privacy, columns: Sequence[str] = ()) -> set[bytes]:
             )
         found.add(digest_of(document))
         if isinstance(document, Chat):
-            found.update(_copies_of(document))
+            found.update(*map(_copies_of, _spacings(document)))
         else:
             found |= digests_of(lines_of(document.text))
     return found
+
+
+def _spacings(chat: Chat) -> Iterator[Chat]:
+    """Yields it with and without the space that may open a message, and is not learnt."""
+    yield chat
+    for gaps in product(["", " "], repeat=2):
+        gap = dict(zip(["user", "assistant"], gaps, strict=True))
+        texts = ((x, gap.get(x.role, "") + x.content.removeprefix(" ")) for x in chat.messages)
+        yield Chat(tuple(replace(message, content=text) for message, text in texts), chat.tools)
 
 
 def _copies_of(chat: Chat) -> Iterator[bytes]:
