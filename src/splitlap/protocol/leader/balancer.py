@@ -2,12 +2,13 @@
 
 1. Once training is over, each shift scores all the blends when it is next there. An office is
    awaited for that as it is for work: within its grace, and unless it is dismissed.
-2. Offices with half of a shift's text speak for it, and each office counts by its text.
+2. Offices with half a shift's text speak for it, with all that are here. Each counts by its text.
 3. The best blend becomes the job's last checkpoint. The last weights and the mean of both shifts'
    are among the blends, so it is no worse than either.
 4. Each shift prefers a checkpoint from its own turn, and only one shift sees the job end. So both
    also score the checkpoints that the job could go back to, and only a clearly better one stays.
 5. Until that checkpoint every model is in doubt, so no other ending hands one over unchecked.
+   So is a blend that is far better than the last weights, which must have forgotten a shift.
 """
 
 from collections import Counter, defaultdict
@@ -31,6 +32,7 @@ BLENDS = (
     *(Blend(-boost) for boost in BOOSTS if boost <= 0.5),
     Blend(undo=1),  # for a last turn that had lost its anchors
 )
+FORGOTTEN_NATS = 0.06  # a blend gains less than this if the anchors have held
 
 
 class Balancer:
@@ -69,10 +71,12 @@ class Balancer:
         """Records in the history whether a checkpoint with these accounts lacks its balance."""
         steps = {office: len(each.saved) for office, each in accounts.items()}
         balance, measures = self._measures.balance, self._measures
-        groups = measures.attendance.seen.apart({x for x in measures.roster if steps.get(x)})
+        shifts = measures.attendance.seen
+        groups = shifts.apart({x for x in measures.roster if steps.get(x)})
         is_balanced = balance.is_applied and balance.saved == sum(steps.values())
+        is_sure = is_balanced and shifts.are_mended(steps) and not balance.has_forgotten
         history = self._evaluator.history
-        self._evaluator.history = replace(history, unbalanced=() if is_balanced else groups)
+        self._evaluator.history = replace(history, unbalanced=() if is_sure else groups)
 
     def _voters(self) -> list[set[str]]:
         """By shift, the offices that have scored or still may."""
@@ -89,11 +93,12 @@ class Balancer:
         return sum(max(1, accounts[office].size(1)) for office in offices)
 
     def owing(self) -> set[str]:
-        """The offices whose scores would help a shift that too few have spoken for."""
+        """The offices yet to score: those here, and all of a shift that too few have spoken for."""
         scored = self._balance.losses.keys()
         shifts = self._voters() if self.is_due else []
         unheard = (each for each in shifts if 2 * self._text(each & scored) < self._text(each))
-        return set().union(*unheard) - scored
+        here = set().union(*shifts) & self._directory.owners.keys()
+        return here.union(*unheard) - scored
 
     def ask(self) -> bool:
         """Begins a round of scoring, and returns whether any office that is here had one to do."""
@@ -161,7 +166,10 @@ class Balancer:
         beaten = {number for number, loss in earlier if loss > losses[best] - CLEAR_NATS}
         blended = replace(self._measures.record.candidate, number=checkpoint, same_as=0)
         evaluator.history = evaluator.history.among(evaluator.history.to_keep - beaten, blended)
-        self._measures.balance = Balance(balance.saved, is_applied=True)
+        has_forgotten = losses[0] - losses[best] > FORGOTTEN_NATS
+        self._measures.balance = Balance(
+            balance.saved, is_applied=True, has_forgotten=has_forgotten
+        )
         blend = BLENDS[best]
         figures = {"loss": losses[best], "loss_of_last": losses[0], "loss_of_mean": losses[1]}
         evaluator.core.log(
