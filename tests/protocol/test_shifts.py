@@ -126,7 +126,7 @@ def test_what_is_handed_over_is_no_worse_than_the_mean_of_the_groups_last_weight
     assert result.status.ending == "complete"
     chosen = events(result, "balance")[-1]
     has_forgotten = chosen["loss_of_last"] - chosen["loss"] > 0.06  # these steps heed no anchors
-    assert result.status.is_doubted == has_forgotten or (faults and result.status.is_doubted)
+    assert result.status.is_doubted == has_forgotten or faults
     handed_over = bowls.loss(bowls.saved[bowls.finishes[-1].preferred][0])
     by_day, by_night = bowls.ends.values()
     assert handed_over <= min(map(bowls.loss, [by_day, by_night, (by_day + by_night) / 2])) + 1e-6
@@ -260,6 +260,20 @@ def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
     (recall,) = events(result, "recall")
     trips = [each["time"] for each in events(result, "accept") if each["client"] == "client-0"]
     assert recall["anchors"] == len(trips) and recall["time"] > max(trips)
+
+
+@pytest.mark.parametrize("size", [300, 3000])
+@pytest.mark.parametrize("last", [[1, 2], [0, 1, 2]])
+def test_offices_that_began_together_become_shifts_if_their_hours_part(monkeypatch, size, last):
+    hello = Client.hello
+    monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=75))
+    status = by_turns([size] * 3, [([0, 1, 2], 120), ([0], 999), (last, 100)]).status
+    assert status.is_doubted == (0 not in last)
+
+
+def test_a_balanced_job_of_two_equal_shifts_is_not_called_unchecked():
+    result = run([40, 40], *taking_turns(2, [0]))
+    assert events(result, "balance") and result.status.notice == ""
 
 
 def test_servers_that_restart_every_night_still_let_the_job_complete():

@@ -60,6 +60,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         loss_before=before,
         loss_after=after,
         losses=list(leader.history.points),
+        scores=leader.evaluator.scorecards(leader.history.latest_checkpoint),
         clients=[
             _client(leader, name, name in loads, ended)
             for name in sorted(leader.measures.roster | leader.directory.accounts.keys())
@@ -71,6 +72,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         office.loss_before, office.loss_after = befores.get(office.name), afters.get(office.name)
     if leader.finished and leader.has_diverged:
         _go_back_to_best(status, leader.history)
+        status.scores = leader.evaluator.scorecards(status.checkpoint)
     return status
 
 
@@ -116,8 +118,8 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
 def _balancing(leader: Leader) -> str:
     if (owing := sorted(leader.measures.attendance.owing_anchors)) and not leader.finished:
         return (
-            f"The servers have lost the anchors of {_some(owing)}, so the other shift waits for "
-            "those offices to send them again. `splitlap dismiss` ends the wait."
+            f"The servers have no anchors of {_some(owing)}, so the other shift waits for "
+            "those offices to send some. `splitlap dismiss` ends the wait."
         )
     if owing := sorted(leader.balancer.owing()):
         return (
@@ -191,8 +193,11 @@ def _shortfall(leader: Leader) -> str:
     if is_worse:
         return f"The held-out loss is higher than before training ({scorers})."
     is_unjudged = history.is_unchecked or (history.latest_is_open and history.judged != last)
+    # Both shifts have scored a blend, and only a checkpoint that beat it is still kept.
+    is_chosen = leader.balancer.is_done and history.to_keep <= {0, weights}
     if (
         is_unjudged
+        and not is_chosen
         and 0 < last == leader.evaluator.scored_last
         and history.points
         and history.batches
