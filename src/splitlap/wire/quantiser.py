@@ -48,7 +48,7 @@ class Quantiser:
         """One payload for each of [N, rows, width]. A NaN gives a payload that fails `check`."""
         messages = [seeds.randbytes(SEED_BYTES) for _ in range(len(matrices))]
         device = matrices.device
-        signs = _message_signs(messages, self._width).to(device)
+        signs = message_signs(messages, self._width).to(device)
         lengths = torch.linalg.vector_norm(matrices, dim=-1, keepdim=True)
         live = lengths != 0
         ranges: list[Tensor] = []
@@ -58,7 +58,7 @@ class Quantiser:
             matrices.mul_(signs / spread)
         else:
             matrices = matrices * signs
-        rotated = _rotate(matrices.mul_(row_signs(self._rows, self._width, device)))
+        rotated = rotate(matrices.mul_(row_signs(self._rows, self._width, device)))
         power = torch.linalg.vector_norm(rotated, dim=-1, keepdim=True)
         per_cell = (_CELLS / (2 * _REACH) * self._width**0.5) / power.clamp_min(_TINY)
         cells = (rotated * per_cell).add_(_CELLS / 2).int().clamp_(0, _CELLS - 1).flatten()
@@ -81,11 +81,11 @@ class Quantiser:
         ranges = header[:, SEED_BYTES:].flatten().clone().view(torch.float32).view(len(data), -1)
         codes = _unpack(packed, self._bits)[:, : self._rows * self._width]
         levels = tables(self._bits, device)[0].index_select(0, codes.int().flatten())
-        rows = _rotate(levels.view(-1, self._rows, self._width))
+        rows = rotate(levels.view(-1, self._rows, self._width))
         rows.mul_(row_signs(self._rows, self._width, device))
         live = (scale_codes != 0).unsqueeze(-1)
         rows.mul_(_from_log_bytes(ranges[:, :2], scale_codes).unsqueeze(-1) * live)
-        signs = _message_signs([p[:SEED_BYTES] for p in payloads], self._width).to(device)
+        signs = message_signs([p[:SEED_BYTES] for p in payloads], self._width).to(device)
         if not self._centred:
             return rows.mul_(signs)
         rows.mul_(signs * _from_log_bytes(ranges[:, 2:4], sides[0]).unsqueeze(1))
@@ -152,7 +152,7 @@ def _signs(seed: bytes, count: int) -> NDArray[np.float32]:
     return np.unpackbits(stream, count=count).astype(np.float32) * np.float32(2) - np.float32(1)
 
 
-def _message_signs(seeds: list[bytes], width: int) -> Tensor:
+def message_signs(seeds: list[bytes], width: int) -> Tensor:
     return torch.from_numpy(np.stack([_signs(seed, width) for seed in seeds])[:, None])
 
 
@@ -162,7 +162,7 @@ def row_signs(rows: int, width: int, device: torch.device) -> Tensor:
     return torch.from_numpy(_signs(b"rows", rows * width)).view(rows, width).to(device)
 
 
-def _rotate(rows: Tensor) -> Tensor:
+def rotate(rows: Tensor) -> Tensor:
     """An orthogonal mix of the whole width that is its own inverse."""
     width = rows.shape[-1]
     outer = outer_factor(width)
