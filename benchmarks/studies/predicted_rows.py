@@ -105,7 +105,10 @@ def main():
     wire = Wire(bits=(given.first_bits, 2, 4, 2), predicted=("office",))
     print("cut corpus bytes | usual, then predicted: error, whitened, tensor 4, bias")
     for cut in given.cuts:
-        model, train = Model(name=str(folder), client_layers=cut), Train(sequence_length=given.tokens)
+        model, train = (
+            Model(name=str(folder), client_layers=cut),
+            Train(sequence_length=given.tokens),
+        )
         split = Split(folder, Job(model=model, train=train, wire=wire))
         streams = [sequences(corpus, folder, given.tokens) for corpus in given.corpus]
         split.warm(streams[0])

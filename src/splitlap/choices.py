@@ -6,7 +6,9 @@ from splitlap.job import DERIVED, Job, filled
 
 Choices = dict[str, bool | int | float | str | tuple[int, ...]]  # by key of the job file
 FEWEST_LAYERS = "fewest_client_layers"  # only where each office has its own cut
+PREDICTING = "predicting_offices"
 
+_BY_OFFICE = "model.cuts", "wire.predicted"
 _LABELS = {
     "model.client_layers": "client layers",
     "model.lora_rank": "rank",
@@ -17,13 +19,15 @@ _LABELS = {
     "train.batch": "batch",
     "train.window": "window",
     "wire.bits": "bits",
+    PREDICTING: "offices with smaller uploads",
     "train.merge_every": "versions a merge",
 }
 
 
 def choices(job: Job) -> Choices:
     """`model.cuts` has a row for each office, so only its least is shown."""
-    values = {key: attrgetter(key)(job) for key in DERIVED if key != "model.cuts"}
+    values = {key: attrgetter(key)(job) for key in DERIVED if key not in _BY_OFFICE}
+    values[PREDICTING] = len(job.wire.predicted or ()) or None
     values[FEWEST_LAYERS] = min((each.layers for each in job.model.cuts or ()), default=None)
     return {key: value for key, value in values.items() if value not in (None, "auto")}
 

@@ -50,6 +50,7 @@ DERIVED = (
     "train.held_out_batches",
     "train.answer_tokens",
     "wire.bits",
+    "wire.predicted",
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
@@ -198,6 +199,7 @@ class Train(Section, frozen=True):
 class Wire(Section, frozen=True):
     codec: Literal["compact", "bf16", "fp32"] = "compact"
     bits: tuple[Bits, Bits, Bits, Bits] | None = None
+    predicted: tuple[str, ...] | None = None  # the offices whose uploads take the smaller code
 
 
 class Server(Section, frozen=True):
@@ -268,6 +270,9 @@ class Job(Section, frozen=True):
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
         job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
+        if self.wire.predicted:
+            own_name = (client,) * (client in self.wire.predicted)
+            job = replace(job, wire=replace(self.wire, predicted=own_name))
         if not self.model.cuts:
             return job
         own = self.cut_of(client)

@@ -15,12 +15,13 @@ journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the consta
 """
 
 from functools import lru_cache
-from math import ceil, inf, sqrt
+from math import ceil, fsum, inf, sqrt
 from statistics import fmean
 
 from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
+from splitlap.upload_bits import CODING_SECONDS, FEWEST_VALUES, predicted_bits
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
 SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
@@ -69,6 +70,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
         "wire.bits": _bits,
+        "wire.predicted": _predicted,
         "train.window": _window,
         "train.max_staleness": _max_staleness,
         "model.lora_rank": _rank,
@@ -128,6 +130,26 @@ def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
         first = DELICATE_BITS if facts.delicate else NARROW_BITS
     chosen = first, second, third, DEEP_BITS if _depth(job, facts) else fourth
     return None if chosen == USUAL_BITS else chosen
+
+
+def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:
+    """Returns the offices whose links would hold the job up, and whose boxes have time to code."""
+    if job.wire.codec != "compact" or trip_tokens(job) * facts.width < FEWEST_VALUES:
+        return None
+    coding = 2 * CODING_SECONDS * trip_tokens(job) * facts.width
+    together = max if job.train.bound else fsum
+
+    def seconds(office: OfficeProfile, predicts: bool) -> float:
+        """Returns those for its share of the job."""
+        uploading = _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
+        pace = together([uploading, _computing_seconds(job, office) + predicts * coding])
+        return float(pace * (1 if job.train.has_limit else office.per_epoch))
+
+    trips = sum(1 if job.train.has_limit else office.per_epoch for office in facts.offices)
+    times = [(office, seconds(office, False), seconds(office, True)) for office in facts.offices]
+    least = max(trips / _tier_rate(job, facts), *(min(each[1:]) for each in times))
+    chosen = (x for x, usual, smaller in times if usual > max(smaller, EFFICIENCY * least))
+    return tuple(x.name for x in chosen if x.name and x.upload_bytes_a_second) or None
 
 
 def _window(job: Job, facts: Facts) -> int:
@@ -369,12 +391,17 @@ def _layers(job: Job, office: OfficeProfile) -> int:
 
 
 def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
-    first, _, third, _ = job.wire.bits or USUAL_BITS
-    value_bytes = _value_bytes(job, first) + _value_bytes(job, third)
-    return trip_tokens(job) * facts.width * value_bytes / _bytes_a_second(office)
+    predicts = office.name in (job.wire.predicted or ())
+    return _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
 
 
-def _value_bytes(job: Job, bits: int) -> float:
+def _upload_bytes(job: Job, facts: Facts, predicts: bool) -> float:
+    usual, shape = job.wire.bits or USUAL_BITS, (trip_tokens(job), facts.width, job.model.cut)
+    bits = (predicted_bits(n, usual[n - 1], *shape) if predicts else usual[n - 1] for n in (1, 3))
+    return trip_tokens(job) * facts.width * sum(_value_bytes(job, each) for each in bits)
+
+
+def _value_bytes(job: Job, bits: float) -> float:
     return {"compact": bits / 8, "bf16": 2, "fp32": 4}[job.wire.codec]
 
 

@@ -34,7 +34,7 @@ from splitlap.records.formats.found import NEEDS
 from splitlap.records.snapshot import SNAPSHOT
 from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
-from splitlap.wire.codec import Codec
+from splitlap.wire.codec import Codec, office_codec
 from splitlap.wire.probe import measure_mbps
 
 LEAST_MBPS = 0.8  # the servers' deadlines allow for this much
@@ -98,7 +98,7 @@ def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Findi
     yield Finding("ok", "base model", f"{model} is the one that the servers have.")
     yield _memory(options, model, job)
     try:
-        files, snapshot_bytes = _files(options, model, job, Codec(job, shape.width))
+        files, snapshot_bytes = _files(options, model, job, office_codec(job, shape.width))
     except UserError as error:
         summary, _, details = str(error).partition("\n")
         files, snapshot_bytes = Finding("FAILED", "files", summary, details), 0
@@ -193,7 +193,7 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     size = 0 if kept else snapshot.size
     own = snapshot.account(job.train.epochs)
     steps = own.size(job.train.epochs)
-    up, down = (steps * (codec.size(kind) + codec.size(kind + 2)) / 1e6 for kind in (1, 2))
+    up, down = (steps * x / 1e6 for x in (sum(codec.upload_sizes), codec.size(2) + codec.size(4)))
     text = f"{steps:,} steps, which send about {up:,.1f} MB and receive {down:,.1f} MB."
     if changes := outdated(options, snapshot) if kept else "":
         text = f"{changes} It has {text}"

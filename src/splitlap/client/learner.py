@@ -38,6 +38,7 @@ from splitlap.wire.codec import (
     decode_news,
     encode_news,
     held_out_codec,
+    office_codec,
     output_kind,
 )
 from splitlap.wire.quantiser import LARGEST
@@ -74,7 +75,8 @@ class Learner:
 
     def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot) -> None:
         self.job, self.block, self.snapshot = job, block, snapshot
-        self.codec, self._held_out_codec = Codec(job, block.width), held_out_codec(job, block.width)
+        self.codec = office_codec(job, block.width)
+        self._held_out_codec = held_out_codec(job, block.width)
         self.size = block.layout.size
         self.busy_seconds = 0.0
         self.trip_seconds = 0.0  # with each kind of work as long as it last took
@@ -195,7 +197,7 @@ class Learner:
         held = self._held[seq]
         output = _decoded(self.codec, output_kind(draft), payload, held.labels)
         gradient = self.block.answer(output, held.labels, draft and not held.has_chats)
-        return m.Gradient(seq, held.mask, self.codec.encode(3, gradient)[0])
+        return m.Gradient(seq, held.mask, self.codec.encode(3, gradient, outputs=output)[0])
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)

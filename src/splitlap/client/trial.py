@@ -13,7 +13,7 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Learnt
 from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.speed import made_up_tokens
-from splitlap.wire.codec import Codec, output_kind
+from splitlap.wire.codec import office_codec, output_kind
 
 TIMING_SECONDS = 0.5
 MOST_TIMINGS = 25
@@ -44,7 +44,7 @@ def usual_seconds(work: Callable[[], object]) -> float:
 
 def try_block(block: ClientBlock, job: Job, draft: bool = False) -> Trial:
     learnt = Learnt(block.layout, job)
-    codec, optimizer = Codec(job, block.width), OwnSteps(job, learnt.layout.size)
+    codec, optimizer = office_codec(job, block.width), OwnSteps(job, learnt.layout.size)
     tokens, weights = made_up_tokens(job, block), torch.full((block.layout.size,), 1e-3)
     window = [block.forward(weights, tokens) for _ in range(job.train.most_in_flight)]
     activation = window[0][0]
@@ -55,7 +55,7 @@ def try_block(block: ClientBlock, job: Job, draft: bool = False) -> Trial:
         codec.encode(1, block.forward(weights, tokens)[0])
 
     def loss() -> None:
-        codec.encode(3, block.answer(codec.decode(kind, output), tokens, draft))
+        codec.encode(3, block.answer(codec.decode(kind, output), tokens, draft), None, activation)
 
     def forward_and_backward() -> None:
         activation, tape = block.forward(weights, tokens)

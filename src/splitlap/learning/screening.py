@@ -48,6 +48,7 @@ NEIGHBOURS = 4  # tokens this near are alike for being near
 LOUD_DIRECTIONS, QUIET_DIRECTION = 32, 0.01  # the mean direction has 1
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
 TOKEN_NOISE = 2  # times the codec's usual, that one token may have
+PREDICTED_ERROR = 0.15  # of a trip's squared length, where no row predicts another
 CLIPPED = 0.2  # of a token's squared length: the codec now and then cuts one large value short
 END_ROUNDING = 0.1  # in rows; another row is about 2 off
 LONGEST_TOKENS, TOKEN_ROUNDING = 4, 0.03  # in rows: ten times the most seen between unlike machines
@@ -60,9 +61,10 @@ SKETCH_VALUES = 4096
 class TripScreen:
     """Tensors are [trips, sequences, tokens, width], and 0 where a token has no loss."""
 
-    def __init__(self, head: Head, codec_error: float) -> None:
+    def __init__(self, head: Head, codec_error: float, predicted: bool = False) -> None:
         """`codec_error` is the squared error of a coded tensor 3, over its squared length."""
         self._head, self._codec_error = head, codec_error
+        self._most_error = PREDICTED_ERROR * predicted
         self._surprises: deque[float] = deque(maxlen=RECENT_TRIPS)
         self._growths: deque[float] = deque(maxlen=RECENT_TRIPS)
 
@@ -79,9 +81,11 @@ class TripScreen:
     def fits(self, sent: Tensor, expected: Tensor) -> bool:
         """For [tokens, width] of one trip: its tensor 3, and m(h) as the office should have it."""
         (tokens, width), points = sent.shape, expected - sent
-        error = (points - self._head.nearest(points)).sum(0).square().sum()
-        row = self._head.mean_square
-        noise = self._codec_error * sent.square().sum() + ROUNDING * row * tokens
+        errors, power = points - self._head.nearest(points), sent.square().sum()
+        error, row = errors.sum(0).square().sum(), self._head.mean_square
+        # Predicted rows err by how well they predict each other, so their own scatter is the bar.
+        scatter = (errors.square().sum() - error / max(1, tokens)).minimum(self._most_error * power)
+        noise = scatter.maximum(self._codec_error * power) + ROUNDING * row * tokens
         margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
         clipped = CLIPPED * sent.square().sum(1).max() if tokens else 0
         return bool(error <= margin * noise + clipped + SHARED_ROUNDING * row * tokens**2)

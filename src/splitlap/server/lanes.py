@@ -225,7 +225,7 @@ class Lanes:
         self._running_since: dict[Lane, float] = {}
         self._kinds: dict[Lane, tuple[str, float]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
-        self._entering, self._usual_bytes = threading.Lock(), math.inf  # of a tensor 1
+        self._entering = threading.Lock()
         self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
 
@@ -249,7 +249,7 @@ class Lanes:
         if not self._all:
             self._base = Unwritten(folder)
             self._choose(folder, sizes)
-        self._usual_bytes = sizes.codec.size(1)
+        self._sizes = sizes
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
@@ -361,7 +361,8 @@ class Lanes:
     @contextmanager
     def _room_for(self, task: Task) -> Iterator[None]:
         """Makes a long trip wait for the memory of as many lanes as it needs, or of all."""
-        length = 1 if task.kind == "held out" else len(task.items[0].activation) / self._usual_bytes
+        tokens = self._sizes.codec.length_of(1, task.items[0].activation)
+        length = 1 if task.kind == "held out" else tokens / self._sizes.shape[1]
         needed = min(self.count, max(1, round(length)))
         with self._entering:
             for _ in range(needed):

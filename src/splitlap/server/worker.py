@@ -160,7 +160,7 @@ class Worker(Sizes):
     def __init__(self, block: ServerBlock, job: Job, device: str) -> None:
         super().__init__(job, block.width, device)
         self.block, self.job, self.device = block, job, device
-        self._screen = TripScreen(block.head, self.codec_errors()[0])
+        self._screen = TripScreen(block.head, self.codec_errors()[0], bool(job.wire.predicted))
         self._graph_bytes = 0.0  # for each token of a trip's length
         self._checksums: list[tuple[Outcome, Tensor]] = []  # each with one of its trips' outcomes
         # Many sequences go back a few at a time: large graphs would leave large holes in the heap.

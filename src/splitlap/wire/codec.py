@@ -3,6 +3,7 @@
 import hashlib
 import math
 import random
+from itertools import product
 
 import numpy as np
 import torch
@@ -13,7 +14,10 @@ from splitlap.job import Job, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.rounding import rounded
 from splitlap.lengths import trip_lengths
+from splitlap.upload_bits import predicted_bits
+from splitlap.wire import trellis
 from splitlap.wire.long_rows import LongRowQuantiser
+from splitlap.wire.predicted import PredictedQuantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser, fastest_quantiser
 
 _BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
@@ -26,6 +30,8 @@ _CHANGE_ROWS = 4096  # in one piece: bounds the scratch memory for a block of 20
 
 HELD_OUT_BITS = 8
 
+_AnyQuantiser = Quantiser | LongRowQuantiser | PredictedQuantiser
+
 
 class CodecError(Exception):
     """A payload of the wrong length, or one that holds a NaN or an absurd number."""
@@ -35,7 +41,7 @@ class Codec:
     """Codes the four tensors of a trip (kinds 1-4), and the client block in both directions.
 
     Tensor 1 ends with a bit for each position, which is set where a chat opens. A payload's size
-    tells which of the job's few lengths its trip has.
+    tells which of the job's few lengths its trip has, and whether its rows are predicted.
     """
 
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
@@ -58,11 +64,36 @@ class Codec:
             for kind in (1, 2, 3, 4, _DRAFT)
             for length in trip_lengths(train)
         }
+        self.predicts = False  # whether `encode` does. See `office_codec`.
+        self._predicted: dict[tuple[int, int], PredictedQuantiser] = {}  # by kind and bytes
+        self._own_predicted: dict[tuple[int, int], PredictedQuantiser] = {}  # by kind and length
+        if self._compact and job.wire.predicted:
+            for kind, length, layers in product((1, 3), trip_lengths(train), (1, 2)):
+                self._add_predicted(kind, length, layers, layers == min(2, job.model.cut))
         coarse = self._compact and bits[1] < _FINE_OUTPUT_BITS
         self.cancels_output_error = coarse and train.refreshes
 
+    def _add_predicted(self, kind: int, length: int, layers: int, is_own: bool) -> None:
+        rows, tail = self._sequences * length, self._tail(kind, length)
+        bits = predicted_bits(kind, self._bits[kind - 1], rows, self._width, layers)
+        quantiser = PredictedQuantiser(rows, self._width, bits, activations=kind == 1)
+        size = quantiser.size + tail
+        saves = bits < self._bits[kind - 1] and size < self.size(kind, length)
+        if saves and self._sized.setdefault((kind, size), length) == length:
+            self._predicted[kind, size] = quantiser
+            if is_own:
+                self._own_predicted[kind, length] = quantiser
+
+    @property
+    def upload_sizes(self) -> tuple[int, int]:
+        """The bytes that `encode` makes of tensors 1 and 3 of a whole micro-batch of prose."""
+        if not self._compact:
+            return self.size(1), self.size(3)
+        first, third = (self._encoder(kind, self._usual).size for kind in (1, 3))
+        return first + self.mask_bytes, third
+
     def size(self, kind: int, length: int | None = None) -> int:
-        """Returns a payload's bytes, by default for a whole micro-batch of prose."""
+        """Returns a payload's most bytes, by default for a whole micro-batch of prose."""
         length = length or self._usual
         if self._compact:
             return self._quantiser(kind, length).size + self._tail(kind, length)
@@ -73,12 +104,18 @@ class Codec:
         """Returns the tokens in each of its sequences, or 0 if no trip has a payload that long."""
         return self._sized.get((kind, len(payload)), 0)
 
-    def encode(self, kind: int, tensors: Tensor, opens: Tensor | None = None) -> list[bytes]:
+    def encode(
+        self, kind: int, tensors: Tensor, opens: Tensor | None = None, outputs: Tensor | None = None
+    ) -> list[bytes]:
         """One payload for each micro-batch of [N * B, T, D]."""
         length = tensors.shape[-2]
         matrices = tensors.detach().reshape(-1, self._sequences * length, self._width)
         if self._compact and len(matrices):
-            payloads = self._quantiser(kind, length).encode(matrices.float(), self._seeds)
+            encoder = self._encoder(kind, length)
+            if isinstance(encoder, PredictedQuantiser) and outputs is not None:
+                payloads = encoder.encode(matrices.float(), self._seeds, outputs.view_as(matrices))
+            else:
+                payloads = encoder.encode(matrices.float(), self._seeds)
         else:
             payloads = [_to_bytes(matrix, self._plain) for matrix in matrices]
         if opens is None:
@@ -92,9 +129,12 @@ class Codec:
             return torch.empty(0, self._usual, self._width, device=device)
         if not (length := self.length_of(kind, payloads[0])):
             raise CodecError(f"no trip has a payload of {len(payloads[0])} bytes")
+        size = len(payloads[0])
+        if any(len(each) != size and self.length_of(kind, each) == length for each in payloads):
+            return torch.cat([self.decode(kind, [each], device) for each in payloads])
         payloads = [self._values(kind, payload) for payload in payloads]
         if self._compact:
-            matrices = _dequantise(self._quantiser(kind, length), payloads, device)
+            matrices = _dequantise(self._decoder(kind, size), payloads, device)
         else:
             count = self._sequences * length * self._width
             matrices = torch.stack([_from_bytes(p, self._plain, count) for p in payloads])
@@ -114,6 +154,13 @@ class Codec:
         """Tells whether it has a bit for each position of such a trip, and no other set."""
         spare = -self._sequences * length % 8
         return len(mask) == self._tail(1, length) and not int.from_bytes(mask) % 2**spare
+
+    def _encoder(self, kind: int, length: int) -> _AnyQuantiser:
+        own = self._own_predicted.get((kind, length)) if self.predicts else None
+        return own or self._quantiser(kind, length)
+
+    def _decoder(self, kind: int, size: int) -> _AnyQuantiser:
+        return self._predicted.get((kind, size)) or self._quantiser(kind, self._sized[kind, size])
 
     def _quantiser(self, kind: int, length: int) -> Quantiser | LongRowQuantiser:
         if (kind, length) not in self._quantisers:
@@ -135,9 +182,9 @@ class Codec:
         """Whether `decode` would take this payload."""
         if not (length := self.length_of(kind, payload)):
             return False
-        payload = self._values(kind, payload)
+        size, payload = len(payload), self._values(kind, payload)
         if self._compact:
-            return self._quantiser(kind, length).check(payload)
+            return self._decoder(kind, size).check(payload)
         try:
             _from_bytes(payload, self._plain, self._sequences * length * self._width)
         except CodecError:
@@ -207,6 +254,13 @@ class Codec:
         return self.decode_block(payload, len(held))
 
 
+def office_codec(job: Job, width: int) -> Codec:
+    """Returns one for `Job.for_client`'s job. Without its kernel, predicting would be too slow."""
+    codec = Codec(job, width)
+    codec.predicts = bool(job.wire.predicted and trellis.kernel())
+    return codec
+
+
 def output_kind(draft: bool) -> int:
     return _DRAFT if draft else 2
 
@@ -223,9 +277,7 @@ def _quantise_change(flat: Tensor, seeds: random.Random) -> bytes:
     return b"".join(payloads)
 
 
-def _dequantise(
-    quantiser: Quantiser | LongRowQuantiser, payloads: list[bytes], device: str
-) -> Tensor:
+def _dequantise(quantiser: _AnyQuantiser, payloads: list[bytes], device: str) -> Tensor:
     if not all(map(quantiser.check, payloads)):
         raise CodecError(f"a payload is not {quantiser.size} bytes with finite scales")
     return quantiser.decode(payloads, torch.device(device))

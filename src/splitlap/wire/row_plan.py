@@ -17,11 +17,12 @@ from splitlap.wire.trellis import MOST_RATE, MOST_WEIGHT, ONE_BIT, WEIGHT_UNIT, 
 
 MOST_SOURCES = 10
 SOURCE_BITS = 17  # that one must save
-MOST_NOISE = 0.08  # of a row's own power, however short it is: screening reads single rows
+MOST_NOISE = 4  # times a short row's own power
+LEAST_RATE = 4
 PREDICTED_BITS = 0.8  # a guess at what prediction saves, before it is known
 RIDGE = 1e-4  # for the rounding of the weights and of the rows' products
 LIKENESS_COLUMNS = 512
-SHARED, LIKE, OWN = 0.1, 0.4, 0.5  # of what two tokens' errors do to the gradient
+SHARED, LIKE, OWN = 0.1, 0.5, 0.4  # of what two tokens' errors do to the gradient
 
 
 class Plan(NamedTuple):
@@ -60,7 +61,7 @@ def plan_rows(rows: Tensor, sizes: Tensor, mix: Tensor, room: int) -> Plan:
     guessed = errors(noise)
     sources, weights = _choose_sources(gram + linear(guessed, guessed), width)
     weights = weights.mul_(WEIGHT_UNIT).round_().clamp_(-MOST_WEIGHT, MOST_WEIGHT) * live[:, None]
-    least = row_bytes(width, *(each.byte().numpy() for each in (ONE_BIT * live, 0 * live))).sum()
+    least = row_bytes(width, *(each.byte().numpy() for each in (LEAST_RATE * live, 0 * live))).sum()
     weights[:, (room - least) // (2 * int(live.sum())) :] = 0
     counts = (weights != 0).sum(1).byte().numpy()
 
@@ -70,7 +71,7 @@ def plan_rows(rows: Tensor, sizes: Tensor, mix: Tensor, room: int) -> Plan:
 
     left = unpredicted(gram)
     own = (left.diagonal() - (left.gather(1, sources) * weights).sum(1) / WEIGHT_UNIT).clamp_min_(0)
-    for _ in range(3):  # the sources' own errors are part of what is left to code
+    for _ in range(2):  # the sources' own errors are part of what is left to code
         mixed = errors(noise)
         powers = own + unpredicted(mixed).square_().sum(1)
         wanted = (powers / mixed.diagonal().square()).log2_().mul_(ONE_BIT / 2)
@@ -109,7 +110,7 @@ def _fitted(
     exact, is_live = wanted.nan_to_num().clamp(0, 2 * MOST_RATE).numpy(), live.numpy()
 
     def rates(more: float) -> Bytes:
-        return np.asarray((exact + more + 0.5).clip(ONE_BIT, MOST_RATE) * is_live, np.uint8)
+        return np.asarray((exact + more + 0.5).clip(LEAST_RATE, MOST_RATE) * is_live, np.uint8)
 
     low, high = -2.0 * MOST_RATE, float(MOST_RATE)
     while high - low > 0.01:

@@ -13,7 +13,7 @@ The gain leaves the error at right angles to what was coded, which removes the b
 
 import ctypes
 import math
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 import torch
@@ -31,7 +31,9 @@ MARGIN_BYTES = 8  # of zeros at each end of a stream, since windows are read in 
 _WINDOW = 10
 _COUNT = 2**_WINDOW
 # A Gaussian's quantiles, in steps of the golden ratio: the choices at each value lie far apart.
-_LEVELS = torch.special.ndtri((torch.arange(_COUNT).double() * 391 % _COUNT + 0.5) / _COUNT).float()
+# Below one bit a value, several share a window, and each further one has a table of its own.
+_STEPS = torch.tensor([pow(391, power + 1, _COUNT) for power in range(ONE_BIT)]).double()
+_LEVELS = torch.special.ndtri((_STEPS.outer(torch.arange(_COUNT)) % _COUNT + 0.5) / _COUNT).float()
 
 Bytes = NDArray[np.uint8]
 
@@ -119,8 +121,9 @@ class Rows:
     def _levels(self, at: int, end: int, rate: int) -> Tensor:
         data = torch.from_numpy(self._stream[at - 2 : end + 1].astype(np.int64))
         words = data[:-2] << 16 | data[1:-1] << 8 | data[2:]
-        ends = torch.arange(1, self._width + 1) * rate // ONE_BIT
-        return _LEVELS[(words[ends // 8] >> 8 - ends % 8) % _COUNT]
+        spent = torch.arange(1, self._width + 1) * rate
+        ends, tables = spent // ONE_BIT, spent % ONE_BIT // rate
+        return _LEVELS[tables, (words[ends // 8] >> 8 - ends % 8) % _COUNT]
 
 
 def _search(values: Tensor, rate: int, before: int) -> Bytes:
@@ -140,23 +143,27 @@ def _search(values: Tensor, rate: int, before: int) -> Bytes:
 
 
 class _Pointers(ctypes.Structure):
-    _fields_ = (("width", ctypes.c_long), ("arrays", ctypes.c_void_p * 5))
+    _fields_ = (("sizes", ctypes.c_long * 2), ("arrays", ctypes.c_void_p * 5))
 
 
 class FusedRows(Rows):
     """Calls trellis.c."""
 
     def encode(self, first: int, targets: Tensor, feeds: Tensor) -> None:
-        feeds, scratch = feeds.contiguous(), torch.empty((self._width + 2) * (_COUNT // 2 + 2))
-        offset = int(self._starts[first])
+        feeds, offset, scratch = feeds.contiguous(), int(self._starts[first]), self._scratch
         self._call("encode", first, len(targets), offset, *addresses(targets, feeds, scratch))
 
     def decode(self) -> None:
         self._call("decode", len(self._rates), MARGIN_BYTES)
 
+    @cached_property
+    def _scratch(self) -> Tensor:
+        return torch.empty((self._width + 2) * (_COUNT + 2))
+
     def _call(self, name: str, *arguments: int | None) -> None:
         arrays = (each.ctypes.data for each in (self._rates, self._counts, self._stream))
-        pointers = _Pointers(self._width, (_LEVELS.data_ptr(), *arrays, self._decoded.data_ptr()))
+        sizes = self._width, torch.get_num_threads()
+        pointers = _Pointers(sizes, (_LEVELS.data_ptr(), *arrays, self._decoded.data_ptr()))
         getattr(kernel(), name)(ctypes.byref(pointers), *arguments)
 
 

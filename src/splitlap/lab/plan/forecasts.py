@@ -171,7 +171,7 @@ def forecast(
     scorings = min(_checkpoints(job, timing, model, scale), _scorings(job, timing, model, seconds))
     traffic, busiest, scored, merge_bytes = [], 0.0, 0.0, 0.0
     for name, office in offices.items():
-        trips, holding, sizes = scale * office.done, holdings[name], machines.sizes
+        trips, holding, sizes = scale * office.done, holdings[name], office.sizes
         held_out = min(holding.held_out, job.train.scored_batches)
         between = scorings * held_out
         sent, received = (scale * each for each in _merge_bytes(model, office))
@@ -350,10 +350,10 @@ def _merge_bytes(model: Model, office: Office) -> tuple[float, float]:
 
 def _stages(model: Model, office: Office) -> dict[Stage, float]:
     """Seconds for one micro-batch, with its share of the merges."""
-    sizes, link = model.machines.sizes, office.link
+    sizes, link = office.sizes, office.link
     up, down = (each / max(1, office.done) for each in _merge_bytes(model, office))
     return {
-        "client compute": office.depth.client * sum(model.machines.client),
+        "client compute": sum(office.seconds),
         "upload": _carrying(link, sizes[0] + sizes[2] + up),
         "download": _carrying(link, sizes[1] + sizes[3] + down),
         "round trips": 2 * link.rtt_ms / 1000 / office.core.train.most_in_flight,
@@ -365,9 +365,9 @@ def _pace(model: Model, office: Office) -> float:
 
     A small office is sent far more news for each trip while it is paced, so merges are left out.
     """
-    sizes, link, machines = model.machines.sizes, office.link, model.machines
+    sizes, link, machines = office.sizes, office.link, model.machines
     up, down = (_carrying(link, sizes[n] + sizes[n + 2]) for n in (0, 1))
-    own, depth = office.depth.client * sum(machines.client), office.depth.server
+    own, depth = sum(office.seconds), office.depth.server
     serving = depth * (machines.forward.of(1) + machines.backward.of(1))
     trip = own + up + down + 2 * link.rtt_ms / 1000 + serving
     by_tier = depth * machines.pace / len(model.servers)

@@ -63,6 +63,8 @@ class Machines:
     tier_delay: float = 0  # one way
     merge: float = 0  # what a merge adds to a version's close
     news_a_block: int = 8  # the whole client block is as long as this many merges' news
+    predicted_sizes: tuple[int, ...] = ()  # for the offices of `wire.predicted`
+    coding: tuple[float, ...] = (0, 0, 0)  # what that adds to `client`
 
     @property
     def pace(self) -> float:
@@ -277,6 +279,10 @@ class Office:
         self.up, self.down = Line(self.link, f"up {number}"), Line(self.link, f"down {number}")
         train = model.job.for_client(share.name).train
         self.core = c.Client(share.name, train, Account("", share.trips), 0, "")
+        machines, predicts = model.machines, share.name in (model.job.wire.predicted or ())
+        self.sizes = machines.predicted_sizes if predicts else machines.sizes
+        stages = zip(machines.client, machines.coding, strict=True)
+        self.seconds = [share.depth.client * own + predicts * coding for own, coding in stages]
         self.done = 0
         self._computed_at = 0.0
         self._arrivals = {self.up: 0.0, self.down: 0.0}
@@ -287,7 +293,7 @@ class Office:
     def arrival(self, line: Line, message: m.Message) -> float:
         """A stream keeps its order, so everything waits behind a lost segment."""
         kind = type(message)
-        size = self.model.machines.sizes[TENSORS.index(kind)] if kind in TENSORS else SMALL_BYTES
+        size = self.sizes[TENSORS.index(kind)] if kind in TENSORS else SMALL_BYTES
         if isinstance(message, m.Block | m.Contribution):
             one = self.model.machines.costs.contribution_bytes
             size += round(one * self.depth.block * len(message.payload) / len(PAYLOAD))
@@ -310,7 +316,7 @@ class Office:
 
     def _compute(self, stage: int, then_send: m.Message | None) -> None:
         begins = max(self.model.clock.now, self._computed_at)
-        self._computed_at = begins + self.depth.client * self.model.machines.client[stage]
+        self._computed_at = begins + self.seconds[stage]
         if then_send is not None:
             self.model.at(self._computed_at, self._send, then_send)
 

@@ -1,6 +1,7 @@
 """Times a job's real blocks, codec and optimizer on this machine, on made-up tokens."""
 
 import asyncio
+import dataclasses
 import os
 import sys
 import time
@@ -29,7 +30,7 @@ from splitlap.server.collective import Collective
 from splitlap.server.lanes import Lanes, count_lanes
 from splitlap.server.replica import Replica, exchanged_dtype
 from splitlap.server.worker import Item, Sizes, Task
-from splitlap.wire.codec import output_kind
+from splitlap.wire.codec import office_codec, output_kind
 
 TIMING_SECONDS = 3.0
 LEAST_TIMINGS = 2
@@ -90,7 +91,7 @@ class Bench:
         merge += usual_seconds(lambda: codec.encode_news(news, 2 * news))
         use_cores(office_cores)
         draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
-        trial = try_block(block, job, draft)
+        trial = try_block(block, replace(job, wire=replace(job.wire, predicted=None)), draft)
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
         costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
@@ -107,6 +108,8 @@ class Bench:
             merge,
             round(block_bytes / costs.contribution_bytes),
         )
+        if job.wire.predicted:
+            machines = _with_predicted(machines, job, block, draft)
         checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
         return Timing(machines, block_bytes, sizes.held_out_codec.size(1), checkpoint_bytes)
 
@@ -182,6 +185,19 @@ class Bench:
         exchanged = 2 * block_bytes * (1 - 1 / local.servers)
         wire = 8 * exchanged / (local.tier_mbps * 1e6) + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
         return seconds, wire
+
+
+def _with_predicted(machines: Machines, job: Job, block: ClientBlock, draft: bool) -> Machines:
+    trial, (first, third) = (
+        try_block(block, job, draft),
+        office_codec(job, block.width).upload_sizes,
+    )
+    slower = zip((trial.forward_seconds, trial.loss_seconds), machines.client, strict=False)
+    return dataclasses.replace(
+        machines,
+        predicted_sizes=(first, machines.sizes[1], third, machines.sizes[3]),
+        coding=(*(max(0, coded + OFFICE_HANDLING_SECONDS - usual) for coded, usual in slower), 0),
+    )
 
 
 @contextmanager

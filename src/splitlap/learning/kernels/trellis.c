@@ -13,11 +13,13 @@
 #define STAGE_RATE 72
 #define ROW_BITS 9
 #define WEIGHT_UNIT 48.0f
+#define LEAST_RUN 256
+#define RUN_UP 24
 #define REACH 64.0f
 #define FOR(index, count) for (long index = 0; index < (count); index++)
 
 typedef struct {
-    long width;
+    long width, threads;
     const float *levels;
     const uint8_t *rates, *counts;
     uint8_t *stream;
@@ -26,7 +28,8 @@ typedef struct {
 
 static long stage_count(long rate) { return (rate + STAGE_RATE - 1) / STAGE_RATE; }
 static long stage_bytes(long width, long rate) { return (width * rate / ONE_BIT + 7) / 8; }
-static long new_bits(long i, long rate) { return (i + 1) * rate / ONE_BIT - i * rate / ONE_BIT; }
+static long new_bits(size_t i, size_t rate) { return (i + 1) * rate / ONE_BIT - i * rate / ONE_BIT; }
+static long table(long i, long rate) { return (i + 1) * rate % ONE_BIT / rate * LEVELS; }
 static float gain_at(const uint8_t *at) { return exp2f(8 - (at[0] | at[1] << 8) / 1024.0f); }
 
 static void add(float *restrict to, const float *restrict from, float weight, long count) {
@@ -54,6 +57,8 @@ static uint8_t *predict(const Rows *rows, long r, uint8_t *at) {
 
 // Adds `gain` times a stage's levels. The windows of four values lie in one word.
 static void add_stage(const Rows *rows, const uint8_t *at, long rate, float gain, float *restrict row) {
+    const float *tables[ONE_BIT];
+    FOR(i, ONE_BIT) tables[i] = rows->levels + table(i, rate);
     for (unsigned long first = 0, width = rows->width; first < width; first += 4) {
         uint64_t word, byte = first * rate / ONE_BIT / 8;
         memcpy(&word, at + byte - 2, 8);
@@ -61,7 +66,7 @@ static void add_stage(const Rows *rows, const uint8_t *at, long rate, float gain
 #pragma GCC unroll 4
         for (unsigned long i = first; i < first + 4; i++)
             if (i < width)
-                row[i] += gain * rows->levels[(word >> (48 + 8 * byte - (i + 1) * rate / ONE_BIT)) % LEVELS];
+                row[i] += gain * tables[i % ONE_BIT][(word >> (48 + 8 * byte - (i + 1) * rate / ONE_BIT)) % LEVELS];
     }
 }
 
@@ -89,38 +94,53 @@ INLINE void step(const float *levels, const float *costs, float *restrict next, 
     }
 }
 
+// Fills the costs after each value from `first` to `end`. A run that begins inside the row first
+// goes through a few earlier values from every state, so threads need not wait for each other.
+static void run(const Rows *rows, const float *values, float scale, long rate, long first, long end,
+                float *costs, long stride) {
+    float spare[2][LEVELS + LANES] __attribute__((aligned(64))) = {0};
+    const float *tables[ONE_BIT], *from = first ? spare[0] : costs;
+    FOR(i, ONE_BIT) tables[i] = rows->levels + table(i, rate);
+    for (long i = first ? first - RUN_UP : 0; i < end; i++) {
+        float *to = i < first ? spare[from == spare[0]] : costs + (i + 1) * stride;
+        switch (new_bits(i + 1, rate)) {
+#define CASE(later) \
+    case later: step(tables[i % ONE_BIT], from, to, scale * values[i], new_bits(i, rate), later); break;
+            CASE(0) CASE(1) CASE(2) CASE(3) CASE(4) CASE(5)
+        }
+        from = to;
+    }
+}
+
 // Writes the bits whose levels are nearest to `scale` times the values.
 static void search(const Rows *rows, const float *values, float scale, long rate, uint8_t *at,
                    float *costs) {
-    long width = rows->width, states = LEVELS >> new_bits(0, rate);
-    FOR(state, states) costs[state] = 1e30f;
-    costs[(at[-2] << 8 | at[-1]) % states] = 0;
-    FOR(i, width) {
-        long bits = new_bits(i, rate);
-        float *next = costs + (LEVELS >> bits);
-        switch (new_bits(i + 1, rate)) {
-#define CASE(later) case later: step(rows->levels, costs, next, scale * values[i], bits, later); break;
-            CASE(1) CASE(2) CASE(3) CASE(4) CASE(5)
-        }
-        costs = next;
-    }
+    long width = rows->width, stride = LEVELS >> new_bits(0, rate), runs = rows->threads;
+    while (runs > 1 && width / runs < LEAST_RUN) runs--;
+    FOR(state, stride) costs[state] = 1e30f;
+    costs[(at[-2] << 8 | at[-1]) % stride] = 0;
+#pragma omp parallel for num_threads(rows->threads) if (runs > 1)
+    FOR(n, runs) run(rows, values, scale, rate, n * width / runs, (n + 1) * width / runs, costs, stride);
+    const float *tables[ONE_BIT];
+    FOR(i, ONE_BIT) tables[i] = rows->levels + table(i, rate);
     long state = 0;
+    costs += width * stride;
     FOR(other, LEVELS >> new_bits(width, rate)) if (costs[other] < costs[state]) state = other;
     for (long i = width - 1; i >= 0; i--) {
-        long bits = new_bits(i, rate), later = new_bits(i + 1, rate), best = state;
-        float least = INFINITY;
-        costs -= LEVELS >> bits;
+        long bits = new_bits(i, rate), later = new_bits(i + 1, rate);
+        uint64_t least = -1;  // a cost's bits, which sort as it does, and then its window
+        costs -= stride;
         FOR(oldest, 1 << later) {
             long window = oldest << (WINDOW - later) | state;
-            float miss = rows->levels[window] - scale * values[i];
+            float miss = tables[i % ONE_BIT][window] - scale * values[i];
             float cost = miss * miss + costs[window >> bits];
-            best ^= (best ^ window) & -(long)(cost < least);
-            least = cost < least ? cost : least;
+            uint64_t key = (uint64_t) * (uint32_t *)&cost << WINDOW | window;
+            least = key < least ? key : least;
         }
-        long begins = i * rate / ONE_BIT, word = best % (1 << bits) << (16 - begins % 8 - bits);
+        long begins = i * rate / ONE_BIT, word = least % (1ul << bits) << (16 - begins % 8 - bits);
         at[begins / 8] |= word >> 8;
         at[begins / 8 + 1] |= word;
-        state = best >> bits;
+        state = least % LEVELS >> bits;
     }
 }
 
@@ -129,7 +149,7 @@ static void search(const Rows *rows, const float *values, float scale, long rate
 void encode(const Rows *rows, long first, long count, long offset, float *targets,
             const float *feeds, float *scratch) {
     long width = rows->width;
-    float *rest = scratch, *found = rest + width;
+    float *rest = scratch + (width + 2) * LEVELS, *found = rest + width;
     uint8_t *at = rows->stream + offset;
     FOR(n, count) {
         long r = first + n, stages = stage_count(rows->rates[r]);
@@ -140,7 +160,7 @@ void encode(const Rows *rows, long first, long count, long offset, float *target
             long rate = (rows->rates[r] + stage) / stages;
             FOR(i, width) rest[i] = target[i] - row[i], found[i] = 0;
             float power = dot(rest, rest, width) + 1e-30f;
-            search(rows, rest, sqrtf(width / power) / (0.84f + 0.005f * rate), rate, at, found + width);
+            search(rows, rest, sqrtf(width / power) / (0.84f + 0.005f * rate), rate, at, scratch);
             add_stage(rows, at, rate, 1, found);
             at += stage_bytes(width, rate);
             float gain = power / fmaxf(dot(found, rest, width), 1e-12f);

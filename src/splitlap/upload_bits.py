@@ -1,0 +1,22 @@
+"""Says what predicting rows saves an office in bytes, and costs it in time.
+
+The savings keep the usual code's error in the gradient: see journal/predicted-rows.md.
+"""
+
+from math import log2
+
+FEWEST_BITS = 4  # of the usual code. Nothing coarser was scored.
+FEWEST_VALUES = 2**17  # in a micro-batch. With fewer, planning the rows takes longer than sending.
+SAVED_AT_ONE_LAYER, SAVED_DEEPER, SAVED_OF_GRADIENT = 1.4, 1.1, 2.15
+FULL_ROWS, LOST_A_HALVING = 512, 0.15  # fewer rows predict each other less well
+FULL_WIDTH, LOST_A_NARROWING = 512, 0.25  # and a narrow row's sources cost more of it
+CODING_SECONDS = 6e-8  # for each value, with four cores
+
+
+def predicted_bits(kind: int, bits: int, rows: int, width: int, layers: int) -> float:
+    """Returns the bits a value of tensor 1 or 3 that match `bits` of the usual code, or those."""
+    first = SAVED_AT_ONE_LAYER if layers == 1 else SAVED_DEEPER
+    saved = first if kind == 1 else SAVED_OF_GRADIENT
+    saved -= LOST_A_HALVING * log2(max(1, FULL_ROWS / rows))
+    saved -= LOST_A_NARROWING * log2(max(1, FULL_WIDTH / width))
+    return bits - saved if bits >= FEWEST_BITS and saved > 0 else bits
