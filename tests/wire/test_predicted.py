@@ -82,7 +82,7 @@ def test_any_rows_come_back_and_zeros_stay_zero(seed):
     rows *= torch.rand(count, 1) < draw.choice([0, 0.05, 0.7, 1, 1])
     is_first = draw.random() < 0.5
     outputs = None if is_first else draw.choice([0, 1]) * wordy(count, width)
-    decoded = through(rows, 3 + 8 / count, outputs, is_first)
+    decoded = through(rows, 3 + 20 / count, outputs, is_first)
     assert torch.equal(decoded.any(-1), rows.any(-1))
     assert not rows.any() or error(decoded, rows) < 0.12
 

@@ -113,7 +113,7 @@ class PredictedQuantiser:
 
 
 def _piece_bytes(rows: int, width: int, bits: float) -> int:
-    least = CRC_BYTES + SEED_BYTES + 2 * MARGIN_BYTES + width + (rows + 1) * (7 + width // 32)
+    least = CRC_BYTES + SEED_BYTES + 2 * MARGIN_BYTES + width + (rows + 1) * (8 + width // 32)
     return max(least, round(rows * width * bits / 8))
 
 

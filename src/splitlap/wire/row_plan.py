@@ -19,6 +19,7 @@ MOST_SOURCES = 10
 SOURCE_BITS = 17  # that one must save
 MOST_NOISE = 4  # times a short row's own power
 LEAST_RATE = 4
+MOST_FITS = 5
 PREDICTED_BITS = 0.8  # a guess at what prediction saves, before it is known
 RIDGE = 1e-4  # for the rounding of the weights and of the rows' products
 LIKENESS_COLUMNS = 512
@@ -55,7 +56,7 @@ def plan_rows(rows: Tensor, sizes: Tensor, mix: Tensor, room: int) -> Plan:
     scales = torch.where(live, sizes[live].median() / sizes, 0).clamp_max_(1e6)
 
     def errors(noise: float) -> Tensor:
-        return mix * (scales * math.sqrt(noise)).clamp_(1e-6, math.sqrt(MOST_NOISE))[:, None]
+        return mix * (scales * min(1e9, math.sqrt(noise))).clamp_(1e-6, math.sqrt(MOST_NOISE))[:, None]
 
     noise = 4 ** -min(16, 8 * room / width / int(live.sum()) + PREDICTED_BITS)
     guessed = errors(noise)
@@ -71,12 +72,14 @@ def plan_rows(rows: Tensor, sizes: Tensor, mix: Tensor, room: int) -> Plan:
 
     left = unpredicted(gram)
     own = (left.diagonal() - (left.gather(1, sources) * weights).sum(1) / WEIGHT_UNIT).clamp_min_(0)
-    for _ in range(2):  # the sources' own errors are part of what is left to code
+    for _ in range(MOST_FITS):  # the sources' own errors are part of what is left to code
         mixed = errors(noise)
         powers = own + unpredicted(mixed).square_().sum(1)
         wanted = (powers / mixed.diagonal().square()).log2_().mul_(ONE_BIT / 2)
         rates, more = _fitted(wanted, live, counts, width, room)
-        noise = min(1.0, noise * 4 ** (-more / ONE_BIT))
+        if abs(more) < 2:
+            break
+        noise *= 4 ** (-more / ONE_BIT)
     return Plan(sources, weights, counts, rates, mixed.tril(-1).div_(mixed.diagonal()))
 
 

@@ -3,10 +3,11 @@
 A row is, in order:
     an int16 for each earlier row in the sum: its weight in the top 7 bits, its number in the rest
     one or more stages, each of which codes what those before it left:
+        a byte      which fills the first values' windows
         the bits    `rate` sixteenths of a bit for each value
         a uint16    the stage's gain, on a logarithmic grid
 
-A value's level is looked up by the last ten bits of the stream up to its own (the bitshift trellis
+A value's level is looked up by the last nine bits of the stream up to its own (the bitshift trellis
 of Tseng et al., "QTIP", 2024). So any bytes decode, and a row's size is known before it is coded.
 The gain leaves the error at right angles to what was coded, which removes the bias.
 """
@@ -28,11 +29,12 @@ ROW_BITS, WEIGHT_UNIT, MOST_WEIGHT = 9, 48, 63
 REACH = 64.0  # of a decoded value, so that no chain of weights can overflow
 MARGIN_BYTES = 8  # of zeros at each end of a stream, since windows are read in whole words
 
-_WINDOW = 10
+_WINDOW = 9
+_PEAK = 2.6  # among several stages: a value that one cuts short would be too large for the next
 _COUNT = 2**_WINDOW
 # A Gaussian's quantiles, in steps of the golden ratio: the choices at each value lie far apart.
 # Below one bit a value, several share a window, and each further one has a table of its own.
-_STEPS = torch.tensor([pow(391, power + 1, _COUNT) for power in range(ONE_BIT)]).double()
+_STEPS = torch.tensor([pow(199, power + 1, _COUNT) for power in range(ONE_BIT)]).double()
 _LEVELS = torch.special.ndtri((_STEPS.outer(torch.arange(_COUNT)) % _COUNT + 0.5) / _COUNT).float()
 
 Bytes = NDArray[np.uint8]
@@ -50,7 +52,7 @@ def _stage_bytes(width: int, rate: int) -> int:
 @cache
 def _bytes_by_rate(width: int) -> NDArray[np.int64]:
     stages = map(stage_rates, range(MOST_RATE + 1))
-    return np.array([sum(_stage_bytes(width, rate) + 2 for rate in each) for each in stages])
+    return np.array([sum(_stage_bytes(width, rate) + 3 for rate in each) for each in stages])
 
 
 def row_bytes(width: int, rates: Bytes, counts: Bytes) -> NDArray[np.int64]:
@@ -105,13 +107,15 @@ class Rows:
         words = words[words % 2**ROW_BITS < number]
         row = ((words >> ROW_BITS) / WEIGHT_UNIT) @ self._decoded[words % 2**ROW_BITS]
         for rate in stage_rates(int(self._rates[number])):
-            end = at + _stage_bytes(self._width, rate)
+            at, end = at + 1, at + 1 + _stage_bytes(self._width, rate)
             code = stream[end : end + 2].view("<u2")
             if target is not None:
                 rest = target - row
                 power = float(rest @ rest) + 1e-30
-                scale = math.sqrt(self._width / power) / (0.84 + 0.005 * rate)
-                stream[at:end] = _search(scale * rest, rate, int.from_bytes(stream[at - 2 : at]))
+                spread = math.sqrt(power / self._width) * (0.84 + 0.005 * rate)
+                if rate < self._rates[number]:
+                    spread = max(spread, float(rest.abs().max()) / _PEAK)
+                stream[at - 1 : end] = _search(rest / spread, rate, int(stream[at - 2]))
                 gain = power / max(float(self._levels(at, end, rate) @ rest), 1e-12)
                 code[0] = min(max((8 - math.log2(gain)) * 1024 + 0.5, 0), 65535)
             row.add_(self._levels(at, end, rate), alpha=2 ** (8 - int(code[0]) / 1024))
@@ -127,11 +131,12 @@ class Rows:
 
 
 def _search(values: Tensor, rate: int, before: int) -> Bytes:
-    """Returns the bits whose levels are nearest to the values, by Viterbi's algorithm."""
-    new = (torch.arange(len(values) + 1) * rate // ONE_BIT).diff().tolist()
+    """Returns the first byte and the bits with the nearest levels, by Viterbi's algorithm."""
+    spent = torch.arange(len(values) + 1) * rate
+    new, levels = (spent // ONE_BIT).diff().tolist(), _LEVELS[spent[1:] % ONE_BIT // rate]
     costs, oldest = torch.full((_COUNT,), 1e30), []
-    costs[before % _COUNT] = 0
-    for misses, bits in zip((values[:, None] - _LEVELS).square_(), new, strict=True):
+    costs[(before << 8) % _COUNT :][:256] = 0
+    for misses, bits in zip((values[:, None] - levels).square_(), new, strict=True):
         least, which = costs.view(2**bits, -1).min(0)
         costs = misses.view(-1, 2**bits) + least[:, None]
         oldest.append(which)
@@ -139,11 +144,11 @@ def _search(values: Tensor, rate: int, before: int) -> Bytes:
     for which, bits in zip(oldest[::-1], new[::-1], strict=True):
         found += [window >> place & 1 for place in range(bits)]
         window = (int(which[window >> bits]) << _WINDOW | window) >> bits
-    return np.packbits(found[::-1])
+    return np.insert(np.packbits(found[::-1]), 0, window % 256)
 
 
 class _Pointers(ctypes.Structure):
-    _fields_ = (("sizes", ctypes.c_long * 2), ("arrays", ctypes.c_void_p * 5))
+    _fields_ = (("width", ctypes.c_long), ("arrays", ctypes.c_void_p * 5))
 
 
 class FusedRows(Rows):
@@ -162,8 +167,7 @@ class FusedRows(Rows):
 
     def _call(self, name: str, *arguments: int | None) -> None:
         arrays = (each.ctypes.data for each in (self._rates, self._counts, self._stream))
-        sizes = self._width, torch.get_num_threads()
-        pointers = _Pointers(sizes, (_LEVELS.data_ptr(), *arrays, self._decoded.data_ptr()))
+        pointers = _Pointers(self._width, (_LEVELS.data_ptr(), *arrays, self._decoded.data_ptr()))
         getattr(kernel(), name)(ctypes.byref(pointers), *arguments)
 
 

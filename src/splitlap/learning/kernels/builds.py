@@ -47,7 +47,7 @@ KERNELS = {
     "quantiser": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [(), *PORTABLE.values()]),
     "rowwise": Kernel(("-fopenmp-simd", "-fno-math-errno"), EVERY),
     "team": Kernel(("-fopenmp",), [()]),
-    "trellis": Kernel(("-fopenmp", "-fno-math-errno", "-lm"), [AVX2, AVX512]),
+    "trellis": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [AVX2, AVX512]),
     "wide": Kernel(
         ("-fopenmp", "-mf16c"),
         _defining("-DBYTES", [VNNI, WINOGRAD]) + _defining("-UBYTES", EVERY),

@@ -7,19 +7,18 @@
 
 #include "floats.h"
 
-#define WINDOW 10
+#define WINDOW 9
 #define LEVELS (1 << WINDOW)
 #define ONE_BIT 16
 #define STAGE_RATE 72
 #define ROW_BITS 9
 #define WEIGHT_UNIT 48.0f
-#define LEAST_RUN 256
-#define RUN_UP 24
+#define PEAK 2.6f
 #define REACH 64.0f
 #define FOR(index, count) for (long index = 0; index < (count); index++)
 
 typedef struct {
-    long width, threads;
+    long width;
     const float *levels;
     const uint8_t *rates, *counts;
     uint8_t *stream;
@@ -94,37 +93,18 @@ INLINE void step(const float *levels, const float *costs, float *restrict next, 
     }
 }
 
-// Fills the costs after each value from `first` to `end`. A run that begins inside the row first
-// goes through a few earlier values from every state, so threads need not wait for each other.
-static void run(const Rows *rows, const float *values, float scale, long rate, long first, long end,
-                float *costs, long stride) {
-    float spare[2][LEVELS + LANES] __attribute__((aligned(64))) = {0};
-    const float *tables[ONE_BIT], *from = first ? spare[0] : costs;
-    FOR(i, ONE_BIT) tables[i] = rows->levels + table(i, rate);
-    for (long i = first ? first - RUN_UP : 0; i < end; i++) {
-        float *to = i < first ? spare[from == spare[0]] : costs + (i + 1) * stride;
-        switch (new_bits(i + 1, rate)) {
-#define CASE(later) \
-    case later: step(tables[i % ONE_BIT], from, to, scale * values[i], new_bits(i, rate), later); break;
-            CASE(0) CASE(1) CASE(2) CASE(3) CASE(4) CASE(5)
-        }
-        from = to;
-    }
-}
-
 // Writes the bits whose levels are nearest to `scale` times the values.
 static void search(const Rows *rows, const float *values, float scale, long rate, uint8_t *at,
                    float *costs) {
-    long width = rows->width, stride = LEVELS >> new_bits(0, rate), runs = rows->threads;
-    while (runs > 1 && width / runs < LEAST_RUN) runs--;
-    FOR(state, stride) costs[state] = 1e30f;
-    costs[(at[-2] << 8 | at[-1]) % stride] = 0;
-#pragma omp parallel for num_threads(rows->threads) if (runs > 1)
-    FOR(n, runs) run(rows, values, scale, rate, n * width / runs, (n + 1) * width / runs, costs, stride);
+    long width = rows->width, stride = LEVELS >> new_bits(0, rate), state = 0;
     const float *tables[ONE_BIT];
     FOR(i, ONE_BIT) tables[i] = rows->levels + table(i, rate);
-    long state = 0;
-    costs += width * stride;
+    FOR(other, stride) costs[other] = ((at[-2] << 8) % stride ^ other) < 256 ? 0 : 1e30f;
+    for (long i = 0; i < width; i++, costs += stride) switch (new_bits(i + 1, rate)) {
+#define CASE(later) case later: \
+    step(tables[i % ONE_BIT], costs, costs + stride, scale * values[i], new_bits(i, rate), later); break;
+        CASE(0) CASE(1) CASE(2) CASE(3) CASE(4) CASE(5)
+    }
     FOR(other, LEVELS >> new_bits(width, rate)) if (costs[other] < costs[state]) state = other;
     for (long i = width - 1; i >= 0; i--) {
         long bits = new_bits(i, rate), later = new_bits(i + 1, rate);
@@ -142,6 +122,7 @@ static void search(const Rows *rows, const float *values, float scale, long rate
         at[begins / 8 + 1] |= word;
         state = least % LEVELS >> bits;
     }
+    at[-1] = state;
 }
 
 // Codes `count` rows from `first` on, at `offset` of a zeroed stream. Each of `targets` becomes its
@@ -160,7 +141,9 @@ void encode(const Rows *rows, long first, long count, long offset, float *target
             long rate = (rows->rates[r] + stage) / stages;
             FOR(i, width) rest[i] = target[i] - row[i], found[i] = 0;
             float power = dot(rest, rest, width) + 1e-30f;
-            search(rows, rest, sqrtf(width / power) / (0.84f + 0.005f * rate), rate, at, scratch);
+            float spread = sqrtf(power / width) * (0.84f + 0.005f * rate);
+            if (stages > 1) FOR(i, width) if (fabsf(rest[i]) > PEAK * spread) spread = fabsf(rest[i]) / PEAK;
+            search(rows, rest, 1 / spread, rate, ++at, scratch);
             add_stage(rows, at, rate, 1, found);
             at += stage_bytes(width, rate);
             float gain = power / fmaxf(dot(found, rest, width), 1e-12f);
@@ -182,8 +165,8 @@ void decode(const Rows *rows, long count, long offset) {
         at = predict(rows, r, at);
         FOR(stage, stages) {
             long rate = (rows->rates[r] + stage) / stages, bytes = stage_bytes(rows->width, rate);
-            add_stage(rows, at, rate, gain_at(at + bytes), row);
-            at += bytes + 2;
+            add_stage(rows, at + 1, rate, gain_at(at + 1 + bytes), row);
+            at += bytes + 3;
         }
         clamp(row, rows->width);
     }
