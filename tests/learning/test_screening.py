@@ -32,13 +32,14 @@ from splitlap.learning.screening import (
 )
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.server.worker import Item, Sizes, Task, Worker
-from splitlap.wire.codec import output_kind
+from splitlap.wire.codec import office_codec, output_kind
 
 JOB = Job(model=Model(name="EleutherAI/pythia-14m"))
 LENGTH = JOB.train.length
 WAYS = {
     "drafts": [],
     "two bits": ["wire.bits=[2,2,2,2]"],
+    "predicted rows": ['wire.predicted=["any"]'],
     "lockstep": ["train.mode=sync"],
     "bf16": ["wire.codec=bf16", "train.correction=none"],
     "kept graphs": ["wire.codec=fp32"],
@@ -100,6 +101,7 @@ class Desk:
         self.client, server, self.weights = blocks or pythia()[:3]
         self.worker = Worker(server, with_settings(job, WAYS[way]), "cpu")
         self.worker.codec._seeds.seed(0)
+        self.worker.codec.predicts = office_codec(self.worker.job, server.width).predicts
         torch.manual_seed(0)  # for the random labels
         self.stops = (0,) if job is JOB else ()  # the other jobs' labels are made up
         self.spare = 2**30 * (way == "kept graphs")
@@ -122,7 +124,7 @@ class Desk:
             draft = output.draft and not codec.opens([item.activation]).any()
             answer = nonsense.answer(self.client, received, labels, draft, lambda f=fault: f)
             item.output, item.graph = output.payload, output.graph
-            (item.gradient,) = codec.encode(3, answer)
+            (item.gradient,) = codec.encode(3, answer, outputs=received)
             item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
         return self.worker.run(Task("backward", items, draft=outputs[0].draft), self.weights[1])
 

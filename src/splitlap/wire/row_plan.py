@@ -56,7 +56,9 @@ def plan_rows(rows: Tensor, sizes: Tensor, mix: Tensor, room: int) -> Plan:
     scales = torch.where(live, sizes[live].median() / sizes, 0).clamp_max_(1e6)
 
     def errors(noise: float) -> Tensor:
-        return mix * (scales * min(1e9, math.sqrt(noise))).clamp_(1e-6, math.sqrt(MOST_NOISE))[:, None]
+        return (
+            mix * (scales * min(1e9, math.sqrt(noise))).clamp_(1e-6, math.sqrt(MOST_NOISE))[:, None]
+        )
 
     noise = 4 ** -min(16, 8 * room / width / int(live.sum()) + PREDICTED_BITS)
     guessed = errors(noise)
