@@ -112,9 +112,9 @@ def main():
         split = Split(folder, Job(model=model, train=train, wire=wire))
         streams = [sequences(corpus, folder, given.tokens) for corpus in given.corpus]
         split.warm(streams[0])
-        share = sum(split.codec.upload_sizes) / (split.codec.size(1) + split.codec.size(3))
         for corpus, stream in zip(given.corpus, streams, strict=True):
             squares = torch.stack([*map(split.errors, islice(stream, given.sequences))]).mean(0)
+            share = sum(split.codec.upload_sizes) / (split.codec.size(1) + split.codec.size(3))
             rows = (" ".join(f"{100 * x:5.1f}" for x in row) for row in squares.clamp_min(0).sqrt())
             print(cut, corpus.name, f"{share:.1%} |", " | ".join(rows), flush=True)
 

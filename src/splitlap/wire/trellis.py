@@ -124,10 +124,11 @@ class Rows:
 
     def _levels(self, at: int, end: int, rate: int) -> Tensor:
         data = torch.from_numpy(self._stream[at - 2 : end + 1].astype(np.int64))
-        words = data[:-2] << 16 | data[1:-1] << 8 | data[2:]
+        words: Tensor = data[:-2] << 16 | data[1:-1] << 8 | data[2:]
         spent = torch.arange(1, self._width + 1) * rate
         ends, tables = spent // ONE_BIT, spent % ONE_BIT // rate
-        return _LEVELS[tables, (words[ends // 8] >> 8 - ends % 8) % _COUNT]
+        windows: Tensor = (words[ends // 8] >> 8 - ends % 8) % _COUNT
+        return _LEVELS.take(tables * _COUNT + windows)
 
 
 def _search(values: Tensor, rate: int, before: int) -> Bytes:
