@@ -35,7 +35,8 @@ _COUNT = 2**_WINDOW
 # A Gaussian's quantiles, in steps of the golden ratio: the choices at each value lie far apart.
 # Below one bit a value, several share a window, and each further one has a table of its own.
 _STEPS = torch.tensor([pow(199, power + 1, _COUNT) for power in range(ONE_BIT)]).double()
-_LEVELS = torch.special.ndtri((_STEPS.outer(torch.arange(_COUNT)) % _COUNT + 0.5) / _COUNT).float()
+_QUANTILES = (_STEPS.outer(torch.arange(_COUNT)) % _COUNT + 0.5) / _COUNT
+_LEVELS: Tensor = torch.special.ndtri(_QUANTILES).float()
 
 Bytes = NDArray[np.uint8]
 
@@ -124,10 +125,10 @@ class Rows:
 
     def _levels(self, at: int, end: int, rate: int) -> Tensor:
         data = torch.from_numpy(self._stream[at - 2 : end + 1].astype(np.int64))
-        words: Tensor = data[:-2] << 16 | data[1:-1] << 8 | data[2:]
+        words = data[:-2] << 16 | data[1:-1] << 8 | data[2:]
         spent = torch.arange(1, self._width + 1) * rate
         ends, tables = spent // ONE_BIT, spent % ONE_BIT // rate
-        windows: Tensor = (words[ends // 8] >> 8 - ends % 8) % _COUNT
+        windows = (words[ends // 8] >> 8 - ends % 8) % _COUNT
         return _LEVELS.take(tables * _COUNT + windows)
 
 
