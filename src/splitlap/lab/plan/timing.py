@@ -22,7 +22,7 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
-from splitlap.learning.speed import made_up_tokens, measure_speed
+from splitlap.learning.speed import made_up_tokens, measure_server, measure_speed
 from splitlap.learning.threads import use_cores
 from splitlap.profiles import Speed
 from splitlap.recipe import trip_tokens
@@ -66,7 +66,8 @@ class Bench:
             use_cores(len(self._cores))
             values = trip_tokens(job) * describe(model, job).width
             lanes = count_lanes(model, values, len(self._cores))
-            return office, replace(measure_speed(model, job), lanes=lanes, box=None)
+            server = measure_server(model, job, len(self._cores))
+            return office, replace(server, lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: int) -> Timing:
         """`job` is resolved."""
@@ -95,6 +96,7 @@ class Bench:
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
         costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
+        news_share = Learnt(block.layout, job, with_a=False).layout.size / learnt.size
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
             costs,
@@ -106,7 +108,8 @@ class Bench:
             step_work / len(self._cores),
             job.local.tier_rtt_ms / 2000,
             merge,
-            round(block_bytes / costs.contribution_bytes),
+            round(block_bytes / costs.contribution_bytes / news_share),
+            news_share,
         )
         if job.wire.predicted:
             machines = _with_predicted(machines, job, block, draft)

@@ -50,7 +50,7 @@ KERNELS = {
     "trellis": Kernel(("-fopenmp-simd", "-fno-math-errno", "-lm"), [AVX2, AVX512]),
     "wide": Kernel(
         ("-fopenmp", "-mf16c"),
-        _defining("-DBYTES", [VNNI, WINOGRAD]) + _defining("-UBYTES", EVERY),
+        _defining("-DBYTES", EVERY) + _defining("-UBYTES", EVERY),
     ),
 }
 
