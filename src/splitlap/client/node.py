@@ -622,7 +622,7 @@ class Office:
 
     async def _keep_reporting(self, channel: Channel) -> None:
         codec = self.learner.codec
-        up = codec.size(1) + codec.size(3)
+        up = sum(codec.upload_sizes)
         cores = self.dialler.options.cores
         spare = SpareCores(cores)
         while self.dialler.options.hours.are_now():
