@@ -21,6 +21,8 @@ _LABELS = {
     "wire.bits": "bits",
     PREDICTING: "offices with smaller uploads",
     "train.merge_every": "versions a merge",
+    "train.text": "text",
+    "train.replay": "replay",
 }
 
 
@@ -29,6 +31,8 @@ def choices(job: Job) -> Choices:
     values = {key: attrgetter(key)(job) for key in DERIVED if key not in _BY_OFFICE}
     values[PREDICTING] = len(job.wire.predicted or ()) or None
     values[FEWEST_LAYERS] = min((each.layers for each in job.model.cuts or ()), default=None)
+    if job.train.text == "new":
+        values |= {"train.text": "new", "train.replay": job.train.replay}
     return {key: value for key, value in values.items() if value not in (None, "auto")}
 
 

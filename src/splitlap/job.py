@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from math import sqrt
 from operator import attrgetter
 from pathlib import Path
@@ -20,6 +21,7 @@ from splitlap.errors import UserError
 
 LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
+LEAST_BUDGET_MIB, BUDGET_MIB_A_LANE = 4096, 1024  # of a server, unless the job sets one
 SEQUENCE_LENGTH, FORMER_SEQUENCE_LENGTH = 512, 128
 STALENESS, WINDOW = 10, 6
 MOST_WINDOW, MOST_BOOST = 1024, 32
@@ -54,6 +56,7 @@ DERIVED = (
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
+SHORT_DIGEST = 12  # characters
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
 JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
@@ -84,7 +87,17 @@ class OwnCut(Section, frozen=True):
     cost: Positive = 1  # of its trip to a server, over the mean
 
 
-class Model(Section, frozen=True):
+class Taught(Section, frozen=True, array_like=True):
+    """An office's account in the last job in which it trained a model, or one of its ancestors."""
+
+    client: str
+    start: str  # the beginning of that job's `start_digest`
+    snapshot: str  # the beginning of its digest
+    reread: str  # the digest of its last reread, if any
+    saved: tuple[Annotated[int, Meta(ge=0, le=2**56)], ...]  # first epoch: starts and stops
+
+
+class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
@@ -99,6 +112,11 @@ class Model(Section, frozen=True):
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
+    start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
+
+    @cached_property
+    def cuts_by_client(self) -> dict[str, OwnCut]:
+        return {each.client: each for each in reversed(self.cuts or ())}
 
     @property
     def cut(self) -> int:
@@ -124,6 +142,10 @@ class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
+    # "new" gains the cost of all that the starting model has learnt. It is off since the old text
+    # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
+    text: Literal["all", "new"] = "all"
+    replay: Annotated[float, Meta(ge=0, le=100)] = 0.75
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
@@ -203,7 +225,18 @@ class Wire(Section, frozen=True):
 
 
 class Server(Section, frozen=True):
-    memory_mib: Positive = 4096
+    given_mib: Positive | msgspec.UnsetType = field(default=msgspec.UNSET, name="memory_mib")
+
+    @property
+    def memory_mib(self) -> float:
+        """The budget that every server has at least."""
+        return self.budget_mib(0)
+
+    def budget_mib(self, lanes: int) -> float:
+        """That of a server with so many lanes that keep graphs."""
+        if self.given_mib is msgspec.UNSET:
+            return max(LEAST_BUDGET_MIB, lanes * BUDGET_MIB_A_LANE)
+        return self.given_mib
 
 
 class Clients(Section, frozen=True):
@@ -262,9 +295,9 @@ class Job(Section, frozen=True):
     local: Local = field(default_factory=Local)
 
     def cut_of(self, client: str) -> OwnCut:
-        listed = [each for each in self.model.cuts or () if each.client in (client, "")]
+        listed = self.model.cuts_by_client
         usual = OwnCut(client, self.model.cut, self.train.most_in_flight)
-        own = max(listed, key=attrgetter("client"), default=usual)
+        own = listed.get(client) or listed.get("") or usual
         return replace(own, window=min(own.window, usual.window))
 
     def for_client(self, client: str) -> "Job":
@@ -273,10 +306,13 @@ class Job(Section, frozen=True):
         if self.wire.predicted:
             own_name = (client,) * (client in self.wire.predicted)
             job = replace(job, wire=replace(self.wire, predicted=own_name))
+        if self.model.start_taught:
+            taught = tuple(each for each in self.model.start_taught if each.client == client)
+            job = replace(job, model=replace(job.model, start_taught=taught))
         if not self.model.cuts:
             return job
         own = self.cut_of(client)
-        model = replace(self.model, client_layers=own.layers, cuts=None)
+        model = replace(job.model, client_layers=own.layers, cuts=None)
         return replace(job, model=model, train=replace(self.train, window=own.window))
 
     @property
@@ -339,7 +375,14 @@ def continued(saved: Job, new: Job) -> Job:
         safe = min(WINDOW, max(2, saved.train.batch or WINDOW))
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
+    model = replace(model, start_taught=saved.model.start_taught)
     return filled(replace(new, model=model), kept)
+
+
+def keeping_budget(saved: Job, new: Job) -> Job:
+    """A job that began with the former fixed default for `server.memory_mib` keeps it."""
+    was_default = (saved.server, new.server) == (Server(LEAST_BUDGET_MIB), Server())
+    return replace(new, server=saved.server) if was_default else new
 
 
 def keeping_length(saved: Job, new: Job) -> Job:
@@ -366,6 +409,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
+    fixed += ["train.text", "train.replay"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and before != after:

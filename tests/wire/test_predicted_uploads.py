@@ -48,11 +48,9 @@ def test_a_job_that_has_begun_keeps_its_code_and_an_office_learns_of_no_other():
 
 
 @needs_kernel
-@pytest.mark.parametrize(("layers", "share"), [(1, 0.55), (12, 0.6)])
-def test_it_sends_at_most_three_fifths_of_the_bytes(layers, share):
-    job = with_settings(JOB, [f"model.client_layers={layers}"])
-    far, near = (sum(office_codec(job.for_client(x), 2048).upload_sizes) for x in ("far", "near"))
-    assert far < share * near
+def test_it_sends_at_most_three_fifths_of_the_bytes():
+    far, near = (sum(office_codec(JOB.for_client(x), 2048).upload_sizes) for x in ("far", "near"))
+    assert far < 0.6 * near
 
 
 def test_an_office_without_the_kernel_sends_the_usual_code(monkeypatch):

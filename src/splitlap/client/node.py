@@ -50,6 +50,7 @@ from splitlap.protocol.status import LAST_ENDINGS, ClientLoad, Ending
 from splitlap.protocol.terms import Objection
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import SNAPSHOT
+from splitlap.records.snapshot_file import read_accepted
 from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
@@ -77,6 +78,10 @@ TOOK_NO_PART = (
 )
 LEFT_OUT = "Job {} does not include this office. Waiting for one that does."
 SERVERS_NOT_READY = "Waiting for the servers, which are loading the model or regrouping."
+STUCK_PREPARING = (
+    "This box is stuck in preparing its text, and counts as absent until that goes on. Check its "
+    "memory, its disk and the data folder's share, and restart it."
+)
 OVERTAKEN = (
     "another copy of this office went on training after this one replaced its lost snapshot, so "
     "some text would be learnt twice. Stop that copy, and give --reread."
@@ -118,7 +123,9 @@ async def run_client(options: OfficeOptions) -> Ending:
                     ending = await _train(dialler, compute, log)
                 events = read_events(dialler.options.job_folder)
                 if ending in LAST_ENDINGS and not any(x["event"] == "apply" for x in events):
-                    _log.warning(TOOK_NO_PART)
+                    own = read_accepted(dialler.options.job_folder)
+                    if not own or own.training.sequences or own.later:  # or nothing was new
+                        _log.warning(TOOK_NO_PART)
                 if not options.stay:
                     return ending
                 just_ended = settings.id if ending in LAST_ENDINGS else None
@@ -415,6 +422,9 @@ class Office:
             self.dialler.commentary.say("Making again the text that this office had prepared.")
             await asyncio.sleep(LOAD_SECONDS)
         self._is_behind = False
+        while self.parts.is_stuck(self._measured[2]):
+            self.dialler.commentary.say(STUCK_PREPARING, gap=FOLDER_SECONDS)
+            await asyncio.sleep(LOAD_SECONDS)
 
     async def sit_out_pause(self) -> None:
         reason, self._paused_for = self._paused_for, None
@@ -438,7 +448,8 @@ class Office:
             )
 
     async def session(self, channel: Channel) -> Ending | None:
-        """One connection. Returns the job's ending, if that is what the server had to say."""
+        """Runs one session. Returns the job's ending, if that is what the server had to say."""
+        self._is_regrouping = False
         channel.limit = self._largest_message
         self._may_be_behind &= bool(self.learner.snapshot.manifest.pending)
         channel.send(
@@ -477,10 +488,13 @@ class Office:
             reporter.cancel()
             renewer.cancel()
             watcher.cancel()
-            channel.close("the office has gone")
+            if not self._is_regrouping or self._failure:
+                channel.close("the office has gone")
             self._carry_out(self.core.disconnected(), channel)
             if self._failure is not None:
                 raise self._failure
+            if self._is_regrouping:
+                self.dialler.keep(channel)
 
     async def _listen(self, channel: Channel) -> Ending | None:
         manifest = self.learner.snapshot.manifest
@@ -505,7 +519,7 @@ class Office:
                         len(account.saved), total, self._job_progress, account.rereads.was_reread
                     )
                 case m.Evaluate() | m.HeldOutOutput():
-                    self.compute.submit(self._compute, [message], channel)
+                    self.compute.submit(self._compute, [message], channel, self.core.session)
                     continue
                 case m.Welcome(account=account) if manifest.is_overtaken(account):
                     if not self.dialler.options.reread:
@@ -523,6 +537,9 @@ class Office:
                         self._note_accepted()
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
+                case m.Regroup():
+                    self._is_regrouping = True
+                    return None
                 case m.Redirect(address):
                     self.dialler.redirect(address)
                     return None
@@ -576,10 +593,15 @@ class Office:
                         note_trial(self.dialler.options.folder, "trying")
         self.log.flush()
         if work:
-            self.compute.submit(self._compute, work, channel)
+            self.compute.submit(self._compute, work, channel, self.core.session)
 
-    def _compute(self, work: list[Any], channel: Channel) -> None:
-        """On the compute thread. What it makes for a connection that has closed goes nowhere."""
+    def _compute(self, work: list[Any], channel: Channel, session: int) -> None:
+        """Runs on the compute thread. What it makes for a session that has ended goes nowhere."""
+
+        def send(message: m.Message, on_flushed: Callable[[], None] | None) -> None:
+            if session == self.core.session:
+                channel.send(message, on_flushed)
+
         try:
             for each in work:
                 if self._failure is None:
@@ -592,7 +614,7 @@ class Office:
                     on_flushed = self._trace(each, (began, time.time()))
                     if message is not None:
                         self._require_none_excluded()
-                        self._loop.call_soon_threadsafe(channel.send, message, on_flushed)
+                        self._loop.call_soon_threadsafe(send, message, on_flushed)
         except Exception as error:
             self._failure = error
             why = "is withdrawing text" if isinstance(error, FilesExcluded) else "has failed"
@@ -632,6 +654,9 @@ class Office:
             if self.parts.has_news(self.learner.snapshot):
                 self.dialler.worked()
                 channel.close("the office has prepared more text")
+                return
+            if self.parts.is_stuck(self._measured[2]):  # only an absent office's grace runs out
+                channel.close("the office is stuck in preparing its text")
                 return
             if cores > 1:
                 self.compute.submit(use_cores, spare.count())

@@ -65,24 +65,21 @@ class Codec:
             for length in trip_lengths(train)
         }
         self.predicts = False  # whether `encode` does. See `office_codec`.
-        self._predicted: dict[tuple[int, int], PredictedQuantiser] = {}  # by kind and bytes
-        self._own_predicted: dict[tuple[int, int], PredictedQuantiser] = {}  # by kind and length
+        self._predicted: dict[tuple[int, int], PredictedQuantiser] = {}  # by kind and length
         if self._compact and job.wire.predicted:
-            for kind, length, layers in product((1, 3), trip_lengths(train), (1, 2)):
-                self._add_predicted(kind, length, layers, layers == min(2, job.model.cut))
+            for kind, length in product((1, 3), trip_lengths(train)):
+                self._add_predicted(kind, length)
         coarse = self._compact and bits[1] < _FINE_OUTPUT_BITS
         self.cancels_output_error = coarse and train.refreshes
 
-    def _add_predicted(self, kind: int, length: int, layers: int, is_own: bool) -> None:
+    def _add_predicted(self, kind: int, length: int) -> None:
         rows, tail = self._sequences * length, self._tail(kind, length)
-        bits = predicted_bits(kind, self._bits[kind - 1], rows, self._width, layers)
+        bits = predicted_bits(kind, self._bits[kind - 1], rows, self._width)
         quantiser = PredictedQuantiser(rows, self._width, bits, activations=kind == 1)
         size = quantiser.size + tail
         saves = bits < self._bits[kind - 1] and size < self.size(kind, length)
         if saves and self._sized.setdefault((kind, size), length) == length:
-            self._predicted[kind, size] = quantiser
-            if is_own:
-                self._own_predicted[kind, length] = quantiser
+            self._predicted[kind, length] = quantiser
 
     @property
     def upload_sizes(self) -> tuple[int, int]:
@@ -156,11 +153,13 @@ class Codec:
         return len(mask) == self._tail(1, length) and not int.from_bytes(mask) % 2**spare
 
     def _encoder(self, kind: int, length: int) -> _AnyQuantiser:
-        own = self._own_predicted.get((kind, length)) if self.predicts else None
+        own = self._predicted.get((kind, length)) if self.predicts else None
         return own or self._quantiser(kind, length)
 
     def _decoder(self, kind: int, size: int) -> _AnyQuantiser:
-        return self._predicted.get((kind, size)) or self._quantiser(kind, self._sized[kind, size])
+        length = self._sized[kind, size]
+        is_usual = size == self.size(kind, length)
+        return self._quantiser(kind, length) if is_usual else self._predicted[kind, length]
 
     def _quantiser(self, kind: int, length: int) -> Quantiser | LongRowQuantiser:
         if (kind, length) not in self._quantisers:

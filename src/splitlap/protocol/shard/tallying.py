@@ -1,12 +1,14 @@
 """Keeps the leader informed of a server's part in the open version, but not too often."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from math import ceil
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.shard.idle import Idle
+from splitlap.protocol.shard.session import LEAST_STALL_SECONDS
 from splitlap.protocol.shard.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
@@ -18,15 +20,25 @@ class Tallying:
         self,
         core: Core,
         trips: Trips,
-        sessions: Collection[Session],
+        idle: Idle,
         servers: int,
         lent: Callable[[], dict[str, int]],
     ):
-        self.core, self.trips, self.sessions, self.servers = core, trips, sessions, servers
+        self.core, self.trips, self.idle, self.servers = core, trips, idle, servers
         self.last, self._lent = t.Tally(), lent
         self.slots_received, self.merging = 0, False
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
+        self._changed: dict[str, Account] | None = None  # and a merge's
+        self._told: dict[Session, tuple[Account, Ranges, Ranges]] = {}
         self._counted_at = float("-inf")
+
+    def note_merge(self, sessions: Collection[Session]) -> None:
+        """Has the answer to this Close carry the ledgers that have changed since the last merge."""
+        told, self._told = (
+            self._told,
+            {x: (x.account, x.server_set, x.client_set) for x in sessions},
+        )
+        self._changed = {x.client: x.ledger for x, now in self._told.items() if now != told.get(x)}
 
     def next_at(self, expiring: int, busy: bool) -> float:
         last = self.last
@@ -36,9 +48,9 @@ class Tallying:
 
     def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
-        all_open = open_trips = active = most_work = 0
-        most_left: float | None = None
-        for session in self.sessions:
+        all_open = open_trips = 0
+        active, most_work, most_left = self.idle.sums()
+        for session in self.idle.awake:
             # `Session.open_trips` and `remaining`, written out because this loop is hot.
             in_flight = session.granted - session.used + len(session.trips)
             all_open += in_flight
@@ -82,7 +94,10 @@ class Tallying:
             **trips.collection.tally(now),
         )
         if self.closed is not None:
-            self.core.emit(Send(t.Closed(tally, self.closed)))
+            changed, self._changed = self._changed, None
+            self.core.emit(
+                Send(t.Closed(tally, self.closed, changed or {}, is_merge=changed is not None))
+            )
         elif tally != self.last:
             self.core.emit(Send(tally))
         else:
