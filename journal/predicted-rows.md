@@ -37,7 +37,7 @@ A bitshift trellis has a known size, decodes any bytes by lookup, and has no sta
 | **In steps of the golden ratio** | 0.09 | 0.12 | 0.12 | 0.15 |
 
 A window of 9 bits has 2.3% more error than 10 and halves the search, to about 37 ms. One of 8 has 5.6% more. Sharing each row's search between two threads (cca15fbf) saved a fifth of the encoder at a width of 2,048,
-and doubled it at 576, so it went. The encoder now takes 80 to 100 ms of one core for a tensor of phi-1_5, and the decoder 5 to 6, against the usual code's 2.
+and doubled it at 576, so it went. The encoder now takes 80 to 100 ms of one core for a tensor of phi-1_5, or up to 120 on a busy machine, and the decoder 5 to 8, against the usual code's 2.
 
 ## The sizes
 
@@ -51,8 +51,32 @@ and doubled it at 576, so it went. The encoder now takes 80 to 100 ms of one cor
 | SmolLM2, 15 layers | 17.0, 16.6 | 15.7, 19.3 |
 
 English at one layer would do with about half of the bytes. But a size that followed the text would show its kind to the network, and German's tensor 3 needs more.
-So every office gets **2.8 + 2.05 bits, or 59.7%**. distilgpt2 and pythia-160m had no part in any choice.
+So every office gets **2.8 + 2.05 bits, or 59.7%**. distilgpt2 and pythia-160m had no part in that choice.
 
+| usual, predicted | English: error | whitened | tensor 4 | bias | German: error | whitened | tensor 4 | bias |
+|---|---|---|---|---|---|---|---|---|
+| phi-1_5, 1 layer | 9.7, 7.4 | 16, 12 | 12, 12 | 1.7, 0 | 8.0, 8.3 | 23, 21 | 14, 16 | 1.0, 1.3 |
+| 12 layers | 12.2, 9.9 | 20, 18 | 13, 15 | 1.7, 1.8 | 11.3, 10.6 | 28, 27 | 13, 16 | 1.3, 1.5 |
+| SmolLM2-135M, 1 | 17.6, 11.9 | 48, 32 | 24, 14 | 0, 0 | 24.2, 17.7 | 73, 54 | 63, 23 | 0, 2.1 |
+| 15 | 17.0, 14.5 | 48, 39 | 20, 22 | 2.0, 0 | 15.8, 17.1 | 50, 54 | 19, 24 | 0, 0 |
+| distilgpt2, 1 | 26.4, 19.3 | 46, 34 | 47, 43 | 11.0, 3.2 | 24.0, 22.4 | 49, 48 | 60, 50 | 10.0, 4.4 |
+| 4 | 29.0, 19.2 | 46, 34 | 30, 32 | 11.7, 0 | 19.9, 19.7 | 44, 46 | 24, 32 | 5.2, 2.1 |
+
+A bias under about a fifth of the error cannot be told from none. At deep cuts tensor 4, which trains the offices' layers, errs 7 to 35% more. What that costs in learning was not measured.
+
+pythia-160m needs 8 bits for tensor 1. With 6.8, three of its four errors fell, and one rose from 20 to 34%. But a second run with one code for tensor 1 in both arms swung as far, each way. So an 8-bit tensor keeps the usual code.
+
+## A whole job
+
+`splitlap run` of distilgpt2, two offices and 49,168 tokens, on links of 1.5 Mbit/s, 150 ms and 0.3% under the packet shaper. The job chose the code by itself. Three seeds, on two cores that had other work.
+
+| | seconds | tokens/s while training | gain in nats |
+|---|---|---|---|
+| Before (ee357215) | 168, 167, 182 | 380, 382, 362 | 0.211, 0.206, 0.216 |
+| **59.6% of the bytes** | 134, 147, 143 | 516, 480, 481 | 0.211, 0.208, 0.215 |
+| 55% | 129, 137 | 541, 510 | 0.205, 0.201 |
+
+That is 1.31 times the pace, where the bytes alone would give 1.68. Contributions and held-out tensors are no smaller, and `plan` says that the one server's core now binds.
 
 ## What else failed, or was left
 

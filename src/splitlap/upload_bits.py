@@ -5,7 +5,7 @@ The savings keep the usual code's error in the gradient: see journal/predicted-r
 
 from math import log2
 
-FEWEST_BITS = 4  # of the usual code. Nothing coarser was scored.
+MATCHED_BITS = 4, 5  # of the usual code. Fewer were not scored, and 8 were too noisy to judge.
 FEWEST_VALUES = 2**17  # in a micro-batch. With fewer, planning the rows takes longer than sending.
 SAVED = {1: 1.2, 3: 1.95}  # bits a value, by tensor
 FULL_ROWS, LOST_A_HALVING = 512, 0.15  # fewer rows predict each other less well
@@ -17,4 +17,4 @@ def predicted_bits(kind: int, bits: int, rows: int, width: int) -> float:
     """Returns the bits a value of tensor 1 or 3 that match `bits` of the usual code, or those."""
     saved = SAVED[kind] - LOST_A_HALVING * log2(max(1, FULL_ROWS / rows))
     saved -= LOST_A_NARROWING * log2(max(1, FULL_WIDTH / width))
-    return bits - saved if bits >= FEWEST_BITS and saved > 0 else bits
+    return bits - saved if bits in MATCHED_BITS and saved > 0 else bits

@@ -37,7 +37,7 @@ def test_only_an_office_whose_link_holds_the_job_up_predicts():
     assert chosen() == chosen("train.mode=sync") == ("far",)
     assert chosen("train.max_seconds=600") == ("far", "small")
     assert chosen(server=BUSY) is chosen(box=BUSY) is chosen(width=128) is None
-    assert chosen("wire.codec=bf16") is None
+    assert chosen("wire.codec=bf16") is chosen("wire.bits=[8,8,8,8]") is None
 
 
 def test_a_job_that_has_begun_keeps_its_code_and_an_office_learns_of_no_other():
