@@ -52,6 +52,7 @@ DERIVED = (
     "train.held_out_batches",
     "train.answer_tokens",
     "wire.bits",
+    "wire.predicted",
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
@@ -220,6 +221,7 @@ class Train(Section, frozen=True):
 class Wire(Section, frozen=True):
     codec: Literal["compact", "bf16", "fp32"] = "compact"
     bits: tuple[Bits, Bits, Bits, Bits] | None = None
+    predicted: tuple[str, ...] | None = None  # the offices whose uploads take the smaller code
 
 
 class Server(Section, frozen=True):
@@ -301,6 +303,9 @@ class Job(Section, frozen=True):
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
         job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
+        if self.wire.predicted:
+            own_name = (client,) * (client in self.wire.predicted)
+            job = replace(job, wire=replace(self.wire, predicted=own_name))
         if self.model.start_taught:
             taught = tuple(each for each in self.model.start_taught if each.client == client)
             job = replace(job, model=replace(job.model, start_taught=taught))

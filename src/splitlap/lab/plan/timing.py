@@ -1,6 +1,7 @@
 """Times a job's real blocks, codec and optimizer on this machine, on made-up tokens."""
 
 import asyncio
+import dataclasses
 import os
 import sys
 import time
@@ -30,7 +31,7 @@ from splitlap.server.collective import Collective
 from splitlap.server.lanes import NARROW_VALUES, Lanes, count_lanes
 from splitlap.server.replica import Replica, exchanged_dtype
 from splitlap.server.worker import Item, Sizes, Task
-from splitlap.wire.codec import output_kind
+from splitlap.wire.codec import office_codec, output_kind
 
 TIMING_SECONDS = 3.0
 LEAST_TIMINGS = 2
@@ -97,7 +98,7 @@ class Bench:
         merge += usual_seconds(lambda: codec.encode_news(news, 2 * news))
         use_cores(office_cores.timed)
         draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
-        trial = try_block(block, job, draft)
+        trial = try_block(block, replace(job, wire=replace(job.wire, predicted=None)), draft)
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
         costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
@@ -117,6 +118,8 @@ class Bench:
             news_share,
             alone=alone,
         )
+        if job.wire.predicted:
+            machines = _with_predicted(machines, job, block, draft, office)
         if self._server.gain > 1:
             lanes = count_lanes(model, sizes.values, self._server.wanted)
             machines = scaled_server(machines, self._server.gain, lanes)
@@ -199,6 +202,19 @@ class Bench:
         exchanged = 2 * block_bytes * (1 - 1 / local.servers)
         wire = 8 * exchanged / (local.tier_mbps * 1e6) + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
         return seconds, wire
+
+
+def _with_predicted(
+    machines: Machines, job: Job, block: ClientBlock, draft: bool, usual: tuple[float, ...]
+) -> Machines:
+    """Adds the smaller uploads' sizes, and their coding, which more cores hardly speed up."""
+    first, third = office_codec(job, block.width).upload_sizes
+    trial = try_block(block, job, draft)
+    return dataclasses.replace(
+        machines,
+        predicted_sizes=(first, machines.sizes[1], third, machines.sizes[3]),
+        coding=(max(0, trial.forward_seconds - usual[0]), max(0, trial.loss_seconds - usual[1]), 0),
+    )
 
 
 @contextmanager
