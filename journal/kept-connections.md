@@ -18,9 +18,13 @@ The shared block now comes with an office's first credit, and not with its Welco
 |---|---|---|---|
 | 1,000 offices, a follower of four servers: before | 5.0, 9.5, 4.0 s | 5.2, 7.9, 4.3 s | 1,325; 2,686; 1,247 |
 | after | 2.4 s | 2.8 s | 502 |
+| after, at 7a2b6625: a follower; the leader | 1.4; 1.4 s | 1.8; 1.8 s | 474; 500 |
 | 5,000 offices, the leader of sixteen: after | 3.1 s | 3.1 s | 686 |
 
 The dials left are the dead server's offices, which try it once more and then another. On idle cores the old code was already within 10 s, so the 34 s were mostly a shortage of cores.
+
+**Not shown: 5,000 offices on only four one-core servers.** Two runs reached their time limit soon after the kill. In the second, two leaders had stood down within 5 s.
+We think that followers with 1,250 offices each need more than the second for which an outnumbered leader waits.
 
 **Costs.** An old generation's tensors may stay queued for 5 s, outside the new budget, before that connection is closed after all. Offices still move when their home server returns.
 A server that is left out keeps its offices for a second or two longer than it did.

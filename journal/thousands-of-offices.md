@@ -34,8 +34,11 @@ It now provides for no more offices than it can have trips open. `version_waits`
 | 400, 4 | 136 | 0.22 | 0.17 | 0.8, 0.3, 0.3 s |
 | 5,000, 4 | 123 (90%) | 0.57 | 0.47 | 2.1, 1.4, 1.7 s |
 | 5,000, 16 | 441 | 0.51 | 0.28 | 2.5, 1.7, 1.9 s |
+| 400, 4, at 7a2b6625 with no profiler | 132 | 0.25 | 0.19 | 1.1, 0.3, 0.2 s |
+| 5,000, 4, likewise | 112 (85%) | 0.69 | 0.60 | 2.0, 1.2, 1.4 s |
 
 The budget limits that rate, and not the cores, so a tier whose one core is full would lose more. In the profile, the largest part of the loop that is left is heartbeats.
+The later commit also has survivors that keep their work. Its loops were busier, and enrolling 4,600 offices took 196 s against 110. We did not find out why.
 
 `studies.leader_load` times the leader's reports, sweeps, statuses and checkpoints with no processes. On a busy machine, one run each:
 
@@ -43,6 +46,7 @@ The budget limits that rate, and not the cores, so a tier whose one core is full
 |---|---|---|---|
 | Before | 0.034 | 0.51 | 1.02 |
 | After | 0.011 | 0.031 | 0.094 |
+| After, on an idle machine | | 0.026 | 0.055, 0.058 |
 
 **A restarted server's late return.** We blamed the storm of handshakes. But a rollback begins a scoring, whose length grows with the offices, and a join waited for it.
 In the simulator, a server that was back at 28 s rejoined at 32 s with no scoring, and at 146 s with one that ended at 143 s.
