@@ -162,6 +162,23 @@ def test_the_cost_of_a_deep_offices_trip_includes_its_merges():
     assert deep.cost / shallow.cost > 1.1 * passes[1] / passes[0]
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_a_long_job_gets_deep_cuts_though_timings_are_twice_off_and_one_is_far_worse(seed):
+    random = Random(seed)
+
+    def off(most=2):
+        return most ** random.uniform(-1, 1)
+
+    links, boxes, unlucky, offices = off(), off(), random.randrange(12), []
+    for number in range(100):
+        slow, thin = (off(1.5) * (10 if number == unlucky else 1) for _ in range(2))
+        speed = replace(OFFICE, layer_seconds=0.06 * boxes * slow, fixed_seconds=0.1 * boxes * slow)
+        size = round(460_000 * (number + 1) ** -1.1)
+        offices.append(OfficeProfile(size, speed, 3e6 * links / thin, 0.19, str(number)))
+    servers = tuple(Speed(0.045 * off(), 0.06, lanes=4) for _ in range(4))
+    assert choose_cut(AUTO, Facts(2048, 24, 18432, tuple(offices), servers)).model.cut >= 10
+
+
 def test_an_office_is_told_its_own_cut_and_nothing_of_the_others():
     job = chosen(speed=Speed(0.04, 0.1))
     told = job.for_client("office-0")

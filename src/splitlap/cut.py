@@ -11,11 +11,12 @@ journal/cuts.md has the runs behind the constants.
 from collections import defaultdict
 from collections.abc import Iterator
 from math import ceil, inf
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import with_lengths
-from splitlap.profiles import Facts, Layer, OfficeProfile
+from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
     EFFICIENCY,
     SLOW_LINK_BITS,
@@ -32,6 +33,7 @@ NARROWEST = 512  # a server batches a narrower model's passes, which makes them 
 SCORED_WIDTH, LONG_TOKENS, LONG_SECONDS, PROSE_SHARE = 2048, 30e6, 3600, 0.9
 TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by whether A learns
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
+TIMING_ERROR = 2  # by which an office may seem too slow, since all are timed at once
 LEAST_GAIN = 1.1  # the timings are rough
 SERVER_DUTY = 0.85  # of its time that a server is counted on to compute
 SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
@@ -173,6 +175,24 @@ class Pace:
         self._paces = {cut: self._tier_seconds(cut) for cut in range(1, facts.layers)}
         # For each office and cut: the quickest job that it keeps up with.
         self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]
+        if self.learns_a:
+            self._doubt_ceilings()
+
+    def _doubt_ceilings(self) -> None:
+        """Raises the pace that each office is taken to allow with one layer.
+
+        One low timing would otherwise make a long job look bound by that office, and so give all
+        one layer. That can double its days, while needless layers cost it few tokens.
+        """
+        computing = median_low(self._stages(x, 1)[0] for x in self.offices)
+        link = median_high(x.profile.upload_bytes_a_second for x in self.offices)
+        rtt = median_low(x.profile.rtt_seconds for x in self.offices)
+        usual = OfficeProfile(1, Speed(computing), link, rtt)
+        for office, rates in zip(self.offices, self._rates, strict=True):
+            rates[1] = TIMING_ERROR * max(
+                rates[1], self._job_rate(Office(usual, office.share, 1, 0), 1)
+            )
+        self._shallow = min(1 / self._paces[1], *(rates[1] for rates in self._rates))
 
     def best(self) -> tuple[Choice, int]:
         """Returns the best cuts, and the best that is the same for all. Simpler ones win a tie."""
