@@ -152,6 +152,26 @@ Its first form also applied to an office with one layer, which made skew 1.0 loo
 
 **The price is traffic.** A small office downloads the whole block for nearly every trip, so `plan` counts 31 TB of merges in place of 1.2, and 51 GB at the smallest office. Half of that block is A, which seldom changes. Leaving it out was not built.
 
+## What real machines added
+
+A quarter of the real size then made 5.46 trips a second, where the model had 6.6, and its last office was 1.45 times behind. Its logs showed three things that the model lacks.
+
+- **A contribution costs a server about 0.15 s,** or three layers. We had allowed 0.02, from the arithmetic alone. So the servers of small offices looked slow, and the leader kept moving offices.
+- A middle office was moved about five times, and lost 20 to 30 s in most of those moves.
+- Its trip spent 8 to 10 s in the server, where the rule allowed 4 to 5.
+
+The rule and each office's `cost` now charge for the bytes of merges, and an epoch allows for a longer queue. With that cost in the model too, the two together took the real size from 26.8 trips a second to **28.4, or 0.80 and 0.84 days.** The table above is from before.
+
+**Merging every second version was not taken.** It gave 29.5 in the model, which does not price its fewer news. It lost half a point in the long scale model (0.2028 against 0.2039), and on phi-1_5 it trailed by 0.02 nats after 16 versions.
+
+## One low timing gave everyone one layer
+
+The next such run chose one layer for all, and made 3.33 trips a second. Its profiles were not kept, so **the cause is inferred.** The search ended at the first office that seemed too slow even with one layer,
+and all offices are timed at once, on shared boxes and links. With timings up to three times off and one office ten times too slow, 5 of 20 drawn fleets got a cut under ten layers.
+
+In a long job, an office's pace with one layer now counts as twice the better of its own and the median office's. All 20 then get deep cuts. The real size is unchanged in the model, and servers four times as quick still get one layer.
+A slice of 100 s at skew 1.0 now has a mean cut of 13.3, and 0.96 and 1.14 days. A job that one office really binds gets layers that it does not need, with their traffic.
+
 ## Memory, again
 
 One `Learner` on phi-1_5 with made-up trips and merges, by its peak MiB:
@@ -168,5 +188,5 @@ One gap is left. A server with no VNNI that had not reported when the job was re
 
 ## The default
 
-`"auto"` is the default where it was [scored](recipe-on-phi.md): overlapped jobs of at least 30M tokens of prose, on a model at least 2,048 wide. There it has 2.3 times the pace in the model, had 1.5 times on real machines, and needs at most 1.25 times the tokens.
+`"auto"` is the default where it was [scored](recipe-on-phi.md): overlapped jobs of at least 30M tokens of prose, on a model at least 2,048 wide. There it has about twice the pace in the model, had 1.5 to 1.6 times on real machines, and needs at most 1.25 times the tokens.
 Narrower models also skip the timing at the start. Offices in shifts always keep one layer, since under anchors a deep cut kept only 71% of the gain.

@@ -62,7 +62,13 @@ What overshoots is the mean lag, and what costs time is a bound on the longest. 
 2. Damping follows the batch up to 4,096 × (1 + lag)² tokens, and keeps the mean in.
 3. The warm-up has 8 more steps for each of `max_lag`.
 
-FINAL
+| phi-1_5, 48 versions of 4,096 tokens | gain before | after |
+|---|---|---|
+| A mean lag of 0.86 | 0.472 | 0.458 |
+| Every pass at a lag of 2 | above the base model in mid-run | 0.393, and never above it |
+| A mean lag of 0.86, and uneven cuts up to 19 layers (before) or 20 | 0.460 | 0.455 |
+
+So the worst case now beats release 0.2's 0.377. The usual one pays three points in so short a run, where the warm-up takes 19 of its 48 versions. Its price in a long job was not measured.
 
 ## Deep cuts in a longer job
 
@@ -76,6 +82,11 @@ A run of 48 versions charges a cut for its first late steps, and for having only
 Both ran before the mend. The second has the main job's 70 or 80 tokens for each weight of its adapter. In the first, a sixteenth of the shared block's damping did worse (3.210 against 3.186 in versions 9 to 12).
 
 So where A learns, the cut rule charges 25% more tokens for all the layers: phi-1_5's four points. Without A it keeps 50%.
+
+## The leak
+
+`merge_leak.py` ran on phi-1_5 with two layers, the long job's rule, and 22 merges of 3,072 tokens: the fewest that the rule allows at this length. Of 4,256 rare tokens, its best attack on B put 1.0% in the top hundredth, and 0.8% of the control's.
+Luck is about 0.15. A's steps were not attacked, since one takes 400,000 tokens even at that cut.
 
 ## Not settled
 
