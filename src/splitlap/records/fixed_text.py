@@ -23,10 +23,14 @@ from splitlap.records.reading import privacy_mark
 from splitlap.records.report import some
 from splitlap.records.snapshot import SNAPSHOT, Batch, Snapshot, open_snapshot
 from splitlap.records.withheld import withheld
-from splitlap.text import counted
+from splitlap.text import counted, printable
 
 FOLDER = "test"  # within the job's
 MOST_NAMED = 10
+IN_OTHER_CONTEXT = (
+    "These teach a test's question and answer under another system prompt or after other turns, so "
+    "the test scores may flatter: {}."
+)
 
 
 class Scored(NamedTuple):
@@ -67,15 +71,20 @@ class FixedText:
         return bool(self._watch and self._watch.finds_any())
 
     def copies_in(self, data: Snapshot) -> str:
-        """Names the files to learn that hold whole test documents. Empty if there are none."""
+        """Names the files to learn that hold whole test documents, or teach a test's exchange."""
         if not (self.snapshot and data.manifest.contents):
             return ""
-        own = {each.digest for each in self.snapshot.manifest.read_contents().sources}
-        held = data.manifest.read_contents().held
-        if not (copies := {name: both for name in held if (both := own & held[name])}):
-            return ""
-        count = counted(len(set().union(*copies.values())), "document")
-        return f"Not learnt, since the test folder has the same: {count} in {some(copies)}."
+        tests, contents = self.snapshot.manifest.read_contents(), data.manifest.read_contents()
+        own, held, lines = {each.digest for each in tests.sources}, contents.held, []
+        if copies := {name: both for name in held if (both := own & held[name])}:
+            count = counted(len(set().union(*copies.values())), "document")
+            lines += [f"Not learnt, since the test folder has the same: {count} in {some(copies)}."]
+        asked = {x.exchange for each in tests.sources for x in each.answers}
+        taught = (x for each in contents.sources if each.pieces for x in each.answers)
+        alike = {x.piece for x in taught if x.exchange in asked}
+        if files := [name for name in held if alike & held[name]]:
+            lines += [IN_OTHER_CONTEXT.format(some(files))]
+        return "\n".join(lines)
 
     def describe(self) -> str:
         assert self.snapshot is not None
@@ -117,4 +126,6 @@ def open_fixed_text(
         job_dir=own,
         on_progress=on_progress,
     )
-    return FixedText(snapshot, ExclusionWatch(snapshot.manifest, folder, privacy.exclude))
+    report, of_data = snapshot.report, [*map(printable, privacy.exclude)]
+    report.idle_patterns = [each for each in report.idle_patterns if each not in of_data]
+    return FixedText(snapshot, ExclusionWatch(snapshot.manifest, folder, privacy.exclude, of_data))

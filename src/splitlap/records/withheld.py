@@ -1,10 +1,12 @@
 """What an office's test folder holds. That counts as seen already, so no copy of it is learnt."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import product
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.records.documents import Chat
@@ -34,10 +36,33 @@ def withheld(privacy: Privacy, columns: Sequence[str] = ()) -> set[bytes]:
             )
         found.add(digest_of(document))
         if isinstance(document, Chat):
-            found.update(answer.piece for _, answer in answers(document))
+            found.update(*map(_copies_of, _spacings(document)))
         else:
             found |= digests_of(lines_of(document.text))
     return found
+
+
+def _spacings(chat: Chat) -> Iterator[Chat]:
+    """Yields it with and without the space that may open a message, and is not learnt."""
+    yield chat
+    for gaps in product(["", " "], repeat=2):
+        gap = dict(zip(["user", "assistant"], gaps, strict=True))
+        texts = ((x, gap.get(x.role, "") + x.content.removeprefix(" ")) for x in chat.messages)
+        yield Chat(tuple(replace(message, content=text) for message, text in texts), chat.tools)
+
+
+def _copies_of(chat: Chat) -> Iterator[bytes]:
+    """Digests each answer as it stands, and alone. One that stands alone is known anywhere.
+
+    Where both sides have a context, that may be what the question is about, as a contract is.
+    """
+    roles = [message.role for message in chat.messages]
+    for at, answer in answers(chat):
+        first = at
+        while first and roles[first - 1] not in ("system", "assistant"):
+            first -= 1
+        ((_, alone),) = answers(Chat(chat.messages[first : at + 1]))
+        yield from (answer.piece, answer.exchange if alone.piece == answer.piece else alone.piece)
 
 
 def require_apart(test_data: Path, *others: Path) -> None:
