@@ -68,3 +68,14 @@ The first two are with 100 offices, of which the largest has 16%.
 ## Not measured
 
 Real phi-1_5 passes on separate machines, and GPUs. A lent trip sends about 2.3 MB between servers (arithmetic), of which tensor 1 goes twice.
+
+## Lockstep's window
+
+Lockstep derived a window of 1, so the largest office made its share of each batch one trip after another. In the same model, with 400 offices at a skew of 0.7, a batch of 128, and `lanes=4 pace=0.6 alone=3.4 step=0.43 trips=4000`:
+
+| window | 1 | **8** | 10 | 12 | 24 |
+|---|---|---|---|---|---|
+| trips/s | 6.8 | 19.8 | 20.1 | 20.0 | 19.0 |
+
+That office's share of a batch is 7.4, and a wider window gains nothing. So the window is that share, rounded up, within the office's memory. All its trips are in one version, so the gradients stay exact.
+Four times the servers' budget gave 19.9. `compare` and the small scenarios still set a window of 1, so their ratios are against that lockstep.

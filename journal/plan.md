@@ -119,3 +119,26 @@ The plan's model is 270 lines beside a simulator that drives the same rules. Bot
 
 They agree in three cases of four, and the simulator took at most 45% longer to run. But it has one size for all tensors, one time for both passes, and none for a
 step or for an office's own cut, all of which a real plan needs. Adding them would move most of those lines and not remove them, so the model stays.
+
+## Larger machines, and a lone pass
+
+`plan` refused more cores than it had. It now scales its timings in proportion, and gives the larger server its own count of lanes. Fitting a serial share from two timings was not built: on two cores that share is mostly noise.
+Nothing has checked the scaling against a larger machine.
+
+The model also gave a pass one lane's cores even when it ran alone, which was unfair to lockstep. A lone pass is now timed too, and the passes under way share the cores.
+
+An office's trial held a whole window of graphs beside the loaded server. With one graph, and the heap trimmed between the timings, phi-1_5's plan peaks at 5,106 MiB on two cores, from 10,004.
+
+Quillmark's billion tokens on phi-1_5, with offices of 4 cores and the largest at 28 Mbit/s. **All are scaled from two cores,** one run each:
+
+| | layers | hours | bottleneck | servers busy |
+|---|---|---|---|---|
+| 16 x 8 cores, overlapped | 1 to 19 | 15.1 | servers | 80% |
+| Lockstep | 1 | 31.6 | versions | 66% |
+| Lockstep with `"auto"` | 1 to 19 | 62.0 | versions | 15% |
+| 16 x 32 cores with 16 GiB of budget, overlapped | 1 | 10.3 | the largest office's upload | 49% |
+
+So overlap is **2.1 times** as quick as lockstep at its best, against a target of 4, and much of that is the deep cuts. A plan made beside other work gave 18.1 and 33.8 hours.
+These take a trip at one layer to cost a server 0.60 s. The real tier's took 1.0 to 1.3 s, on older code, so the hours may be far too hopeful.
+
+`"auto"` makes lockstep twice as slow, since its rule does not know that servers then stand idle while offices compute. Lockstep gets it only if the job asks.

@@ -191,3 +191,14 @@ Time ran out before the larger starts, tokenising, and pseudonyms at ten times t
 | one office with 100 MB and 1 GB of text | 25 s, 739 MiB | 102 s, 645 MiB |
 | `export` of pythia-14m and SmolLM2-135M, as an adapter | 9 s, 421 MiB | 11 s, 480 MiB |
 | merged | 9 s, 502 MiB | 14 s, 1.2 GiB |
+
+## Other inputs
+
+distilgpt2 on the 144 judgments of the Text Anonymization Benchmark, to which no wait was tuned. Two cores, and one run each, in seconds:
+
+| | `plan`, 16 offices | `preview` of 2 MB | `check` of 2 MB | to the first update, 16 offices |
+|---|---|---|---|---|
+| Release 0.2 | 34 | 6.5 | 9.9 | 28 |
+| Now | 35 | 5.7 | 10.1 | 28 |
+
+None shows a regression. The scenario's other arms were not run. [stop-and-start.md](stop-and-start.md) has the waits at the real size.

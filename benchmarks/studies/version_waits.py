@@ -37,6 +37,7 @@ class Case:
     servers: int = 16
     lanes: int = 2
     pace: float = 1.42  # a server's seconds for a trip from a kept graph
+    alone: float = 1.0  # how many times as quick a pass is while the other lanes are idle
     spread: float = 0.0  # of the servers' speeds, either way
     step: float = 0.6  # seconds, of which 0.4 are the exchange at 1 Gbit/s
     offices: int = 400
@@ -52,7 +53,8 @@ def machines(case: Case, slowness: float = 1) -> plan.Machines:
     passes = plan.PassTime(0, 0.42 * trip), plan.PassTime(0, trip)
     sizes = (TENSOR_BYTES, TENSOR_BYTES // 2) * 2
     graph = GRAPH_BYTES, (0.45 * trip, 0.55 * trip)
-    return plan.Machines(sizes, costs, (0.03, 0.1, 0.04), *passes, *graph, case.step, 0, 5e-4, 0.05)
+    steps = case.step, 0, 5e-4, 0.05
+    return plan.Machines(sizes, costs, (0.03, 0.1, 0.04), *passes, *graph, *steps, alone=case.alone)
 
 
 def measure(case: Case) -> str:
