@@ -6,6 +6,7 @@ values for good. Code that may see a job before then reads them through the prop
 
 import tomllib
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from math import sqrt
 from operator import attrgetter
 from pathlib import Path
@@ -94,7 +95,7 @@ class Taught(Section, frozen=True, array_like=True):
     saved: tuple[Annotated[int, Meta(ge=0, le=2**56)], ...]  # first epoch: starts and stops
 
 
-class Model(Section, frozen=True):
+class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
@@ -110,6 +111,10 @@ class Model(Section, frozen=True):
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
     start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
+
+    @cached_property
+    def cuts_by_client(self) -> dict[str, OwnCut]:
+        return {each.client: each for each in reversed(self.cuts or ())}
 
     @property
     def cut(self) -> int:
@@ -276,9 +281,9 @@ class Job(Section, frozen=True):
     local: Local = field(default_factory=Local)
 
     def cut_of(self, client: str) -> OwnCut:
-        listed = [each for each in self.model.cuts or () if each.client in (client, "")]
+        listed = self.model.cuts_by_client
         usual = OwnCut(client, self.model.cut, self.train.most_in_flight)
-        own = max(listed, key=attrgetter("client"), default=usual)
+        own = listed.get(client) or listed.get("") or usual
         return replace(own, window=min(own.window, usual.window))
 
     def for_client(self, client: str) -> "Job":
