@@ -22,6 +22,12 @@
 Checks now read a megabyte at a time. Every other tensor file gets its buffer from the room, and the tensors that a server remembers are views of those buffers.
 So the bound needs no count of the ways in which a checkpoint can be held.
 
+## A leak after a full disk
+
+In a fault run with a budget of 1 MiB, a leader still held 1.55 MB about 25 s and four generations after its disk had room again, and `audit` reported it.
+The room kept its last failed attempt at a scratch file. That error's traceback reached every caller's frame, and so their buffers.
+Now the error is never raised in the caller, and only an attempt that still hangs is kept.
+
 ## What is left
 
 - If the budget is full and the disk is too, or hangs for 2 s, the buffer is in memory. Trips then give up their room, down to 128, and `status` and `audit` count the bytes. Past that the bound gives way, since the other choice is to stop saving.

@@ -41,7 +41,7 @@ def test_what_does_not_fit_is_on_the_disk_until_it_is_let_go(room, tmp_path, see
 
 
 @pytest.mark.parametrize("trouble", ["full", "hung"])
-def test_a_bad_disk_stops_no_save_and_the_excess_is_counted(room, monkeypatch, trouble):
+def test_a_bad_disk_stops_no_save_and_the_excess_is_counted_until_freed(room, monkeypatch, trouble):
     mended = threading.Event()
     if trouble == "full":
         room.disk_to_spare = 2**70
@@ -53,6 +53,8 @@ def test_a_bad_disk_stops_no_save_and_the_excess_is_counted(room, monkeypatch, t
     finally:
         mended.set()
     assert held == [b"tensors"] * 3 and room.excess == 21
+    del held
+    assert room.held == 0
 
 
 @pytest.mark.parametrize(("excess", "for_trips"), [(0, 600), (100, 500), (9999, 129)])

@@ -15,8 +15,7 @@ import tempfile
 import threading
 import weakref
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import cast
 
@@ -47,7 +46,7 @@ class Room:
         self._folder, self._taking = folder, threading.Lock()
         self._sizes: list[int] = []
         self._disk = ThreadPoolExecutor(1, "disk")
-        self._hung: Future[MappedBuffer] | None = None
+        self._hung: set[Future[MappedBuffer]] = set()
 
     @property
     def held(self) -> int:
@@ -63,11 +62,14 @@ class Room:
         with self._taking:
             if self.held + size <= self.limit:
                 return self._in_memory(size)
-        if self._hung is None or self._hung.done():
+        if not self._hung:
             making = self._disk.submit(self._on_disk, size)
-            with suppress(OSError):  # which a timeout is too
-                return making.result(SCRATCH_SECONDS)
-            self._hung = making
+            if wait([making], SCRATCH_SECONDS).not_done:
+                self._hung.add(making)
+                making.add_done_callback(self._hung.remove)
+            # If the error were raised here, its traceback would keep all the callers' buffers.
+            elif not isinstance(making.exception(), OSError):
+                return making.result()
         return self._in_memory(size)
 
     def _in_memory(self, size: int) -> MappedBuffer:
