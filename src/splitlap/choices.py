@@ -6,7 +6,9 @@ from splitlap.job import DERIVED, Job, filled
 
 Choices = dict[str, bool | int | float | str | tuple[int, ...]]  # by key of the job file
 FEWEST_LAYERS = "fewest_client_layers"  # only where each office has its own cut
+PREDICTING = "predicting_offices"
 
+_BY_OFFICE = "model.cuts", "wire.predicted"
 _LABELS = {
     "model.client_layers": "client layers",
     "model.lora_rank": "rank",
@@ -16,7 +18,9 @@ _LABELS = {
     "train.schedule": "schedule",
     "train.batch": "batch",
     "train.window": "window",
+    "train.max_lag": "lag",
     "wire.bits": "bits",
+    PREDICTING: "offices with smaller uploads",
     "train.merge_every": "versions a merge",
     "train.text": "text",
     "train.replay": "replay",
@@ -25,7 +29,8 @@ _LABELS = {
 
 def choices(job: Job) -> Choices:
     """`model.cuts` has a row for each office, so only its least is shown."""
-    values = {key: attrgetter(key)(job) for key in DERIVED if key != "model.cuts"}
+    values = {key: attrgetter(key)(job) for key in DERIVED if key not in _BY_OFFICE}
+    values[PREDICTING] = len(job.wire.predicted or ()) or None
     values[FEWEST_LAYERS] = min((each.layers for each in job.model.cuts or ()), default=None)
     if job.train.text == "new":
         values |= {"train.text": "new", "train.replay": job.train.replay}
@@ -37,12 +42,14 @@ def with_choices(job: Job, chosen: Choices) -> Job:
     return filled(job, {key: value for key, value in chosen.items() if key in DERIVED})
 
 
-def in_words(chosen: Choices) -> dict[str, str]:
+def in_words(chosen: Choices, mode: str) -> dict[str, str]:
     words = {
         label: "/".join(map(str, value)) if isinstance(value, tuple) else str(value)
         for key, label in _LABELS.items()
         if (value := chosen.get(key)) is not None
     }
+    if mode == "sync" and "lag" in words:  # the job keeps its own for a resume in async mode
+        words["lag"] = "0"
     if "train.prose_length" in chosen:
         words["longest chat"] = str(chosen.get("train.sequence_length"))
     if FEWEST_LAYERS in chosen:
@@ -51,5 +58,5 @@ def in_words(chosen: Choices) -> dict[str, str]:
     return words
 
 
-def describe_choices(chosen: Choices) -> str:
-    return ", ".join(f"{label} {value}" for label, value in in_words(chosen).items())
+def describe_choices(chosen: Choices, mode: str = "async") -> str:
+    return ", ".join(f"{label} {value}" for label, value in in_words(chosen, mode).items())

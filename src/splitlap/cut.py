@@ -11,11 +11,12 @@ journal/cuts.md has the runs behind the constants.
 from collections import defaultdict
 from collections.abc import Iterator
 from math import ceil, inf
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import with_lengths
-from splitlap.profiles import Facts, Layer, OfficeProfile
+from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
     EFFICIENCY,
     SLOW_LINK_BITS,
@@ -32,6 +33,7 @@ NARROWEST = 512  # a server batches a narrower model's passes, which makes them 
 SCORED_WIDTH, LONG_TOKENS, LONG_SECONDS, PROSE_SHARE = 2048, 30e6, 3600, 0.9
 TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by whether A learns
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
+TIMING_ERROR = 2  # by which an office may seem too slow, since all are timed at once
 LEAST_GAIN = 1.1  # the timings are rough
 SERVER_DUTY = 0.85  # of its time that a server is counted on to compute
 SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
@@ -43,7 +45,7 @@ MERGES_A_JOB = 20_000  # a longer job's merges are rarer than that
 CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, and worked on
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
-QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one that is before it
+MERGING_SECONDS = 1e-8  # that a server loses for each byte of contributions and news
 RATE_STEP = 1.03  # between the paces that are tried
 SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
 
@@ -55,11 +57,13 @@ class Margins(NamedTuple):
     link_duty: float
     window: float  # over what Little's law gives
     least_window: float  # likewise, which its memory must hold
+    queueing: float  # a trip's wait at a busy server, over the passes of one that is before it
 
 
 # An epoch waits for its last office, so each must be able to catch up after its owner's work, or
 # with servers that are quicker than they were timed. A link's load is steadier there.
-UNDER_A_LIMIT, OVER_AN_EPOCH = Margins(0.8, EFFICIENCY, 1.5, 1), Margins(0.65, 0.8, 2, 1.25)
+UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5, 1, 0.5)
+OVER_AN_EPOCH = Margins(0.65, 0.8, 2, 1.25, 0.8)
 
 
 class Choice(NamedTuple):
@@ -171,6 +175,24 @@ class Pace:
         self._paces = {cut: self._tier_seconds(cut) for cut in range(1, facts.layers)}
         # For each office and cut: the quickest job that it keeps up with.
         self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]
+        if self.learns_a:
+            self._doubt_ceilings()
+
+    def _doubt_ceilings(self) -> None:
+        """Raises the pace that each office is taken to allow with one layer.
+
+        One low timing would otherwise make a long job look bound by that office, and so give all
+        one layer. That can double its days, while needless layers cost it few tokens.
+        """
+        computing = median_low(self._stages(x, 1)[0] for x in self.offices)
+        link = median_high(x.profile.upload_bytes_a_second for x in self.offices)
+        rtt = median_low(x.profile.rtt_seconds for x in self.offices)
+        usual = OfficeProfile(1, Speed(computing), link, rtt)
+        for office, rates in zip(self.offices, self._rates, strict=True):
+            rates[1] = TIMING_ERROR * max(
+                rates[1], self._job_rate(Office(usual, office.share, 1, 0), 1)
+            )
+        self._shallow = min(1 / self._paces[1], *(rates[1] for rates in self._rates))
 
     def best(self) -> tuple[Choice, int]:
         """Returns the best cuts, and the best that is the same for all. Simpler ones win a tie."""
@@ -237,7 +259,8 @@ class Pace:
         between = max(OFFICES_A_MERGE, self._trips_a_merge)
         missed = min(MERGES_A_BLOCK, max(1, len(self.offices) / between))
         carrying = (1 + missed) * self._change_bytes(cut) / SERVER_BYTES_A_SECOND
-        return 1 / sum(1 / max(1e-6, each / SERVER_DUTY, carrying) for each in seconds)
+        merging = MERGING_SECONDS * (1 + self.learns_a + missed) * self._change_bytes(cut)
+        return 1 / sum(1 / max(1e-6, (each + merging) / SERVER_DUTY, carrying) for each in seconds)
 
     def _change_bytes(self, cut: int) -> float:
         """Of one merge's news of B, beyond those of the first layer."""
@@ -246,8 +269,10 @@ class Pace:
     def _job_rate(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
-        by_window = self._most_in_flight(office, cut) / self._trip_seconds(office, cut)
-        return min(1 / longest, by_window / self._margins.least_window) / office.share
+        seconds = self._margins.least_window * self._trip_seconds(office, cut)
+        if cut == 1:  # it can shed no layer, and the queues would drain if the job waited for it
+            seconds = self._trip_seconds(office, cut, waits=False)
+        return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
         """Its seconds of computing and of uploading, with a trip's share of a contribution."""
@@ -260,10 +285,10 @@ class Pace:
         computing += CHANGE_SECONDS * contribution / CHANGE_BYTES
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
-    def _trip_seconds(self, office: Office, cut: int) -> float:
+    def _trip_seconds(self, office: Office, cut: int, waits: bool = True) -> float:
         computing, uploading = self._stages(office, cut)
         before = self._paces[cut if self.job.train.has_limit else 1]
-        serving = self._lanes * (self._paces[cut] + QUEUEING * before)
+        serving = self._lanes * (self._paces[cut] + waits * self._margins.queueing * before)
         missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
         news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
         return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving
@@ -285,5 +310,5 @@ class Pace:
         fitting = int(room / max(1, graph))
         if cut == 1:  # there is no other choice
             fitting = MOST_WINDOW
-        asked = job.train.window or (1 if job.train.mode == "sync" else 0)
+        asked = job.train.window or 0
         return 0 if fitting < max(1, asked) else asked or min(fitting, largest_window(job))

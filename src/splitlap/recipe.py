@@ -4,7 +4,8 @@ They trade against each other, so each is derived from those before it:
 
 1. Tensor 2 gets fewer bits where links are the limit, since a refresh cancels its error.
 2. The window keeps the largest office's link full at those bits, and K makes room for it. In a
-   short job it is shorter, so that the offices' text stays mixed.
+   short job it is shorter, so that the offices' text stays mixed. In lockstep it is that office's
+   share of a batch, which then travels at once.
 3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
    learns less, so it never grows for the sake of the offices or the servers.
 4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
@@ -15,12 +16,13 @@ journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the consta
 """
 
 from functools import lru_cache
-from math import ceil, inf, sqrt
+from math import ceil, fsum, inf, sqrt
 from statistics import fmean
 
 from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
+from splitlap.upload_bits import CODING_SECONDS, FEWEST_VALUES, predicted_bits
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
 SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
@@ -32,6 +34,7 @@ EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers all
 WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
 LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
 WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
+LOCKSTEP_SLACK = 0.4  # so that a share is rounded up, unless it is only just over a whole number
 FLIGHT_SHARE = 0.008  # of a job's trips that may be in flight, if only the offices' layers learn
 FEWEST_TURNS = 16  # windows in the largest office's text
 OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
@@ -70,6 +73,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
         "wire.bits": _bits,
+        "wire.predicted": _predicted,
         "train.window": _window,
         "train.max_staleness": _max_staleness,
         "model.lora_rank": _rank,
@@ -131,15 +135,36 @@ def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
     return None if chosen == USUAL_BITS else chosen
 
 
+def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:
+    """Returns the offices whose links would hold the job up, and whose boxes have time to code."""
+    if job.wire.codec != "compact" or trip_tokens(job) * facts.width < FEWEST_VALUES:
+        return None
+    coding = 2 * CODING_SECONDS * trip_tokens(job) * facts.width
+    together = max if job.train.bound else fsum
+
+    def seconds(office: OfficeProfile, predicts: bool) -> float:
+        """Returns those for its share of the job."""
+        uploading = _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
+        pace = together([uploading, _computing_seconds(job, office) + predicts * coding])
+        return float(pace * (1 if job.train.has_limit else office.per_epoch))
+
+    trips = sum(1 if job.train.has_limit else office.per_epoch for office in facts.offices)
+    times = [(office, seconds(office, False), seconds(office, True)) for office in facts.offices]
+    least = max(trips / _tier_rate(job, facts), *(min(each[1:]) for each in times))
+    chosen = (x for x, usual, smaller in times if usual > max(smaller, EFFICIENCY * least))
+    return tuple(x.name for x in chosen if x.name and x.upload_bytes_a_second) or None
+
+
 def _window(job: Job, facts: Facts) -> int:
-    if not job.train.bound:
-        return 1
     largest = _largest(facts)
+    graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
+    fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
+    if not job.train.bound:
+        share = (job.train.batch or _batch(job, facts)) / _active_offices(job, facts)
+        return max(1, min(round(share + LOCKSTEP_SLACK), fitting, largest_window(job)))
     pace = _active_offices(job, facts) / min(_tier_rate(job, facts), _offices_rate(job, facts))
     headroom = WINDOW_HEADROOM + BURST_HEADROOM * _resent(job, facts, largest)
     needed = headroom * _trip_seconds(job, facts, largest) / pace
-    graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
-    fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
     window = min(max(LEAST_WINDOW, ceil(needed)), fitting, largest_window(job))
     trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
     # A window often arrives in one piece, and versions in a row then chase one office's answers.
@@ -153,13 +178,15 @@ def _window(job: Job, facts: Facts) -> int:
 
 def largest_window(job: Job) -> int:
     """Returns the most that K has room for. K grows only if a refresh mends old gradients."""
+    if job.train.mode == "sync":  # all of an office's trips are in one version
+        return job.train.batch or MOST_WINDOW
     may_grow = job.train.max_staleness is None and job.train.refreshes
     bound = MOST_STALENESS if may_grow else job.train.bound
     return min(ceil(bound / OVERTAKEN) + 1, MOST_WINDOW)
 
 
 def _max_staleness(job: Job, facts: Facts) -> int:
-    window = job.train.window or 1
+    window = (job.train.bound and job.train.window) or 1
     return min(MOST_STALENESS, max(STALENESS, ceil(OVERTAKEN * (window - 1))))
 
 
@@ -388,12 +415,17 @@ def _layers(job: Job, office: OfficeProfile) -> int:
 
 
 def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
-    first, _, third, _ = job.wire.bits or USUAL_BITS
-    value_bytes = _value_bytes(job, first) + _value_bytes(job, third)
-    return trip_tokens(job) * facts.width * value_bytes / _bytes_a_second(office)
+    predicts = office.name in (job.wire.predicted or ())
+    return _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
 
 
-def _value_bytes(job: Job, bits: int) -> float:
+def _upload_bytes(job: Job, facts: Facts, predicts: bool) -> float:
+    usual, shape = job.wire.bits or USUAL_BITS, (trip_tokens(job), facts.width)
+    bits = (predicted_bits(n, usual[n - 1], *shape) if predicts else usual[n - 1] for n in (1, 3))
+    return trip_tokens(job) * facts.width * sum(_value_bytes(job, each) for each in bits)
+
+
+def _value_bytes(job: Job, bits: float) -> float:
     return {"compact": bits / 8, "bf16": 2, "fp32": 4}[job.wire.codec]
 
 

@@ -2,13 +2,17 @@
 
 import pytest
 from test_failover import members, run, world_of
+from test_verdicts import hello, train
 
 from splitlap.lab.simulator.lobby import Lobby
 from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import draw
+from splitlap.lab.simulator.scenario import draw, make_job
 from splitlap.lab.simulator.world import World
 from splitlap.protocol import regrouping
 from splitlap.protocol.client import Client
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.tier_messages import Claim, Deny
 
 
 def connections(world):
@@ -56,3 +60,11 @@ def test_the_simulator_notices_a_tensor_that_is_sent_in_the_next_session(monkeyp
     with pytest.raises(Violation, match="session"):
         for seed in range(200):
             World(draw(seed)).run()
+
+
+def test_a_leader_that_has_finished_admits_nobody():
+    leader = Leader(make_job(train()), 1, Record(), 1, ["server"], "model", 0)
+    leader.finished = True
+    leader.from_shard("server", Claim("late", 0, hello()), 0)
+    assert [type(each.message) for each in leader.poll(0)] == [Deny]
+    assert not leader.directory.accounts

@@ -173,7 +173,7 @@ def test_passes_share_the_cores_anew_at_each_layer_and_count_what_they_held(monk
 
 def test_a_long_trip_takes_the_room_of_several_lanes(one_core, monkeypatch, tmp_path):
     monkeypatch.setattr(lanes, "count_lanes", lambda *_: 4)
-    one_core._forked, one_core._usual_bytes = [Mock()], 10
+    one_core._forked, one_core._in_micro_batches = [Mock()], lambda x: len(x) / 10
     one_core._choose(tmp_path, Mock(values=2**20))
     monkeypatch.setattr(Lane, "run", lambda *_: Done([], length=one_core._room._value))
     tasks = [Task("forward", [Item(bytes(size))]) for size in (2, 10, 20, 80, 10)]

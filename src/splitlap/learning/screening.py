@@ -48,21 +48,24 @@ NEIGHBOURS = 4  # tokens this near are alike for being near
 LOUD_DIRECTIONS, QUIET_DIRECTION = 32, 0.01  # the mean direction has 1
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
 TOKEN_NOISE = 2  # times the codec's usual, that one token may have
+PREDICTED_ERROR = 0.15  # of a trip's squared length, where no row predicts another
 CLIPPED = 0.2  # of a token's squared length: the codec now and then cuts one large value short
 END_ROUNDING = 0.1  # in rows; another row is about 2 off
 LONGEST_TOKENS, TOKEN_ROUNDING = 4, 0.03  # in rows: ten times the most seen between unlike machines
 GROWTH_FACTOR = 100
 RECENT_TRIPS = 64
 CONTRIBUTION_FACTOR, ABSURD_FACTOR = 4, 100
+OFFICES_COMPARED = 128  # the latest to contribute, whose median length is the usual one
 SKETCH_VALUES = 4096
 
 
 class TripScreen:
     """Tensors are [trips, sequences, tokens, width], and 0 where a token has no loss."""
 
-    def __init__(self, head: Head, codec_error: float) -> None:
+    def __init__(self, head: Head, codec_error: float, predicted: bool = False) -> None:
         """`codec_error` is the squared error of a coded tensor 3, over its squared length."""
         self._head, self._codec_error = head, codec_error
+        self._most_error = PREDICTED_ERROR * predicted
         self._surprises: deque[float] = deque(maxlen=RECENT_TRIPS)
         self._growths: deque[float] = deque(maxlen=RECENT_TRIPS)
 
@@ -79,9 +82,11 @@ class TripScreen:
     def fits(self, sent: Tensor, expected: Tensor) -> bool:
         """For [tokens, width] of one trip: its tensor 3, and m(h) as the office should have it."""
         (tokens, width), points = sent.shape, expected - sent
-        error = (points - self._head.nearest(points)).sum(0).square().sum()
-        row = self._head.mean_square
-        noise = self._codec_error * sent.square().sum() + ROUNDING * row * tokens
+        errors, power = points - self._head.nearest(points), sent.square().sum()
+        error, row = errors.sum(0).square().sum(), self._head.mean_square
+        # Predicted rows err by how well they predict each other, so their own scatter is the bar.
+        scatter = (errors.square().sum() - error / max(1, tokens)).minimum(self._most_error * power)
+        noise = scatter.maximum(self._codec_error * power) + ROUNDING * row * tokens
         margin = 1 + FIT_DEVIATIONS * math.sqrt(2 / width)
         clipped = CLIPPED * sent.square().sum(1).max() if tokens else 0
         return bool(error <= margin * noise + clipped + SHARED_ROUNDING * row * tokens**2)
@@ -183,6 +188,9 @@ class ContributionScreen:
         length = float(gradient.norm())
         ours = math.hypot(*(self._passes[office].pop(seq, 0) for seq in seqs))
         scales = math.sqrt(trips), math.sqrt(tokens or 1), ours or math.sqrt(trips)
+        self._lengths.pop(office, None)
+        if len(self._lengths) >= OFFICES_COMPARED:
+            del self._lengths[next(iter(self._lengths))]
         own = self._lengths[office] = tuple(length / scale for scale in scales)
         usual = map(median_high, zip(*self._lengths.values(), strict=True))
         shares = [

@@ -15,7 +15,7 @@ import resource
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -225,7 +225,8 @@ class Lanes:
         self._running_since: dict[Lane, float] = {}
         self._kinds: dict[Lane, tuple[str, float]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
-        self._entering, self._usual_bytes = threading.Lock(), math.inf  # of a tensor 1
+        self._entering = threading.Lock()
+        self._in_micro_batches: Callable[[bytes], float] = lambda activation: 1
         self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
 
@@ -249,7 +250,7 @@ class Lanes:
         if not self._all:
             self._base = Unwritten(folder)
             self._choose(folder, sizes)
-        self._usual_bytes = sizes.codec.size(1)
+        self._in_micro_batches = lambda x: sizes.codec.length_of(1, x) / sizes.shape[1]
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
@@ -361,7 +362,7 @@ class Lanes:
     @contextmanager
     def _room_for(self, task: Task) -> Iterator[None]:
         """Makes a long trip wait for the memory of as many lanes as it needs, or of all."""
-        length = 1 if task.kind == "held out" else len(task.items[0].activation) / self._usual_bytes
+        length = 1 if task.kind == "held out" else self._in_micro_batches(task.items[0].activation)
         needed = min(self.count, max(1, round(length)))
         with self._entering:
             for _ in range(needed):
