@@ -56,3 +56,15 @@ Commit 6416470 made `"auto"` the default, and 2eb058a took that back. Its one ru
 
 One machine now shows no idle cores, and `plan` gives 0.8 days. Two questions need offices with their own cores: do real servers keep that pace beside the exchange, and do the large offices keep up with them?
 A quarter of the job answers both. Only if it does well is the whole job worth its machines, to show whether sixteen servers can exchange twice as often as before.
+
+| a quarter of the job | layers | trips/s | days by the tier; by the last office | a trip at the largest office's server |
+|---|---|---|---|---|
+| f6809ad3 | 2 to 23 | 5.46 | 1.04; 1.50 | 0.6 to 0.8 s |
+| d375cfb7, on other machines | 1 | 3.33 | 1.70; 2.03 | 1.1 to 1.6 s |
+
+Neither did well. In the first, the servers of the small offices had 30% idle cores: their folds and TLS [waited for the GIL](crew.md). Nearly every office was also [moved each minute](needless-moves.md).
+The second had both mended, but the rule chose one layer for all. It gave up whenever one office seemed too slow even for one layer, which is the likely cause: the timings that it saw were not kept.
+Its trips were slower too. On one machine the two commits took 1,556 and 1,352 ms against 1,287 and 1,275, so we blame the machines.
+
+So a quarter cannot give the job's days. Machines differ by 2x from one set to the next, and its offices of 2% of the text have a third of the cores that real ones have.
+The question for the whole job is now its pace at defaults against the release **on the same servers,** and what a death costs there. Only the first needs more than 30 machines.
