@@ -70,7 +70,7 @@ def gains(job: Job, test: Path, adapter: Path, kinds: Sequence[str] = KINDS) -> 
     """Scores an exported adapter against its base model, on each kind of text.
 
     The text is cut into rows here and not by an office's reader, or a change to that reader would
-    move the measure (journal/bug-crowd-measure-moved.md).
+    move the measure (journal/bugs/crowd-measure-moved.md).
     """
     source, length = resolve_model(job.model.name), job.train.length
     tokenizer = Tokenizer.from_file(str(source / "tokenizer.json"))

@@ -65,7 +65,7 @@ When the reserve falls, it takes a new place at the clock.
 The pooled loss of whoever was online rose from 3.21 to 3.29 when two offices left. Each office now has a ratio to the curve, from when it last scored, and a point is the offices' loss over their ratios.
 Thinning by halves had kept none of the first 17,756 of 20,000 points; it now drops the point that leaves the smallest gap.
 
-On phi-1_5 an evaluation costs about 35 s of a server. Cheaper ones, of a few offices' first 256 labelled tokens, [gave wrong answers](bug-sample-speaks-for-the-job.md), and are gone.
+On phi-1_5 an evaluation costs about 35 s of a server. Cheaper ones, of a few offices' first 256 labelled tokens, [gave wrong answers](bugs/sample-speaks-for-the-job.md), and are gone.
 Held-out tensors go at 8 bits. On 1,024 tokens that moved the loss by 0.0004 and 0.001 (pythia-14m, cuts of 1 and 3), 0.00003 (pythia-160m) and 0.005 (SmolLM2-135M, a cut of 15).
 
 Giving up on a slow office's score first starved that office for good, since nothing looked at its credit again. The simulator's referee found it with the first test that was written for it.

@@ -73,4 +73,4 @@ the cut itself still costs its deadline, which was 10 to 17 s with tensors of 16
 
 The next cut used to wait for an evaluation, so that both halves were scored at one checkpoint. After a power loss,
 nothing was saved for 27 s. Now both sides keep the weights that they began with, and an evaluation
-[outlasts commits](bug-sample-speaks-for-the-job.md). A job's first cut waits up to 15 s for the base model's score.
+[outlasts commits](bugs/sample-speaks-for-the-job.md). A job's first cut waits up to 15 s for the base model's score.

@@ -9,7 +9,7 @@ of this showed in the loss.
 
 ## Do neighbours need masking?
 
-This study's conclusion was wrong, and [chats are now run apart](bug-packed-chats-copy-answers.md).
+This study's conclusion was wrong, and [chats are now run apart](bugs/packed-chats-copy-answers.md).
 
 At first a chat saw those before it in its sequence. The fear was
 that a model copies the form of an answer from a neighbour, and never learns to give it alone.

@@ -3,7 +3,7 @@
 ## The problem
 
 An office with 57M tokens searched for names for ten hours on four cores. The detector took 7.4 times the time of its int8 products.
-Its other steps run in double precision, so that [another processor gives the same tags](bug-new-box-other-processor.md), and each product converted to single precision and back.
+Its other steps run in double precision, so that [another processor gives the same tags](bugs/new-box-other-processor.md), and each product converted to single precision and back.
 
 ## Options
 

@@ -36,7 +36,7 @@ The most sensitive measure is `delay` with only the client block training, in th
 The release had 99.7%. So there drafts may cost a point or more, though three seeds cannot place it. With both blocks training, `delay` kept 99.8%, as before.
 
 An independent check found the refreshed gradient unbiased, with 11% of noise. The noise has a floor: where the model is sure of a token, the true
-gradient is 0.01 to 0.03 and the error stays at 0.05, against a usual gradient of 0.84. On chats with a very low loss that [wore a rare answer down](bug-packed-chats-copy-answers.md), so their drafts now use the whole head.
+gradient is 0.01 to 0.03 and the error stays at 0.05, against a usual gradient of 0.84. On chats with a very low loss that [wore a rare answer down](bugs/packed-chats-copy-answers.md), so their drafts now use the whole head.
 
 ## What it gains
 

@@ -54,7 +54,7 @@ A trip's chats have n tokens to learn, and the job's mean trip has M, here about
 
 - The root. Screening lets a trip's summed gradient grow with the root of its tokens, so a weighted trip can do no more harm than prose of M tokens. A higher power loses that bound, and cost the prose nearly three times as much.
 - M and not 512. A job of chats alone then has weights near 1, so its clipping, damping and rehearsal keep their meaning. It scored 99, 99; 10, 14; and 80, 32.
-- The server block only. A weighted chat of 40 tokens would be a large part of a merge, and [short trips show their words](bug-small-office-reaches-few-steps.md). So tensor 4 is divided by the weight again, which cost 0 to 3 points. Where a server runs shared layers, their gradient is divided by the trip's largest weight.
+- The server block only. A weighted chat of 40 tokens would be a large part of a merge, and [short trips show their words](bugs/small-office-reaches-few-steps.md). So tensor 4 is divided by the weight again, which cost 0 to 3 points. Where a server runs shared layers, their gradient is divided by the trip's largest weight.
 - Each chat has its own share of M, so one long answer does not take its neighbours' weight away. That was argued, and not measured.
 
 Counting the weights into the step's tokens changed nothing (95, 8, 14 and 3.935), so the counts stay plain.

@@ -26,7 +26,7 @@ Built-in model, two offices, a start at 3.85, one run each:
 **A wrong guess.** The first version gave the 0.15 to whichever checkpoint was handed over. On pythia-14m, with two offices' opinions swapped after 12 epochs, a second job overfitted, went back to its first checkpoint, and exported that: 2.887, from a start of 2.761.
 A job that goes back could as well go back to its start, so an earlier checkpoint now has no allowance.
 
-**Not chosen.** Calling the doubtful job diverged makes `resume` start again and gives offices no way to fetch a sound model. A bar of 0.03 would hold back sound jobs that 0.2.0 handed over, such as the 3.652 to 3.735 of `bug-next-job-scored-on-taught-text.md`.
+**Not chosen.** Calling the doubtful job diverged makes `resume` start again and gives offices no way to fetch a sound model. A bar of 0.03 would hold back sound jobs that 0.2.0 handed over, such as the 3.652 to 3.735 of `bugs/next-job-scored-on-taught-text.md`.
 
 ## A doubt outlives its scores
 

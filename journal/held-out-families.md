@@ -7,7 +7,7 @@ Its loss falls while the model is ruined. In a later job, an edit could redraw e
 Without that, versions that only grow have nothing of their own, and a letterhead would join all cases.
 
 - An eighth of each document's text was rejected: one signature would make a family of all of an author's mail.
-- Chats are joined only by answers of 40 characters, and a system prompt of their own counts eightfold against that. [An earlier try](bug-chat-log-scored-on-taught-answers.md) had held out a whole label where the case was in the system prompt.
+- Chats are joined only by answers of 40 characters, and a system prompt of their own counts eightfold against that. [An earlier try](bugs/chat-log-scored-on-taught-answers.md) had held out a whole label where the case was in the system prompt.
 - A log's records are joined by structure: they have one opening, system prompts aside, and mostly different lengths. Chats of one label have one length.
 - Besides, at least half of the families with one first message or last answer are trained on.
 
@@ -23,7 +23,7 @@ That checkpoint is still worse than the base on plain opinions. The held-out cas
 **Later jobs** (`held_out.py`, `earlier_jobs.py`). The office holds out what earlier jobs held out, and the usual share of what is new. Sentences are matched as well as lines, so a document is known though every paragraph was edited.
 Filling the room with any untaught family was rejected: after a redraw, half of a few new documents would never be learnt.
 
-That choice depends on the state folder, which [was rejected before](bug-next-job-scored-on-taught-text.md), since an office that loses its disk must make the same snapshot.
+That choice depends on the state folder, which [was rejected before](bugs/next-job-scored-on-taught-text.md), since an office that loses its disk must make the same snapshot.
 
 | Way out | Verdict |
 |---|---|

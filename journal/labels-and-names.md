@@ -1,7 +1,7 @@
 # Telling a label from a client's name
 
 **Problem.** The detector reads an answer alone, and takes "Amber" or "green" for a name. 0.2.0 spoilt 20 of 20 invented sets of labels that had such a word.
-[An earlier cure](bug-labels-taught-as-names.md) judged one chat at a time, and leaked. A set that recurs is more evidence, but "Green, Brown, Pending" recurs just as "Green, Amber, Red" does.
+[An earlier cure](bugs/labels-taught-as-names.md) judged one chat at a time, and leaked. A set that recurs is more evidence, but "Green, Brown, Pending" recurs just as "Green, Amber, Red" does.
 
 Each set below is an office's only text, with no list, and each set of names has an answer that is no name. That is the worst case. All are model-written and model-labelled.
 A batch is 20 sets of each kind, and was written after the rule that it first measured.

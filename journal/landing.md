@@ -14,7 +14,7 @@ Twice, for one test each.
 | cause | cure |
 |---|---|
 | Fixtures freed ports that another worker could take. | `tests/ports.py` keeps them bound. |
-| Two runs could draw one block of loopback addresses. This was the product. | [It is claimed](bug-runs-share-addresses.md). |
+| Two runs could draw one block of loopback addresses. This was the product. | [It is claimed](bugs/runs-share-addresses.md). |
 | A job could end before its planned faults had all begun. | Its offices crawl through their last micro-batches until they have. |
 | Jobs whose exact result is checked gave up a late office. | They run with no deadlines, and so no longer show a deadline that fires wrongly. |
 | A killed run's server outlived its office, and committed half a step. | All are frozen first. |
@@ -138,6 +138,6 @@ Each part was done independently, on one machine. Losses are those of stock `tra
 
 The servers' weights were computed again for about 65% of the large runs' steps. Three checkpoints were first off by 0.15 to 0.19 of a trip, against a limit of 0.15, and by at most 0.07 once the checker's fit had 30 rounds for 8.
 The cores were saturated, so times of recovery were not judged, and the memory budget was never strained. The systemd units were not run.
-It found [a rule's date that was replaced](bug-born-before-a-date.md), [an unexplained wait](bug-resumed-job-gathers-unexplained.md) and [a recovery that checks too little](bug-recover-trusts-servers-that-cannot-be-asked.md).
+It found [a rule's date that was replaced](bugs/born-before-a-date.md), [an unexplained wait](bugs/resumed-job-gathers-unexplained.md) and [a recovery that checks too little](bugs/recover-trusts-servers-that-cannot-be-asked.md).
 
 Leads that nobody followed: a `stop` that was accepted but not yet obeyed was lost with etcd, once. By reading, a step back deletes a `stop` given to a complete job, and a `resume` on an old snapshot may lift a hold that only a stopped server knows.

@@ -1,6 +1,6 @@
 # How far padding may cut the rate
 
-**Problem.** [Few chats are packed loosely](bug-small-office-reaches-few-steps.md), and a step was cut by the share that is not padding, to the power 0.75, or [0.5 at a batch of one](bug-small-job-of-chats-learns-less.md).
+**Problem.** [Few chats are packed loosely](bugs/small-office-reaches-few-steps.md), and a step was cut by the share that is not padding, to the power 0.75, or [0.5 at a batch of one](bugs/small-job-of-chats-learns-less.md).
 So the jobs with the fewest steps also took the shortest. The new `tasks` scenario showed it: 280 chats on SmolLM2-135M-Instruct gave 31% of a table of fees at two offices, and 37% at eight.
 At eight, one label was right only 63% of the time. The old test pinned the constant, and scored no answer.
 

@@ -1,6 +1,6 @@
 # What only a picture of the page shows
 
-**Problem.** A scan's recognised text was learnt though its picture was edited or a pen crossed it out, and so were words under a word processor's drawn line. [Comparing ink](bug-recognised-text-under-a-picture.md) needed narrow thresholds, and could not see an edit in place.
+**Problem.** A scan's recognised text was learnt though its picture was edited or a pen crossed it out, and so were words under a word processor's drawn line. [Comparing ink](bugs/recognised-text-under-a-picture.md) needed narrow thresholds, and could not see an edit in place.
 
 ## Scans
 

@@ -1,6 +1,6 @@
 # Balancing two shifts of offices
 
-[One office by day and three by night](bug-day-and-night-offices.md), each with its own answer, left a model that never gave the day's answer.
+[One office by day and three by night](bugs/day-and-night-offices.md), each with its own answer, left a model that never gave the day's answer.
 The aim: what is handed over is no worse, by all offices' held-out loss, than the mean of the weights at the end of each group's last turn.
 
 The trials ran in one process on pythia-14m, with the product's layers, optimizers and reserve, at one seed, from a script that was not kept. There were 400 or 1,600 rows an office, and three orders of turns:

@@ -1,7 +1,7 @@
 # A cell is under its own heading, or under none
 
 **Problem.** A PDF's table kept its spaces whenever any cell was in doubt, or a tab might hide a number from the pseudonyms, so a debit read like a credit. A merged cell in other formats moved under the next heading.
-See [empty cells](bug-pdf-empty-cells.md) and [merged cells](bug-merged-cells-hide-labels.md).
+See [empty cells](bugs/pdf-empty-cells.md) and [merged cells](bugs/merged-cells-hide-labels.md).
 
 **Design.** A cell under no single heading gets a column with no heading, and its page or table is named. The pseudonyms' patterns cross tabs, so the readers no longer import them, and an import rule keeps it so.
 `tests/records/test_random_tables.py` tests it on 360 seeded tables.

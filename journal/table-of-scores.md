@@ -25,4 +25,4 @@ All 32,500 of the old code's states gave the same verdicts after migration. It h
 Each held one more checkpoint: 29 after 28 stops. Offices were asked to score the held ones only if most were there, and two offices that disagreed never freed any.
 Now whoever is there scores them once three are held, and a tie goes by the middle two's mean. The same stops hold 3, or at most 4 if each has another office.
 
-The test that was expected to fail had all offices there, and no answer to any request for a kept checkpoint. That means that the servers cannot load it, and to free it unseen is the hard cap that lost seed 142 its best model (`bug-stops-hold-without-end.md`). Such checkpoints stay, and a test now says so.
+The test that was expected to fail had all offices there, and no answer to any request for a kept checkpoint. That means that the servers cannot load it, and to free it unseen is the hard cap that lost seed 142 its best model (`bugs/stops-hold-without-end.md`). Such checkpoints stay, and a test now says so.

@@ -1,6 +1,6 @@
 # Trips of a few lengths, and chats of several rows
 
-**Problem.** Every trip had `train.sequence_length` tokens. [Loosely packed chats](bug-timed-job-of-few-chats-learns-less.md) were mostly padding, and a chat of over 512 tokens was skipped.
+**Problem.** Every trip had `train.sequence_length` tokens. [Loosely packed chats](bugs/timed-job-of-few-chats-learns-less.md) were mostly padding, and a chat of over 512 tokens was skipped.
 An office with only "read this opinion and answer" had no usable text. Raising the length would have made every trip long.
 
 ## The design, and what was rejected by argument
