@@ -495,6 +495,29 @@ def test_the_merges_of_a_commit_that_was_never_logged_are_checked():
     assert "without the server's half" in story.audit().describe()
 
 
+def test_a_salvage_does_not_hide_a_commit_that_was_never_logged():
+    """The leader dies before it logs checkpoint 1, and the survivors salvage checkpoint 2."""
+    story = Story()
+    base = {"base_checkpoint": 1, "base_version": 2, "base_merges": 1}
+    story.record = replace(story.record, generation=1)
+    story.logs = {
+        "server-0": [begin(1, 0, 0), begin(2, 2, 4)],
+        "server-1": [
+            begin(1, 0, 0),
+            *(each for seq in range(4) for each in trip(1, seq, seq)),
+            line("fold", 1, client="office", merge=1, base=0, seqs=[0, 1]),
+            line("fold", 1, client="office", merge=2, base=1, seqs=[1, 4]),
+            commit(1, 2, 4, 4, [1, 4]) | {"salvaged": True, **base},
+            begin(2, 2, 4),
+        ],
+    }
+    report = story.audit()
+    assert (report.violations, report.counts["checkpoints"]) == ([], 2)
+
+    story.remove("server-1", "fold", 1, merge=1)
+    assert story.audit().broken == {"saved"}
+
+
 def test_a_followers_lost_log_does_not_excuse_a_withdrawal():
     story = Story()
     story.change_ledger(rereads=Rereads(("a",), 1, all_numbers(0, 1, JOB.train.epochs)))

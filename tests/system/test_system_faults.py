@@ -58,8 +58,10 @@ def hit_servers_only_while_they_train(lab, monkeypatch, servers):
     monkeypatch.setattr(Injector, "_try", attempt)
 
 
-def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab, monkeypatch):
-    hit_servers_only_while_they_train(lab, monkeypatch, 3)
+@pytest.mark.parametrize("when", ["while_training", "at_any_time"])
+def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab, monkeypatch, when):
+    if when == "while_training":
+        hit_servers_only_while_they_train(lab, monkeypatch, 3)
     lab.write_notes(offices=3, notes=30)
     faults = (
         Fault(kind="kill", target="client", at=0.3),
@@ -76,7 +78,8 @@ def test_each_micro_batch_is_in_each_block_once_whatever_fails(lab, monkeypatch)
     entry = "altered_nodes:with_known_gradients_outlasting_faults"
     summary = lab.complete(job, FaultPlan(fault=faults), entry)
     assert faults_suffered(lab)["begin"] == len(faults)
-    assert lab.failures(summary) >= 2
+    if when == "while_training":  # a fault in a regrouping has no work to undo
+        assert lab.failures(summary) >= 2
     assert lab.events("server-*", "replay")
     due, client, server = times_counted(lab, job)
     assert due.sum() == summary.saved

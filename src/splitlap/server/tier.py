@@ -466,7 +466,7 @@ class Tier:
         salvage: f.Offer | None,
         holders: tuple[str, ...],
     ) -> None:
-        watch, engine, kept = self.watch, self._engine, None
+        watch, engine, kept, base = self.watch, self._engine, None, start.record
         if salvage:
             start = await self._load(job, salvage.reference, partial(self._fetch, holders))
             kept = Kept(salvage.reference, holders), salvage.score_in_seconds
@@ -477,7 +477,9 @@ class Tier:
         self._spawn(self._report_unwritten(job))
         begin = await open_generation(job, start, members, watch, engine, kept)
         if salvage:
-            fields = commit_fields(start.record)
+            # The last leader may have died before it logged the commit of `base`.
+            fields = commit_fields(start.record) | {"base_checkpoint": base.number}
+            fields |= {"base_version": base.version, "base_merges": base.merges}
             self.log.write("commit", start.record.generation, **fields, salvaged=True)
         self._lease = self._lease_of(begin)
         await asyncio.to_thread(self._lease.hold)

@@ -48,6 +48,7 @@ class History:
             evidence.generations.setdefault(number, Generation())  # as if its logs were gone
         for number in sorted(evidence.generations):
             self._add_chain(number, bound)
+            self._add_base_of_salvage(self.chains[number])
         for _, checkpoint in sorted(self.checkpoints.items()):
             self.chains[checkpoint.generation].checkpoints.append(checkpoint)
         for chain in self.chains.values():
@@ -152,6 +153,14 @@ class History:
         self.chains[number] = Chain(
             number, start, line.get("bound", bound), all(whole), all(whole[:1]), list(members)
         )
+
+    def _add_base_of_salvage(self, chain: Chain) -> None:
+        """Adds the checkpoint before a salvage, if its leader died before logging the commit."""
+        for line in self.evidence.generations[chain.number].commits:
+            if "base" in line and chain.start is not None:
+                number, version, merges = line["base"]
+                if number > chain.start and number not in self.checkpoints:
+                    self.checkpoints[number] = Checkpoint(number, chain.number, version, merges)
 
     def _note_lost_tails(self, chain: Chain) -> None:
         """A server syncs its log at each cut, so one without the last has come back from a copy."""

@@ -236,6 +236,8 @@ class LogReader:
         evidence.clients.update(merged)
         evidence.spool.put("merged", generation, event["checkpoint"], merged)
         numbers = {name: event[name] for name in ("checkpoint", "version", "saved")}
+        if "base_checkpoint" in event:
+            numbers["base"] = [int(event[f"base_{x}"]) for x in ("checkpoint", "version", "merges")]
         evidence.generations[generation].commits.append(numbers | {"merges": event.get("merges")})
 
     def _note_cut(self, generation: int, checkpoint: int) -> None:
