@@ -68,3 +68,20 @@ Its trips were slower too. On one machine the two commits took 1,556 and 1,352 m
 
 So a quarter cannot give the job's days. Machines differ by 2x from one set to the next, and its offices of 2% of the text have a third of the cores that real ones have.
 The question for the whole job is now its pace at defaults against the release **on the same servers,** and what a death costs there. Only the first needs more than 30 machines.
+
+## The whole job with deep cuts
+
+5d583850 on 100 machines, for 301 s: the 20 largest offices had 4 cores, and the others about 1.3. The rule chose 1 to 19 layers, and the audit was clean.
+
+| trips/s | days by the tier; by the last office | lanes busy | mean age | a server's MiB | first update; `stop` |
+|---|---|---|---|---|---|
+| 13.19 | 1.71; 4.14 | 68% | 1.31 | 8,262 | 124 s; 55 s |
+
+`plan` had given 28 trips a second with assumed times, and 45 with times scaled from four cores. One layer had made 13.0 on other machines, with slower passes.
+
+- Lanes waited, and most servers' cores were 30 to 48% idle. In one server's profile, the thread that steps and merges spent 52% of its time waiting in the exchange, and was free for only 28%.
+  Three servers lost 9 to 17% of their time to their hosts. We guess that every version waits for the slowest one's step and merge, which `plan` does not model.
+- The two largest offices made a third more than their share, and the fourth to the tenth only 46 to 79% of theirs. The last office's figure rests on about 25 trips.
+
+So deep cuts have not been shown to win at this size, and they cost 27 TB of merges. They were the default for long jobs from 3c3f1d33 to 5d583850, and are an option again.
+Next to try: merging less often than stepping, or beside it.
