@@ -127,7 +127,7 @@ at every merge, and the shares would have to cross the network. With the checkpo
 - **Sums that wait are gathered at each merge.** The ledger counts them already. Dropping the entries of a merge that was too small would be exact, but A's sum waits for far longer.
 - **One merge in memory, and not two.** Survivors are rarely more than one merge apart, and three are needed for the copies, so two of them agree. The others download it.
 - **Log lines travel, and not a summary.** A summary made from the ledger would have the audit check the ledger against itself. The lines join a log only where they overlap it, or they would hide an old disk's gap.
-- **It may come before the first checkpoint.** The first design lost the base model's score there. Now a merge is kept only if the leader could have cut it, and finished scores go to the registry at once.
+- **It could come before the first checkpoint,** which was a mistake: see below. The first design lost the base model's score there. Now a merge is kept only if the leader could have cut it, and finished scores go to the registry at once.
 - **One swap commits it and opens the generation,** so the record has no state in between.
 
 ### What it gains and costs
@@ -145,6 +145,23 @@ since its leader waits less for the dead one. Scoring the start again cost about
 
 With no faults, that job saved 1,696 tokens a second before, and 1,727 and 1,734 now. A job that its processors limit (8 servers, the built-in model, 200 trips a second, a merge at every version) had five runs of 20 s each way, in turn:
 a median of 24,100 tokens a second before (19,600 to 25,900), and 26,000 now (21,100 to 27,700). So no cost shows, but that spread could hide 2%. A job whose A learns at the offices gathers more at each merge, and was not timed.
+
+### Young moments spoil a short job
+
+The study above was too kind. A real job of 172 versions (the built-in model, SOAP, own cuts, A learnt, 6 servers, no timed checkpoints) ended "complete" after repeated kills with as little as 67% of its gain.
+Salvages had put the moments of the first few steps, or none, on trained weights. So a merge is now offered only if the saved moments count at least half as many steps as it has versions.
+That count is the optimizer's own, and not the checkpoint's version, since a salvage passes on older moments.
+
+| from a held-out loss of 6.476 | final loss | share of the gain |
+|---|---|---|
+| No faults | 3.642, 3.636, 3.646 | 100% |
+| Repeated kills, any salvage | 3.740, 4.214, 4.573 | 97%, 80%, 67% |
+| Ten kills, no salvage | 3.760, 3.802 | 96%, 94% |
+| Ten kills, only with mature moments | 3.765, 3.723, with 6 and 5 salvages | 96%, 97% |
+| Eight planned stops | 3.858, 3.859 | 92% |
+
+Regrouping alone thus costs this job several points, for a reason not yet isolated. No other threshold than a half was tried.
+The goodput above was measured before this rule, which makes a young job's deaths roll back. The simulator has no moments, so it still salvages at any age.
 
 ### Traps
 

@@ -66,6 +66,15 @@ def earlier_moments(state: dict[str, Tensor]) -> dict[str, Tensor]:
     }
 
 
+def is_mature(state: dict[str, Tensor], version: int) -> bool:
+    """Whether the server block's saved moments stem from at least half of the versions so far.
+
+    Younger ones do not fit the weights, and the job would learn less. A salvage passes on the
+    moments' count of steps unchanged, so it does not make them any more mature.
+    """
+    return 2 * int(state.get("steps", 0)) >= version
+
+
 def make_offer(
     unsaved: Unsaved[AtMerge], commit: Commit, base: Contents, room: Room
 ) -> tuple[f.Offer, Contents, dict[str, bytes]] | None:
@@ -77,6 +86,8 @@ def make_offer(
     # Nothing tells which of another package's tensors hold gradients.
     is_foreign = any(f"/{FromTorch.PREFIX}" in key for key in base.optimizer)
     if not (record and at and merged) or is_foreign:
+        return None
+    if not is_mature(base.optimizer, record.version):
         return None
     above = in_room(earlier_moments(base.optimizer) | at.server_state, room)
     below = in_room(earlier_moments(base.client_optimizer) | at.client_state, room)
