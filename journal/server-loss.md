@@ -149,7 +149,7 @@ a median of 24,100 tokens a second before (19,600 to 25,900), and 26,000 now (21
 ### Young moments spoil a short job
 
 The study above was too kind. A real job of 172 versions (the built-in model, SOAP, own cuts, A learnt, 6 servers, no timed checkpoints) ended "complete" after repeated kills with as little as 67% of its gain.
-Salvages had put the moments of the first few steps, or none, on trained weights. So a merge is now offered only if the saved moments count at least half as many steps as it has versions.
+Salvages had put the moments of the first few steps, or none, on trained weights. In `fa16d326` a merge is offered only if the saved moments count at least half as many steps as it has versions.
 That count is the optimizer's own, and not the checkpoint's version, since a salvage passes on older moments.
 
 | from a held-out loss of 6.476 | final loss | share of the gain |
@@ -162,6 +162,8 @@ That count is the optimizer's own, and not the checkpoint's version, since a sal
 
 Regrouping alone thus costs this job several points, for a reason not yet isolated. No other threshold than a half was tried.
 The goodput above was measured before this rule, which makes a young job's deaths roll back. The simulator has no moments, so it still salvages at any age.
+
+The rule matched the control, but two system tests no longer reached all their deaths once those waited for a checkpoint. So it is reverted, and salvage is off until they do.
 
 ### Traps
 

@@ -8,17 +8,11 @@ from tier_helpers import on_tier
 from splitlap.job import Job, Model, Train
 from splitlap.learning.layout import Layout
 from splitlap.learning.rare_steps import SUM
-from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.salvage import Unsaved
-from splitlap.protocol.tier_messages import Merged
 from splitlap.server.peers import Begin
 from splitlap.server.replica import WAITING, Replica
-from splitlap.server.salvaging import AtMerge, earlier_moments, last_origin, make_offer, origin_of
+from splitlap.server.salvaging import earlier_moments, last_origin, origin_of
 from splitlap.storage.commit import Commit
-from splitlap.storage.contents import Contents
 from splitlap.storage.events import LOG_NAME, keep_stranded, read_together
-from splitlap.storage.room import Room
 
 pytestmark = pytest.mark.timeout(120, method="thread")
 
@@ -72,27 +66,6 @@ def test_a_checkpoints_momentum_does_not_move_the_weights_again():
         return moved
 
     assert on_tier(1, work) == [[True, False]]
-
-
-def test_no_merge_is_offered_unless_the_moments_stem_from_half_of_its_versions(tmp_path):
-    weights, commit, room = torch.zeros(LAYOUT.size), Commit(generation=1), Room(tmp_path)
-
-    def checkpoint(version):
-        state = {"steps": torch.tensor(version)} if version else {}
-        return Contents(Record(version=version), JOB, weights, weights, state, (LAYOUT, LAYOUT), {})
-
-    def salvage(base, version):
-        unsaved, done = Unsaved(last_origin(commit), 4), Ranges.below(version)
-        accounts = {"a": Account("", 999, done, done)}
-        unsaved.told(Merged(version, version, 0, 0, False, True, 0, None, accounts))
-        unsaved.stepped(AtMerge(JOB, weights, weights.clone(), weights, {}, {}))
-        made = make_offer(unsaved, commit, base, room)
-        return made and made[1]
-
-    assert not salvage(checkpoint(0), 1)
-    assert salvage(checkpoint(40), 80) and not salvage(checkpoint(40), 81)
-    salvaged = salvage(checkpoint(40), 70)
-    assert salvage(salvaged, 80) and not salvage(salvaged, 81)
 
 
 def test_a_recovery_or_another_generation_of_that_number_ends_a_merges_offer():

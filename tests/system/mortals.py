@@ -13,7 +13,7 @@ from splitlap.cli.main import main
 from splitlap.client.learner import Learner
 from splitlap.job import Job
 from splitlap.protocol.lifecycle.commands import Open
-from splitlap.protocol.salvage import Unsaved
+from splitlap.server import salvaging
 from splitlap.server.collective import Collective
 from splitlap.server.copies import Copies
 from splitlap.server.member import Member
@@ -24,7 +24,6 @@ DEATHS = "deaths"  # beside the run's folder: a line for each, in their order
 IN_EXCHANGE, IN_MERGE = "a follower in an exchange", "the leader in a merge"
 STORING, COMMITTING = "a survivor that is to store", "the survivors' leader before its commit"
 MERGES_A_LIFE = 6  # of a generation, before one of its servers dies
-MERGES_UNSAVED = 2  # and since its commit, without which there is no salvage
 FEWEST_MERGED = 20  # so that most merges' sums wait
 
 
@@ -47,19 +46,11 @@ def start(words, then=main):
             os.truncate(folder / "events.jsonl", now["synced"])  # as a power cut would
             os.kill(os.getpid(), signal.SIGKILL)
 
-    def sync(log):
-        log.sync()
-        now["synced"] = log.path.stat().st_size
-
     def begin(self, begun, *more, real=Member.__init__):
         real(self, begun, *more)
-        sync(self.log)
+        self.log.sync()
         now.update(merges=0, leads=folder.name == next(iter(begun.members)), is_member=True)
-        now.update(unsaved=0, has_saved=False)
-
-    def committed(self, real=Unsaved.committed):
-        real(self)
-        now.update(unsaved=0, has_saved=True)
+        now["synced"] = self.log.path.stat().st_size
 
     def close(self, real=Member.close):
         now["is_member"] = False
@@ -67,16 +58,12 @@ def start(words, then=main):
 
     def merged(self, *given, real=Member._merged):
         now["merges"] += 1
-        now["unsaved"] += now["has_saved"]
-        if now["unsaved"] == 1:
-            sync(self.log)
         real(self, *given)
 
     def gather(self, own, sizes, *more, real=Replica._gather):
         """The changes are a step's last exchange, so one other server ends that step."""
         is_merge = self._shared_width is not None
         is_due = sizes is self._sizes and now["merges"] >= MERGES_A_LIFE
-        is_due = is_due and now["unsaved"] >= MERGES_UNSAVED
         state.death = is_due and is_merge == now["leads"] and [IN_EXCHANGE, IN_MERGE][is_merge]
         try:
             return real(self, own, sizes, *more)
@@ -107,8 +94,9 @@ def start(words, then=main):
         return real(self, seq)
 
     Member.__init__, Member.close, Member._merged = begin, close, merged
-    Replica._gather, Collective._transfer, Unsaved.committed = gather, transfer, committed
+    Replica._gather, Collective._transfer = gather, transfer
     Copies.keep, Watch.apply, Learner._forward = keep, apply, forward
+    salvaging.IS_ON = True
     return then(words)
 
 

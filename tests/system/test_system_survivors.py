@@ -13,8 +13,7 @@ from splitlap.operator.control import load_checkpoint
 from splitlap.server.replica import WAITING
 from splitlap.storage.events import OTHERS_NAME
 
-# A salvage needs mature moments, so the deaths wait for the first of these cuts.
-RARE_CUTS = "checkpoint.every_seconds=3600", "checkpoint.every_versions=30"
+NO_CUTS = "checkpoint.every_seconds=3600"
 
 
 def complete_through(lab, job, deaths, entry):
@@ -51,7 +50,7 @@ def assert_each_counts_once(lab, job):
 )
 def test_each_micro_batch_counts_once_though_a_survivor_dies_too(lab, deaths, entry):
     lab.write_notes(offices=3, notes=10)
-    job = lab.job(*COUNTABLE, *RARE_CUTS, "local.servers=5", "train.batch=4", "train.max_lag=2")
+    job = lab.job(*COUNTABLE, NO_CUTS, "local.servers=5", "train.batch=4", "train.max_lag=2")
     complete_through(lab, job, deaths, entry)
     assert len(lab.salvages()) == 1
     assert_each_counts_once(lab, job)
@@ -66,7 +65,7 @@ def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
     lab.write_notes(offices=3, notes=14)
     keys = "model.learns_a=true", "local.servers=4", "train.batch=4", "train.merge_every=2"
     summary = complete_through(
-        lab, lab.job(*CUTS, *RARE_CUTS, *keys), [mortals.IN_MERGE], "mortals:start"
+        lab, lab.job(*CUTS, NO_CUTS, *keys), [mortals.IN_MERGE], "mortals:start"
     )
-    assert [each["checkpoint"] for each in lab.salvages()] == [2]
+    assert [each["checkpoint"] for each in lab.salvages()] == [1]
     assert summary.loss_after < summary.loss_before - 0.1

@@ -346,7 +346,7 @@ class BlockOptimizer:
             self._rare.load(state)
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
-        self.steps = int(state.get("steps", 0))
+        self.steps = int(state.get("steps", 0))  # a salvage has none before the first checkpoint
         for names, rule in self._rules.items():
             own = saved[names[0]]
             if isinstance(rule, Soap):

@@ -25,6 +25,11 @@ from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import event_line
 from splitlap.storage.room import Room
 
+# Salvage raises goodput from 0.21 to 0.85 with a death every 30 s. It is off because young moments
+# on trained weights cost a short job up to a third of its gain. Turn it on once it demands mature
+# moments and the system tests pass with that. See journal/server-loss.md.
+IS_ON = False
+
 
 @dataclass(frozen=True)
 class AtMerge:
@@ -66,15 +71,6 @@ def earlier_moments(state: dict[str, Tensor]) -> dict[str, Tensor]:
     }
 
 
-def is_mature(state: dict[str, Tensor], version: int) -> bool:
-    """Whether the server block's saved moments stem from at least half of the versions so far.
-
-    Younger ones do not fit the weights, and the job would learn less. A salvage passes on the
-    moments' count of steps unchanged, so it does not make them any more mature.
-    """
-    return 2 * int(state.get("steps", 0)) >= version
-
-
 def make_offer(
     unsaved: Unsaved[AtMerge], commit: Commit, base: Contents, room: Room
 ) -> tuple[f.Offer, Contents, dict[str, bytes]] | None:
@@ -85,9 +81,7 @@ def make_offer(
     record = unsaved.record(last_origin(commit), replace(before, history=history), number)
     # Nothing tells which of another package's tensors hold gradients.
     is_foreign = any(f"/{FromTorch.PREFIX}" in key for key in base.optimizer)
-    if not (record and at and merged) or is_foreign:
-        return None
-    if not is_mature(base.optimizer, record.version):
+    if not (IS_ON and record and at and merged) or is_foreign:
         return None
     above = in_room(earlier_moments(base.optimizer) | at.server_state, room)
     below = in_room(earlier_moments(base.client_optimizer) | at.client_state, room)
