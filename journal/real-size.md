@@ -51,3 +51,37 @@ So it gave 1.5x. The servers were still the limit, and no machine of offices was
 That may be the lead that the data plan allows, which a slice this short cannot tell. The weights are random, so what these cuts lose in learning is not counted.
 
 Commit 6416470 made `"auto"` the default, and 2eb058a took that back. Its one run on real weights compared unequal batches, and had no contributions as late as these.
+
+## With a crew of threads, and deep cuts by default
+
+One machine now shows no idle cores, and `plan` gives 0.8 days. Two questions need offices with their own cores: do real servers keep that pace beside the exchange, and do the large offices keep up with them?
+A quarter of the job answers both. Only if it does well is the whole job worth its machines, to show whether sixteen servers can exchange twice as often as before.
+
+| a quarter of the job | layers | trips/s | days by the tier; by the last office | a trip at the largest office's server |
+|---|---|---|---|---|
+| f6809ad3 | 2 to 23 | 5.46 | 1.04; 1.50 | 0.6 to 0.8 s |
+| d375cfb7, on other machines | 1 | 3.33 | 1.70; 2.03 | 1.1 to 1.6 s |
+
+Neither did well. In the first, the servers of the small offices had 30% idle cores: their folds and TLS [waited for the GIL](crew.md). Nearly every office was also [moved each minute](needless-moves.md).
+The second had both mended, but the rule chose one layer for all. It gave up whenever one office seemed too slow even for one layer, which is the likely cause: the timings that it saw were not kept.
+Its trips were slower too. On one machine the two commits took 1,556 and 1,352 ms against 1,287 and 1,275, so we blame the machines.
+
+So a quarter cannot give the job's days. Machines differ by 2x from one set to the next, and its offices of 2% of the text have a third of the cores that real ones have.
+The question for the whole job is now its pace at defaults against the release **on the same servers,** and what a death costs there. Only the first needs more than 30 machines.
+
+## The whole job with deep cuts
+
+5d583850 on 100 machines, for 301 s: the 20 largest offices had 4 cores, and the others about 1.3. The rule chose 1 to 19 layers, and the audit was clean.
+
+| trips/s | days by the tier; by the last office | lanes busy | mean age | a server's MiB | first update; `stop` |
+|---|---|---|---|---|---|
+| 13.19 | 1.71; 4.14 | 68% | 1.31 | 8,262 | 124 s; 55 s |
+
+`plan` had given 28 trips a second with assumed times, and 45 with times scaled from four cores. One layer had made 13.0 on other machines, with slower passes.
+
+- Lanes waited, and most servers' cores were 30 to 48% idle. In one server's profile, the thread that steps and merges spent 52% of its time waiting in the exchange, and was free for only 28%.
+  Three servers lost 9 to 17% of their time to their hosts. We guess that every version waits for the slowest one's step and merge, which `plan` does not model.
+- The two largest offices made a third more than their share, and the fourth to the tenth only 46 to 79% of theirs. The last office's figure rests on about 25 trips.
+
+So deep cuts have not been shown to win at this size, and they cost 27 TB of merges. They were the default for long jobs from 3c3f1d33 to 5d583850, and are an option again.
+Next to try: merging less often than stepping, or beside it.
