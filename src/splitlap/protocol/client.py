@@ -119,7 +119,7 @@ class Client(Core):
     def __init__(
         self, name: str, train: Train, text: ledger.Account, held_out: int, model: str
     ) -> None:
-        """`text` is an account of its snapshot, with nothing in either block."""
+        """Starts from `text`, an account of its snapshot with nothing in either block."""
         super().__init__()
         self.name, self.train, self.held_out, self.model = name, train, held_out, model
         self.account, self._rereads = text, text.rereads
@@ -232,7 +232,10 @@ class Client(Core):
             self.emit(Forward(seq))
 
     def _next(self) -> int:
-        """Added text is mixed in evenly, since a model forgets what it has not seen lately."""
+        """Picks the next micro-batch to send.
+
+        Added text is mixed in evenly, since a model forgets what it has not seen lately.
+        """
         edges = (self._todo - self._declined).edges or self._todo.edges
         added = edges[bisect_left(edges, ledger.ADDED_FROM) :]
         is_turn = added and len(Ranges(added)) >= self._added_share * len(self._todo)
@@ -273,7 +276,7 @@ class Client(Core):
         held.base, held.seqs = min(held.base, base), held.seqs | Ranges.of(flights)
 
     def _has_version_to_spare(self) -> bool:
-        """Beyond those that merges may take while a trip is in flight."""
+        """Tells whether one more step leaves the trips in flight enough versions for merges."""
         spare = self.train.bound - ledger.oldest_before_merge(self.train.bound)
         return all(self.version - flight.version < spare for flight in self.flights.values())
 

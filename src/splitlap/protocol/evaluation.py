@@ -265,7 +265,7 @@ class History(Ranking, frozen=True):
         return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()
 
     def is_in_doubt(self, checkpoint: int) -> bool:
-        """Whether that model must wait for the operator's approval."""
+        """Tells whether that model must wait for the operator's approval."""
         return bool(checkpoint and (self.unbalanced or self.doubters(checkpoint)))
 
     @property
@@ -277,7 +277,7 @@ class History(Ranking, frozen=True):
         return self.rise > max(DIVERGED_NATS, 2 * self.chance)
 
     def ends_badly(self, checkpoint: int) -> bool:
-        """Whether the job would end well above its best loss.
+        """Tells whether the job would end well above its best loss.
 
         A falling rate can hide most of a blow-up, and still leave a model far from the best.
         """
@@ -285,7 +285,7 @@ class History(Ranking, frozen=True):
         return is_worse or self.has_no_model(checkpoint)
 
     def has_no_model(self, checkpoint: int) -> bool:
-        """Whether the few who scored it find it ruined, and none has beaten the base."""
+        """Tells whether the few who scored it find it ruined, and none has beaten the base."""
         return self.better_than(checkpoint) == 0 and self.doubt > DIVERGED_NATS and self.heeds_doubt
 
     def better_than(self, checkpoint: int) -> int | None:

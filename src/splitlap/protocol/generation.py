@@ -286,7 +286,7 @@ class Failover(Core):
         self.outage.leased_at = max(self.outage.leased_at, asked_at)
 
     def replicate(self, checkpoint: int, now: float) -> None:
-        """Has a checkpoint stored. The answer is `Replicated`, after which it may be committed."""
+        """Starts storing a checkpoint. It may be committed after the answer, `Replicated`."""
         if self.phase == "leading":
             self.replication.begin(checkpoint, now)
 
@@ -533,7 +533,7 @@ class Failover(Core):
             self.end("the checkpoint before a regrouping cannot be saved", now)
 
     def _is_worth_regrouping(self, newcomers: int) -> bool:
-        """Whether they could have repaid a regrouping in the time since the last planned stop."""
+        """Tells whether they could have repaid a regrouping since the last planned stop."""
         repaid = REGROUP_SECONDS * len(self._members) / max(1, newcomers)
         wait = min(repaid, LONGEST_JOIN_GAP_SECONDS)
         return newcomers > 0 and self.now - self._departure_at >= wait

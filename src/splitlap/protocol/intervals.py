@@ -33,7 +33,7 @@ def wilson(share: float, trials: float) -> tuple[float, float]:
 
 
 def student(freedom: float) -> float:
-    """Student's two-sided quantile by its Cornish-Fisher series: within 2% from 4 degrees on."""
+    """Approximates Student's two-sided quantile (Cornish-Fisher), within 2% from 4 degrees on."""
     return _Z + (_Z**3 + _Z) / 4 / freedom + (5 * _Z**5 + 16 * _Z**3 + 3 * _Z) / 96 / freedom**2
 
 

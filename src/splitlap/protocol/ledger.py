@@ -98,13 +98,13 @@ class Account(Struct, frozen=True, dict=True):
         return exists and seq not in self.rereads.withdrawn
 
     def leads_to(self, digest: str, per_epoch: int, rereads: Rereads) -> bool:
-        """Whether every number in this account means the same to an office with that text."""
+        """Tells whether each number in this account means the same to an office with that text."""
         own = self.rereads
         follows = rereads.digests[: len(own.digests)] == own.digests and rereads.added >= own.added
         return (digest, per_epoch) == (self.digest, self.per_epoch) and follows
 
     def precedes(self, later: "Account") -> bool:
-        """Whether that is of the same snapshot, after more parts or rereads."""
+        """Tells whether that is of the same snapshot, after more parts or rereads."""
         has_more = later.rereads.digests != self.rereads.digests
         return has_more and self.leads_to(later.digest, later.per_epoch, later.rereads)
 
@@ -136,12 +136,12 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
 
     @property
     def block(self) -> BlockId:
-        """A checkpoint is a merge that is also written."""
+        """The id of its shared block, since a checkpoint is a merge that is also written."""
         return self.generation, self.merges
 
     @property
     def older_split(self) -> bool:
-        """Release 0.1.0 chose some office's held-out text, by a rule that is gone."""
+        """Whether release 0.1.0 chose some office's held-out text, by a rule that is gone."""
         return not all(account.rebuildable for account in self.accounts.values())
 
     @property

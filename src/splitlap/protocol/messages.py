@@ -85,7 +85,7 @@ class Hello(Message, frozen=True):
     texts: Texts = Texts()
 
     def scored_batches(self, train: Train) -> int:
-        """The most micro-batches that it may send in one evaluation."""
+        """Returns the most micro-batches that it may send in one evaluation."""
         tested = min(self.texts.test_batches, train.tested_batches)
         return min(self.held_out, train.scored_batches) + tested
 

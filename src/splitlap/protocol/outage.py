@@ -34,7 +34,7 @@ class Outage:
         return self.leased_at + OUTAGE_SECONDS - now
 
     def may_ride(self, view: View, together: int, now: float) -> bool:
-        """Whether a leader, with that many servers in all, is in an outage to be ridden out."""
+        """Tells whether a leader, with that many servers in all, may ride out this outage."""
         is_shared = not (has_registry(view, now) or self.in_touch)
         return is_shared and 2 * together > view.alive and self.seconds_left(now) > 0
 
@@ -42,7 +42,7 @@ class Outage:
         return bool(view.obstacle) and self._is_long(view.seen_at, now)
 
     def cannot_commit(self, view: View, now: float) -> bool:
-        """Whether commits have been failing for too long.
+        """Tells whether commits have been failing for too long.
 
         Its reads and its small renewals of the lease may still get through.
         """

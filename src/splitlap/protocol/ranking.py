@@ -195,7 +195,10 @@ def _unscored(rows: list[Candidate], scored: Candidate) -> dict[int, set[str]]:
 
 
 def _may_go_back(best: Candidate, after: Candidate, voters: int) -> bool:
-    """On the word of a few. Their own best may only be from before the others' turn."""
+    """Tells whether a few offices' scores are enough to go back to the best.
+
+    Their own best may only be from before the others' turn.
+    """
     few = after.worse_for(best, FINAL_NATS)
     if best.speaks_for(voters):
         return after.has_kept_up(best, few)

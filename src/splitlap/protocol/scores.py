@@ -71,14 +71,14 @@ class Candidate(Struct, frozen=True, omit_defaults=True):
         return replace(self, scores=but(self.scores, clients))
 
     def beats(self, before: "Candidate", voters: int) -> bool:
-        """Whether most of the job finds this later one no worse."""
+        """Tells whether most of the job finds this later one no worse."""
         compared = self.compared_with(before)
         content = compared.without(self.worse_for(before, 0))
         is_most = content.speaks_for(voters) and 2 * len(content.scores) > len(compared.scores)
         return before.number < self.number and is_most
 
     def gives_way_to(self, other: "Candidate") -> bool:
-        """Whether that one has the same weights, or this one's scorers find it no worse."""
+        """Tells whether that one has the same weights, or this one's scorers find it no worse."""
         rises = rises_between(self.scores, other.scores)
         is_no_worse = len(rises) >= most_of(len(self.scores)) and median(rises) <= 0
         is_same = (self.same_as or self.number) == (other.same_as or other.number)
@@ -137,7 +137,7 @@ def rises_between(before: Scores, after: Scores) -> list[float]:
 
 
 def rise_between(before: Candidate, after: Candidate, voters: int) -> Rise | None:
-    """None if too few offices can tell."""
+    """Finds the rise in loss that most offices see, or None if too few can tell."""
     rises = sorted(rises_between(before.scores, after.scores), reverse=True)
     agreeing = max(len(rises) // 2 + 1, most_of(voters))
     if len(rises) < agreeing or not (before.speaks_for(voters) and after.speaks_for(voters)):

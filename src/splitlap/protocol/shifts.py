@@ -44,7 +44,7 @@ class Shifts(Struct, frozen=True, dict=True):
 
     @cached_property
     def at_work(self) -> int | None:
-        """None while there is only one."""
+        """The shift whose turn it is, or None while there is only one."""
         return self.current if self.current or any(self.of.values()) else None
 
     @cached_property
@@ -148,7 +148,10 @@ class Shifts(Struct, frozen=True, dict=True):
         return replace(self, mended_at=self.mended_at | {other: ceil(MENDING * steps)})
 
     def are_mended(self, steps: Mapping[str, int]) -> bool:
-        """A third group is never anchored against the rest of its shift."""
+        """Tells whether each shift has made the steps that mend what it forgot.
+
+        A third group is never anchored against the rest of its shift.
+        """
         reached = [sum(steps.get(x, 0) for x in self.members(shift)) for shift in (0, 1)]
         return not self.has_third and all(reached[x] >= due for x, due in self.mended_at.items())
 

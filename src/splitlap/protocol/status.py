@@ -165,7 +165,10 @@ class Status(Struct, kw_only=True):
 
     @property
     def loss_span(self) -> tuple[float | None, float | None]:
-        """The curve is chained from samples, so an ended job's whole scores take its place."""
+        """The loss before and after.
+
+        The curve is chained from samples, so an ended job's whole scores take its place.
+        """
         if self.ending or not self.losses:
             return self.loss_before, self.loss_after
         is_outdated = self.checkpoint and not self.losses[-1].checkpoint

@@ -12,7 +12,7 @@ _MARK = "SPLITLAP_ALLOCATOR_SET"  # glibc may hide its own variable from a privi
 
 
 def allocator_environment() -> dict[str, str]:
-    """What the operator has set comes last, and so wins."""
+    """Returns the variables that tune glibc's malloc. The operator's own come last, and win."""
     tunables = ":".join(filter(None, [_TUNABLES, os.environ.get("GLIBC_TUNABLES")]))
     return {"GLIBC_TUNABLES": tunables, _MARK: "1"}
 

@@ -49,14 +49,14 @@ def checksum(gradient: Tensor, offset: int = 0) -> Tensor:
 
 
 def change(before: Tensor, after: Tensor) -> Tensor:
-    """The checksum of a change that is meant, from those of the gradient before and after it."""
+    """Derives the checksum of an intended change from the gradient's before and after it."""
     return torch.cat([after[:-1] - before[:-1], after[-1:] + before[-1:]])
 
 
 def step_event(
     secret: bytes, side: str, number: int, terms: Sequence[Term], summed: Summed
 ) -> dict[str, Any]:
-    """The fields of the `step` line for this version or merge."""
+    """Builds the fields of the `step` line for this version or merge."""
     terms = [*terms, *summed.terms]
     noise = hashlib.shake_128(secret + f"{side} {number}".encode()).digest(2 * BUCKETS)
     direction = np.frombuffer(noise, "<i2") / 2**15

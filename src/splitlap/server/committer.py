@@ -42,7 +42,7 @@ LOSS_GAP_SECONDS = 10
 
 
 def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
-    """While no generation can begin."""
+    """Builds the status of a job in which no generation can begin."""
     return Status(
         mode=job.train.mode,
         notice=notice,
@@ -143,7 +143,10 @@ class Committer:
         send: Callable[[str, Message], None],
         replicate: Callable[[int], None],
     ) -> None:
-        """`replicate` asks for a checkpoint's copies, and is answered with `replicated`."""
+        """Starts the leader's rules for one generation.
+
+        `replicate` asks for a checkpoint's copies, and is answered with `replicated`.
+        """
         self.job, self.member, self.watch, self.copies = begin.job, member, watch, copies
         self._engine, self._send, self._replicate = engine, send, replicate
         record = watch.own_commit.updated(start.record)
@@ -195,7 +198,7 @@ class Committer:
         return status
 
     def _fallbacks(self) -> list[Kept]:
-        """Those that a verdict may hand over, and that the job can go on without."""
+        """Lists the checkpoints that a verdict may hand over, but the job can do without."""
         numbers = self.leader.history.to_keep - {self.leader.measures.record.number}
         return may_give_up(self.watch.own_commit, numbers)
 

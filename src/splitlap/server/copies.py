@@ -102,15 +102,18 @@ class Copies:
         return reference in self._remembered
 
     def remember(self, reference: Reference, tensors: Contents, rest: dict[str, bytes]) -> None:
-        """`rest` are its files `without_tensors`. Any newer checkpoint is one that was undone."""
+        """Keeps a checkpoint in memory.
+
+        `rest` are its files `without_tensors`. Any newer checkpoint is one that was undone.
+        """
         self._remember(reference, lambda: tensors.to_files(self.room.allocate) | rest)
 
     def share(self, reference: Reference, files: Mapping[str, bytes]) -> Files:
-        """For as long as the result is held, all who need the files use it."""
+        """Returns the one copy of these files that all use, for as long as any refers to it."""
         return self._in_use.setdefault(reference, Files(files))
 
     async def lend(self, reference: Reference) -> Files | None:
-        """From this server's memory or disk.
+        """Gets a checkpoint for another node, from this server's memory or disk.
 
         Raises `ChannelClosed` if the disk hangs, so that whoever asks goes on to another server.
         """
@@ -139,7 +142,10 @@ class Copies:
         await peers.send_files(channel, wanted)
 
     async def find(self, reference: Reference, sources: Mapping[str, str]) -> Search:
-        """Here, or at `sources`: names with addresses, the best first. Safe to cancel."""
+        """Gets a checkpoint from this server, or else from `sources`.
+
+        Those are names with addresses, the best first. Safe to cancel.
+        """
         return await _joined(self._searches, reference, partial(self._search, reference, sources))
 
     async def keep(
@@ -160,7 +166,7 @@ class Copies:
             return await asyncio.wrap_future(writing)
 
     async def held(self) -> set[str]:
-        """The names of the copies on the disk that are not known to be damaged."""
+        """Names the copies on the disk that are not known to be damaged."""
         return await asyncio.wrap_future(self._readers.submit(self.store.names)) - self._damaged
 
     async def check(self, reference: Reference) -> int:
@@ -170,7 +176,10 @@ class Copies:
         return 0
 
     async def surely_lacks(self, kept: Kept) -> bool:
-        """Not if the disk cannot be read, or the folder that had the copy is not mounted."""
+        """Tells whether the disk is known to have no good copy.
+
+        That is not known if it cannot be read, or the folder that had the copy is not mounted.
+        """
 
         def read() -> bool:
             try:
@@ -188,7 +197,7 @@ class Copies:
         return await asyncio.wrap_future(self._readers.submit(read))
 
     async def secure(self, reference: Reference, sources: Mapping[str, str]) -> bool:
-        """Whether a good copy is on the disk now. It gets one if need be."""
+        """Gets a good copy onto the disk if need be, and tells whether one is there now."""
         if await self._checked_size(reference):
             return True
         if files := (await self._recall(reference)).files:
@@ -239,7 +248,7 @@ class Copies:
         return Search(self.share(reference, had)) if whole else Search(had=had)
 
     async def _read_unless_hung(self, reference: Reference, seconds: float) -> Files | None:
-        """Raises `TimeoutError` only if the disk gives nothing at all for that long."""
+        """Reads a copy. Raises `TimeoutError` only if the disk gives nothing for that long."""
         moved = threading.Event()
         reading = asyncio.create_task(self._read(reference, self._lenders, moved.set))
         while not (await asyncio.wait([reading], timeout=seconds))[0]:
@@ -360,7 +369,7 @@ async def _joined(
     reference: Reference,
     start: Callable[[], Coroutine[Any, Any, T]],
 ) -> T:
-    """The result of one task for all who ask, which goes on if they stop waiting."""
+    """Awaits the one task that all callers share, which goes on if they stop waiting."""
     if reference not in under_way:
         under_way[reference] = asyncio.create_task(start())
         under_way[reference].add_done_callback(lambda _: under_way.pop(reference))

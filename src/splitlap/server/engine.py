@@ -96,7 +96,10 @@ class Engine:
         earlier: Callable[[int], Awaitable[Contents | None]],
         room: Room,
     ) -> Member:
-        """`earlier` loads a kept checkpoint, by its number."""
+        """Builds this server's part in a generation.
+
+        `earlier` loads a kept checkpoint, by its number.
+        """
         job, record = begin.job, start.record
         if begin.generation != self._took_part_in + 1:
             self.lanes.forget_pace()  # it was paused or slow then, and may not be now
@@ -144,7 +147,7 @@ class Engine:
         )
 
     async def seconds_a_micro_batch(self) -> float:
-        """With every lane busy on made-up passes, as a measure for a server that has no offices."""
+        """Times made-up passes on every lane, as a measure for a server that has no offices."""
         sizes, weights = self.sizes, torch.zeros(self._pass_weights, device=self.device)
         (payload,) = sizes.held_out_codec.encode(1, torch.randn(sizes.shape))
         task = Task("held out", [Item(payload)] * sizes.pass_size)

@@ -61,7 +61,7 @@ class ServerIdentity:
         return self.heard_endpoints(answers)
 
     def heard_endpoints(self, answers: Iterable[peers.TellKnown] = ()) -> list[str]:
-        """etcd's members, by the word of those servers and of callers, unless they are revoked.
+        """Lists etcd's members as those servers and any callers name them, unless revoked.
 
         One that does not know this invite goes by an etcd that the cluster has left.
         """

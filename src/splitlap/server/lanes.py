@@ -63,7 +63,7 @@ class PassHung(RunError):
 
 
 def count_lanes(folder: Path, values: int, cores: int) -> int:
-    """On processors, for micro-batches of that many values."""
+    """Chooses how many passes a CPU server runs at once, for micro-batches of that many values."""
     size = sum(x.stat().st_size for x in weight_files(folder))
     room = SHARE_OF_MEMORY * psutil.virtual_memory().total
     if values <= NARROW_VALUES:  # each process has a copy in fp32
@@ -255,9 +255,10 @@ class Lanes:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
     async def watch_for_hangs(self) -> NoReturn:
-        """A server whose pass hangs still sends heartbeats, and would keep its offices for ever.
+        """Raises `PassHung` once a pass has taken far longer than usual.
 
-        It counts looks and not the clock, so that a pause of the whole process is no hang.
+        Such a server still sends heartbeats, and would keep its offices for ever. This counts polls
+        and not the clock, so that a pause of the whole process is no hang.
         """
         looks: dict[tuple[Lane, float], int] = {}
         while True:
@@ -389,6 +390,6 @@ def _peak_kib() -> int:
 
 
 def _yield_to_other_threads() -> None:
-    """Else this thread takes the core each time that the loop lets go of the interpreter."""
+    """Makes this a batch thread, lest it take the core whenever the loop releases the GIL."""
     with suppress(OSError):  # a sandbox may forbid it
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

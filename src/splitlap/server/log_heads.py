@@ -19,7 +19,7 @@ class LogHeads:
         self._part_at_cut, self._part_with_ledger = 0, -1
 
     def before_cut(self) -> None:
-        """A ledger is of use only if all the lines after its cut are in the same part."""
+        """Notes the log's part, since a ledger is of use only in the part that has its cut."""
         self._part_at_cut = self._log.rotations
 
     def sealed(self, files: Mapping[str, bytes]) -> None:

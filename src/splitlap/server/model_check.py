@@ -40,7 +40,10 @@ def check_job(folder: Path, job: Job) -> None:
 
 
 def check_optimizer(job: Job) -> None:
-    """Another package's may fail at its first step, or forget something at every rollback."""
+    """Tries the job's optimizer on a small matrix, and again from its saved state.
+
+    Another package's may fail at its first step, or forget something at every rollback.
+    """
     import torch
 
     from splitlap.learning.layout import Layout

@@ -163,7 +163,7 @@ class Reader:
         self._channel, self._on_piece = channel, on_piece
 
     async def receive(self, allocate: Allocate = on_heap) -> Message:
-        """The next message, with its files whole."""
+        """Receives the next message, with its files whole."""
         files: dict[str, Buffer] = {}
         while isinstance(message := await self._channel.receive(DECODER), Piece):
             if (name := message.name) not in files:
@@ -179,7 +179,7 @@ class Reader:
 
 
 async def reach(address: str, name: str, credentials: Credentials, path: str = "/") -> Channel:
-    """A host name may still lead to another server, whose word is not that of `name`."""
+    """Dials a server, and refuses any other than `name`, to which its host name may still lead."""
     channel = await dial(address, credentials, silence=SILENCE_SECONDS, path=path)
     if name and channel.peer.name != name:
         channel.close()
@@ -196,7 +196,10 @@ async def download(
     name: str = "",
     allocate: Allocate = on_heap,
 ) -> Answer:
-    """It has no files if that server has no good copy. Raises `ChannelClosed`."""
+    """Fetches a checkpoint from one server.
+
+    The answer has no files if that has no good copy. Raises `ChannelClosed`.
+    """
     with closing(await reach(address, name, credentials)) as channel:
         channel.send(Get(reference, but))
         answer = await Reader(channel, on_piece).receive(allocate)
@@ -213,7 +216,7 @@ async def ask(
     path: str = "/",
     name: str = "",
 ) -> Message | None:
-    """None if it does not answer in time."""
+    """Sends a server one request. Returns its answer, or None if none comes in time."""
     with suppress(ChannelClosed, TimeoutError):
         async with asyncio.timeout(seconds):
             with closing(await reach(address, name, credentials, path)) as channel:
@@ -233,7 +236,7 @@ async def ask_known(address: str, credentials: Credentials, endpoints: bool) -> 
 def believed_endpoints(
     by_serial: Mapping[str, TellKnown], known: Iterable[Member], credentials: Credentials
 ) -> list[str]:
-    """An invite that anybody shows as revoked is passed over."""
+    """Lists the etcd endpoints that servers have named, but for those shown to be revoked."""
     members = [*known, *(member for told in by_serial.values() for member in told.members)]
     claims = {each for member in members for each in member.revocations}
     revoked = {each.serial for each in claims if each.is_signed_by(credentials.root)}
@@ -243,7 +246,7 @@ def believed_endpoints(
 
 
 async def tell(addresses: Iterable[str], credentials: Credentials, news: TellKnown) -> bool:
-    """Whether each has acted on it in time."""
+    """Sends it to each address, and tells whether all have acted on it in time."""
     telling = (ask(at, credentials, news, CENSUS_SECONDS, NEWS_PATH) for at in addresses)
     return None not in await asyncio.gather(*telling)
 
@@ -277,7 +280,7 @@ async def ask_copies(
 async def holdings(
     servers: Mapping[str, str], credentials: Credentials, prune: bool = False
 ) -> dict[str, TellCopies]:
-    """Of each server that answers."""
+    """Asks each server what it has on its disk, and leaves out those that do not answer."""
     answers = await _ask_each(servers, credentials, AskCopies(prune=prune), CENSUS_SECONDS)
     return {server: told for server, told in answers.items() if isinstance(told, TellCopies)}
 
@@ -285,20 +288,20 @@ async def holdings(
 async def census(
     servers: Mapping[str, str], credentials: Credentials, prune: bool = False
 ) -> dict[str, frozenset[str]]:
-    """The copies of each server that answers."""
+    """Names the copies of each server that answers."""
     return {x: told.names for x, told in (await holdings(servers, credentials, prune)).items()}
 
 
 async def all_lack(
     servers: Mapping[str, str], credentials: Credentials, kept: Kept, seconds: float
 ) -> bool:
-    """Whether each answers that it has no good copy, and is sure of that."""
+    """Tells whether each answers that it has no good copy, and is sure of that."""
     answers = (await _ask_each(servers, credentials, AskCopies(missed=kept), seconds)).values()
     return all(isinstance(told, TellCopies) and told.surely_lacks for told in answers)
 
 
 async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dict[str, str]:
-    """Of each server that answers at once."""
+    """Asks each server what keeps it from the registry, and leaves out the slow to answer."""
     answers = (await _ask_each(servers, credentials, AskStatus(), KNOCK_SECONDS)).items()
     return {server: told.obstacle for server, told in answers if isinstance(told, TellStatus)}
 
@@ -308,7 +311,7 @@ async def answer_knock(channel: Channel) -> None:
 
 
 async def unreachable(addresses: Mapping[str, str], credentials: Credentials) -> tuple[str, ...]:
-    """The names of the servers with which this one could not exchange gradients."""
+    """Names the servers with which this one could not exchange gradients."""
 
     async def answers(name: str, address: str) -> bool:
         with suppress(OSError, ChannelClosed):

@@ -11,7 +11,7 @@ T = TypeVar("T")
 
 class Poller:
     def __init__(self, poll: Callable[[float], float | None]) -> None:
-        """`poll` takes the time, and may return when it next wants to run."""
+        """Starts calling `poll`, which takes the time and may return when it next wants to run."""
         self._poll = poll
         self._loop = asyncio.get_running_loop()
         self._failure: asyncio.Future[BaseException] = self._loop.create_future()
@@ -21,7 +21,7 @@ class Poller:
         self._rings_at = time.monotonic() + TICK_SECONDS
 
     def soon(self) -> None:
-        """Once for all the events of this turn of the loop."""
+        """Polls once for all the events of this turn of the loop."""
         if not self._due:
             self._due = True
             self._loop.call_soon(self._if_due)

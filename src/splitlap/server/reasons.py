@@ -15,7 +15,7 @@ class Reasons:
         self._said_at: dict[str, float] = {}
 
     def say(self, reason: str) -> None:
-        """An empty one means that the wait is over."""
+        """Logs why the server waits, unless it has lately. An empty reason ends the wait."""
         now = time.monotonic()
         recent = {x: at for x, at in self._said_at.items() if now < at + REPEAT_SECONDS}
         self._said_at = recent if reason else {}

@@ -84,7 +84,7 @@ class Supplies:
         return self._found[model.start_digest]
 
     async def serve(self, channel: Channel) -> None:
-        """One that has nothing to give hangs up."""
+        """Answers one offer of files, or request for them. With nothing to give, it hangs up."""
         role = channel.peer.role
         match await channel.receive(t.OPENING):
             case t.Offered(key, path) if role == "operator":
@@ -103,7 +103,10 @@ class Supplies:
                     await t.send_extracts(channel, self._found[key], await self._catalogue(layers))
 
     def _may_have(self, peer: Identity, key: str) -> bool:
-        """A base model may be a merged export of a job that this office was not in."""
+        """Tells whether that peer may download these files.
+
+        A base model may be a merged export of a job that this office was not in.
+        """
         jobs = [each.job for each in self._watch.other_jobs if each.commit.model == key]
         jobs += [self._watch.job] * (key == self.model)
         is_own = any(includes(job, peer.name) for job in jobs)
@@ -148,7 +151,10 @@ class Supplies:
         return key in self._found
 
     def _take(self, key: str, folder: Path) -> Path | None:
-        """An adapter is read much later, when another export may be in the user's folder."""
+        """Returns where to read the files with that digest, if `folder` has them.
+
+        An adapter is copied, since another export may be in the user's folder when it is read.
+        """
         kept = self._kept / key
         if not has_digest(key, folder):
             return None
@@ -159,7 +165,7 @@ class Supplies:
         return kept if has_digest(key, kept) else None
 
     def _earlier_places(self, key: str) -> list[Path]:
-        """Where this server had an earlier job's base model."""
+        """Lists where this server had an earlier job's base model."""
         places = []
         for model in (x.job.model for x in self._watch.other_jobs if x.commit.model == key):
             with suppress(UserError):
@@ -168,7 +174,10 @@ class Supplies:
         return places
 
     async def _ask_around(self, key: str, what: str) -> None:
-        """For a while. The lease tells the operator's commands what to send."""
+        """Asks the other servers for the files, for a while.
+
+        A lease tells the operator's commands what to send.
+        """
         watch, loop = self._watch, asyncio.get_running_loop()
         until, lease = loop.time() + HUB_GAP_SECONDS, f"{WANTS_LEASES}{key}/{watch.server.name}"
         while key not in self._found and loop.time() < until:

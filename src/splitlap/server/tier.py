@@ -87,7 +87,7 @@ class Tier:
         self._stranded: dict[str, bytes] = {}  # members' log lines, for the open checkpoint
 
     async def run(self, engine: Engine) -> None:
-        """Until it is cancelled, or meets an error that no new generation would mend."""
+        """Runs generations until it is cancelled, or meets an error that no new one would mend."""
         self._engine, self._rules.model = engine, engine.fingerprint
         self._poller = Poller(self._poll)
         try:
@@ -98,7 +98,7 @@ class Tier:
             self._clear_away()
 
     async def leave(self) -> None:
-        """Has the tier commit its work and go on without this server, within `LEAVE_SECONDS`."""
+        """Asks the tier to commit its work and go on without this server, in `LEAVE_SECONDS`."""
         self._left.clear()
         self._rules.leave(time.monotonic())
         if self._rules.model:  # or else it is still loading
@@ -126,7 +126,7 @@ class Tier:
                 self._lose(name, closed.reason)
 
     async def wait(self) -> None:
-        """Until this server is a member, the job has ended, or the others have begun without it."""
+        """Waits until this server is a member, the job ends, or the others begin without it."""
         while (
             self.member is None
             and self.watch.commit.final is None
@@ -144,7 +144,7 @@ class Tier:
         self._change = asyncio.Event()
 
     def sources(self, reference: Reference | None, near: Collection[str]) -> dict[str, str]:
-        """Where to look for it. Holders come in any order, so that they share a crowd."""
+        """Orders the servers to ask for a checkpoint. Holders are shuffled, to share the load."""
         servers, kept = self.watch.roster.servers, self.watch.commit.checkpoints
         holders = {name for each in kept if each.reference == reference for name in each.holders}
         others = servers.keys() - {self.name}
@@ -369,7 +369,7 @@ class Tier:
         self._to_leader(leader, f.Knocked(unreached, seconds, peers.PADDING, offer))
 
     def _survives(self, commit: Commit) -> bool:
-        """Whether it has a merge of that record's failed generation. It frees one of any other."""
+        """Tells whether it has a merge of that record's failed generation, and frees any other."""
         if self._unsaved and not (commit.running and self._unsaved.origin == last_origin(commit)):
             self._unsaved = None
         return self._unsaved is not None
@@ -510,7 +510,7 @@ class Tier:
         self._poller.now()
 
     async def _report_unwritten(self, job: Job) -> None:
-        """A generation's first commit comes before it has any other report."""
+        """Publishes why a generation's first commit waits, since it has no other status yet."""
         while not self._committer:
             if notice := self.watch.unwritten:
                 self.notices.publish(waiting_status(job, self.watch.own_commit, notice))
@@ -537,7 +537,7 @@ class Tier:
         return start
 
     async def _earlier(self, begin: Begin, number: int) -> Contents | None:
-        """0 is the weights before training. None if no good copy is to be had."""
+        """Loads a kept checkpoint, or for 0 the weights before training. None if it has no copy."""
         if not number:
             return await self._engine.starting_point(begin.job, None)
         for reference in (each.reference for each in self.watch.commit.checkpoints):

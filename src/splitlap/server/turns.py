@@ -15,7 +15,10 @@ SHIFT, BEGAN, EARLIER = f"{TURN}shift", f"{TURN}began", f"{TURN}earlier"
 
 class Turns:
     def __init__(self, saved: dict[str, Tensor]) -> None:
-        """`state` has the shift at work, its turn's first weights, and shift 1's earlier steps."""
+        """Takes from a saved state the shift at work, and the weights that a blend needs.
+
+        Those are its turn's first weights, and shift 1's earlier steps.
+        """
         self.state = {key: saved[key].clone() for key in (SHIFT, BEGAN, EARLIER) if key in saved}
 
     def before_step(self, close: Close, weights: Tensor) -> Tensor:

@@ -38,7 +38,7 @@ SCRUB_BYTES_A_SECOND = 10e6
 
 class Upkeep:
     def __init__(self, watch: Watch, copies: Copies, folder: Path) -> None:
-        """`copies` are those of the current job, and `folder` is the server's own."""
+        """Covers the current job's `copies`, and the earlier jobs' in the server's `folder`."""
         self._watch, self._current = watch, copies
         self._copies = {watch.commit.job: copies} | {
             each.commit.job: copies.of_earlier_job(store_of(folder, each.commit.job))
@@ -154,7 +154,7 @@ async def prune(watch: Watch, copies: Copies) -> None:
 
 
 async def prune_everywhere(watch: Watch, copies: Copies) -> None:
-    """Has every server prune before an ending is committed, so that none prunes after it."""
+    """Makes every server prune before an ending is committed, so that none prunes after it."""
 
     async def here() -> None:
         with suppress(TimeoutError):

@@ -186,7 +186,7 @@ class Witness:
                 self.newest, self._revision, self._noted_at = commit, revision, time.monotonic()
 
     def keep(self, commit: Commit, job: Job, roster: RosterView) -> None:
-        """Has the folder's copy of the registry written, and returns at once."""
+        """Starts writing the folder's copy of the registry, and returns at once."""
         self._kept_at = time.monotonic()
         self._latest = RegistryCopy(
             cluster=self._cluster,
@@ -288,7 +288,7 @@ class Watch:
         self._first_look()
 
     async def look(self) -> None:
-        """Afterwards the view is at least as new as this call."""
+        """Polls the registry. Afterwards the view is at least as new as this call."""
         asked_at = time.monotonic()
 
         def unless_done_since() -> None:

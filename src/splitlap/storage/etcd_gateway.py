@@ -64,7 +64,10 @@ class Gateway:
     def __init__(
         self, settings: RegistrySettings, marks: Sequence[bytes] = (), needs_tls: bool = True
     ) -> None:
-        """An etcd that has none of the keys `marks` is empty. Loopback never needs TLS."""
+        """Checks the endpoints, and connects to none yet.
+
+        An etcd that has none of the keys `marks` is empty. Loopback never needs TLS.
+        """
         self._marks, self._home = marks, _Origin()  # the last answer of one that is not
         self._unrivalled = "", -math.inf  # an empty one's endpoint, and until when
         self.endpoints = self._given = settings.endpoints

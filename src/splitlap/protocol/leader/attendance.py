@@ -71,12 +71,15 @@ class Attendance:
 
     @property
     def needs_saving(self) -> bool:
-        """Even with no work to save, or each restart of a server would renew the offices' grace."""
+        """Whether the time waited needs a checkpoint, even with no work to save.
+
+        Otherwise each restart of a server would renew the offices' grace.
+        """
         most = min(self.grace_seconds / SAVES_A_GRACE, self._saved_seconds)
         return self._waited_seconds - self._saved_seconds > max(LEAST_UNSAVED_SECONDS, most)
 
     def take_note(self) -> bool:
-        """Whether the time waited is due for the commit record, before a generation's first save.
+        """Tells whether to commit the time waited, before a generation's first save.
 
         It is due whenever it has doubled, so that even a short generation keeps half of it.
         """
@@ -107,7 +110,10 @@ class Attendance:
         self._regulars.update(client for client in stayed if stayed[client] >= least)
 
     def save(self, progressed: Collection[str]) -> dict[str, float]:
-        """Coming back renews no grace, or an office that never gets anywhere would hold the job."""
+        """Returns the absences for a checkpoint, and forgives those of offices that progressed.
+
+        Coming back renews no grace, or an office that never gets anywhere would hold up the job.
+        """
         self._saved_seconds = self._waited_seconds
         if progressed and not (self.anchored or self.shifts.are_two):
             self.outdated_anchors = {*progressed, *self.shifts.of}
@@ -117,7 +123,10 @@ class Attendance:
         return dict(self.away_seconds)
 
     def weigh(self, work: Mapping[str, tuple[int, int] | None], limit_left: float) -> None:
-        """`work` has each office's micro-batches, left and in all, or None if it has never come."""
+        """Sets the text to keep back for absent offices, and the share of the rate.
+
+        `work` has each office's micro-batches, left and in all, or None if it has never come.
+        """
         known = {c: each for c, each in work.items() if each and not self.has_departed(c)}
         total = sum(size for _, size in known.values())
         if not total:
@@ -175,7 +184,10 @@ class Attendance:
         return True
 
     def _part_from_unseen(self, work: Mapping[str, tuple[int, int]]) -> None:
-        """Offices that began together may since have been given hours that never overlap."""
+        """Parts the offices that are here from those that they no longer meet.
+
+        Offices that began together may since have been given hours that never overlap.
+        """
         visit = max(self._visit_seconds.get(client, 0) for client in self.present)
         longest = max(BRIEF_ABSENCE_SECONDS, (1 - MIXED) * visit)
         away = self.absent & self.shifts.of.keys() & work.keys()
@@ -184,7 +196,7 @@ class Attendance:
             self._regulars -= unseen
 
     def _ends_first_turn(self, work: Mapping[str, tuple[int, int]]) -> bool:
-        """Whether most are about to leave, so that offices which never met them may take over."""
+        """Tells whether most are about to leave, so that offices new to them may take over."""
         if self.anchored != 0 or self.shifts.are_two:
             return False
         members = self.shifts.of.keys()

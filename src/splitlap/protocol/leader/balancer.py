@@ -79,7 +79,7 @@ class Balancer:
         self._evaluator.history = replace(history, unbalanced=() if is_sure else groups)
 
     def _voters(self) -> list[set[str]]:
-        """By shift, the offices that have scored or still may."""
+        """Lists, by shift, the offices that have scored or still may."""
         attendance, roster = self._measures.attendance, self._measures.roster
         present = self._directory.owners.keys()
         able = {x for x in roster if x in present or attendance.grace_left(x)}
@@ -93,7 +93,7 @@ class Balancer:
         return sum(max(1, accounts[office].size(1)) for office in offices)
 
     def owing(self) -> set[str]:
-        """The offices yet to score: those here, and all of a shift that too few have spoken for."""
+        """Names the offices yet to score: those here, and all of a shift with too few scores."""
         scored = self._balance.losses.keys()
         shifts = self._voters() if self.is_due else []
         unheard = (each for each in shifts if 2 * self._text(each & scored) < self._text(each))
@@ -143,7 +143,7 @@ class Balancer:
             self._measures.balance = replace(balance, losses=losses)
 
     def note_release(self, office: str) -> None:
-        """An office that leaves in a round has not failed to score."""
+        """Excuses an office that leaves in a round: it has not failed to score."""
         self._silent.discard(office)
 
     def forget(self, office: str) -> None:

@@ -91,7 +91,7 @@ class Batching:
         self.closing = set(self.tallies)
 
     def is_idle(self, admitting: bool) -> bool:
-        """Whether no more work can reach the open version."""
+        """Tells whether no more work can reach the open version."""
         return not self._unfinished(()) and not any(
             tally.open_trips
             or tally.admitting != admitting
@@ -103,7 +103,7 @@ class Batching:
         return max(tally.oldest for tally in self.tallies.values())
 
     def has_mixed_merge(self) -> bool:
-        """Whether the open merge has enough offices.
+        """Tells whether the open merge has enough offices.
 
         Every office sees a merge, so none covers only a few while others could join it.
         """

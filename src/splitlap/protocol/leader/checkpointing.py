@@ -18,7 +18,7 @@ LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too
 
 
 def interval(settings: Checkpoint, took_seconds: float) -> float:
-    """Seconds between cuts, if a checkpoint takes this long."""
+    """Returns the seconds between cuts, if a checkpoint takes this long."""
     return settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * took_seconds)
 
 
@@ -103,7 +103,7 @@ class Cadence:
         return has_work and (by_versions or for_a_score or by_time)
 
     def is_overdue(self, now: float) -> bool:
-        """Whether a cut has waited too long for a version to fill."""
+        """Tells whether a cut has waited too long for a version to fill."""
         if self._by_versions_only:
             return False
         return now - self.cut_at >= 2 * self._interval and now - self.closed_at > self._interval

@@ -71,7 +71,10 @@ class Leader(Core):
         resumed: bool = False,
         gathered_seconds: float = 0,
     ) -> None:
-        """`gathered_seconds` is how long earlier generations have waited since the resume."""
+        """Leads one generation from a checkpoint's record.
+
+        `gathered_seconds` is how long earlier generations have waited since the resume.
+        """
         super().__init__()
         self.gathered_seconds = self._gathered_before = gathered_seconds
         left = job.clients.gather_seconds - gathered_seconds
@@ -132,7 +135,7 @@ class Leader(Core):
 
     @property
     def laggards(self) -> list[str]:
-        """To be left out of the next generation, since every step still waits for their slice."""
+        """The slow servers to leave out of the next generation, since every step waits for them."""
         if self._version_seconds > SHORT_VERSION_SECONDS or not self.plan.admitting:
             return []
         placement, owners, me = self.placement, self.directory.owners, self.servers[0]
@@ -146,7 +149,7 @@ class Leader(Core):
         return self.evaluator.loss_rose or self._block_blew_up or self._has_blown_up()
 
     def _has_blown_up(self) -> bool:
-        """Whether most offices are paused.
+        """Tells whether most offices are paused.
 
         Bad tensors from most offices are the model's fault. One office alone cannot show it.
         """
@@ -441,7 +444,7 @@ class Leader(Core):
             self.evaluator.score_start(self.measures.record, self.now)
 
     def _awaits_offices(self) -> bool:
-        """Whether offices may still return after a restart, to score the last checkpoint."""
+        """Tells whether offices may still return after a restart, to score the last checkpoint."""
         # A job that is resumed with nothing to do can only be waiting for text that they added.
         is_void = not self._has_results and self.measures.ending() == "complete"
         patience = self._gather_seconds if is_void else self._patience
@@ -585,7 +588,7 @@ class Leader(Core):
             self._finish(ending)
 
     def _balance(self) -> None:
-        """Has the blends scored, saves those scores while it waits for more, and cuts the best."""
+        """Gets the blends scored, saves those scores while it waits for more, and cuts the best."""
         balancer = self.balancer
         if not balancer.owing():
             self._close(merge=True, cut=True, blend=balancer.choose(self._next_checkpoint))

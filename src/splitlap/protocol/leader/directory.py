@@ -150,7 +150,7 @@ class Directory:
             del self.suspects[client]
 
     def given_up(self, now: float) -> set[str]:
-        """The suspects for which the job no longer waits."""
+        """Names the suspects for which the job no longer waits."""
         overdue = (client for client, each in self.suspects.items() if now > each.awaited_until)
         return set(overdue) - self.owners.keys()
 

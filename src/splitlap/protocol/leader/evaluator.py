@@ -73,10 +73,11 @@ class Evaluator:
         self._scorecards.clear()
 
     def _is_ruin(self, scored: Candidate) -> bool:
-        """Whether the job has diverged. A shift's loss also rises in the other's turn.
+        """Tells whether the job has diverged.
 
-        So with two shifts, a rise counts only if the other has not trained since the best, or if
-        it outlasts a tenth of the work of those who see it.
+        A shift's loss also rises in the other's turn. So with two shifts, a rise counts only if the
+        other has not trained since the best, or if it outlasts a tenth of the work of those who see
+        it.
         """
         shifts, history, first = self.measures.attendance.shifts, self.history, self._rose_at
         self._rose_at = None
@@ -96,20 +97,26 @@ class Evaluator:
 
     @property
     def is_at_scored_start(self) -> bool:
-        """No step has been saved since the scored checkpoint that the job went on from."""
+        """Whether no step has been saved since the scored checkpoint that the job went on from."""
         return self._start_was_scored and self.measures.record.saved == self._start.saved
 
     def holds_up_cut(self, now: float) -> bool:
-        """A rollback can go on scoring only the newest checkpoint, or the base at some cost."""
+        """Tells whether the next checkpoint must wait for this evaluation.
+
+        A rollback can go on scoring only the newest checkpoint, or the base at some cost.
+        """
         is_first = not self.measures.record.trained and now - self._began_at < BASE_AWAITED_SECONDS
         return self.scoring is not None and (is_first or self.is_at_scored_start)
 
     def seconds_to_spare(self, now: float) -> float:
-        """Until the next evaluation."""
+        """Returns the time until the next evaluation."""
         return 0 if self.scoring else max(0, self.due_at - now)
 
     def wants_checkpoint(self) -> bool:
-        """Overfitting goes by epochs and not by the clock, so even a short job must have a best."""
+        """Tells whether the job has come far enough in its epochs to need another score.
+
+        Overfitting goes by epochs and not by the clock, so even a short job must have a best.
+        """
         if self._stage is None:
             self._stage = _stage(self.measures.epochs_trained)
         is_new = _stage(self.measures.epochs_trained) != self._stage
@@ -121,7 +128,7 @@ class Evaluator:
             self._stage, self.due_at = None, now
 
     def forget(self, client: str) -> None:
-        """After a reread, unless that left its held-out text as it was."""
+        """Drops an office's scores after a reread, unless its held-out text is as it was."""
         if (text := self.history.texts.get(client)) and text == self._text_of(client):
             return
         book = marks.without_held_out(self.history.marks, client)
@@ -133,7 +140,10 @@ class Evaluator:
         return self.directory.held_out_digests.get(client, "")
 
     def note_arrival(self, client: str) -> None:
-        """One that holds nothing out has no say, even when it is away in a later generation."""
+        """Records an office's split, and whether it scores.
+
+        One that holds nothing out has no say, even when it is away in a later generation.
+        """
         known = self.history.non_scorers
         if (client in known) == (client in self.directory.scorers):
             self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))
@@ -146,7 +156,7 @@ class Evaluator:
         self._left_at[client] = now
 
     def score_last(self, newest: Record, now: float) -> bool:
-        """Like `score`. First, those who missed the start score the weights before training."""
+        """Scores the last checkpoint. First, those who missed the start score the base."""
         on_their_way = (self._left_at.get(x, -inf) for x in self.moved - self._present())
         if now - max(on_their_way, default=-inf) < ARRIVAL_SECONDS:
             return True
@@ -160,7 +170,10 @@ class Evaluator:
         return self._catching_up or self.score(newest, now, last=True)
 
     def score_start(self, start: Record, now: float) -> None:
-        """Again, if too few judged it, or many of those here are new or have reread."""
+        """Scores the starting checkpoint.
+
+        It does so again if too few judged it, or many of those here are new or have reread.
+        """
         history, present = self.history, self._present()
         known = present & history.best.keys()
         is_same_text = self._start.history.batches in (None, history.batches)
@@ -191,7 +204,7 @@ class Evaluator:
         return is_unscored and bool(newest.trained and can_score)
 
     def owing_nothing(self) -> set[str]:
-        """Who has scored the newest checkpoint, and all that it must be compared with."""
+        """Names those who have scored the newest checkpoint, and all that it is compared with."""
         if not (scored := self._gathered(self.measures.record)).scores:
             return set()
         return set(scored.scores).difference(*self.history.lacking(scored, self._voters()).values())
@@ -200,16 +213,16 @@ class Evaluator:
         return Candidate(record.trained, scores=self.history.gathered_for(record.trained))
 
     def _present(self) -> set[str]:
-        """The offices that can score now."""
+        """Names the offices that can score now."""
         return self.directory.scorers & self.directory.owners.keys()
 
     def _testers(self) -> set[str]:
-        """The offices that are here and have a test text. They may hold nothing out."""
+        """Names the offices that are here and have a test text. They may hold nothing out."""
         texts, here = self.directory.texts, self.directory.owners if self.history.batches else ()
         return {x for x in here if x in texts and texts[x].test_batches}
 
     def _untested(self) -> set[str]:
-        """Those of them that have not scored the weights before training on that very text."""
+        """Names the testers that have not scored the weights before training on that very text."""
         first = self.history.marks.get(0, {})
         scored = {name: each.test.digest for name, each in first.items() if each.test}
         return {x for x in self._testers() if scored.get(x) != self.directory.texts[x].test_digest}
@@ -218,14 +231,17 @@ class Evaluator:
         return {*self.history.befores, *self._mute()} - self._untested()
 
     def _voters(self) -> int:
-        """Those that have never come have a say only while the job may yet hear it."""
+        """Counts the offices that have a say.
+
+        Those that have never come have one only while the job may yet hear it.
+        """
         directory, measures = self.directory, self.measures
         came = directory.accounts.keys()
         offices = measures.roster & came if self._order.last else measures.remaining(came)
         return len(offices - self._mute())
 
     def _mute(self) -> set[str]:
-        """The offices that hold nothing out."""
+        """Names the offices that hold nothing out."""
         return {*self.directory.answered, *self.history.non_scorers} - self.directory.scorers
 
     def _begin(self, record: Record, order: t.StartEvaluation, now: float) -> None:
@@ -233,7 +249,7 @@ class Evaluator:
         self._ask(record)
 
     def _ask(self, record: Record) -> None:
-        """One round, of the offices that are there and have not scored."""
+        """Begins a round for the offices that are there and have not scored."""
         order = replace(self._order, done=self._done(record), is_untrained=not record.trained)
         if record.trained != self.measures.record.trained:
             order = replace(order, latecomers=tuple(sorted(self._present() | self._testers())))
@@ -255,7 +271,10 @@ class Evaluator:
             self.advance(now)
 
     def advance(self, now: float) -> None:
-        """After a round, a passing fault must not cost a score that cannot be had later."""
+        """Decides what follows a round.
+
+        A passing fault must not cost a score that cannot be had later.
+        """
         if (record := self.scoring) is None or self._awaited:
             return
         order, done = self._order, self._done(record)
@@ -280,7 +299,7 @@ class Evaluator:
             self._conclude(record, now)
 
     def _may_return(self, clients: set[str], now: float) -> bool:
-        """Whether any has only just left."""
+        """Tells whether any has only just left."""
         is_final = self._order.last and not self.is_stopping
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
         away = (clients & self.measures.remaining(())) - self._present()
@@ -288,7 +307,7 @@ class Evaluator:
         return any(self._left_at.get(client, unseen) > since for client in away)
 
     def _scores_kept(self, record: Record, now: float) -> bool:
-        """Whether the verdict waits for scores of a kept checkpoint. It asks for them."""
+        """Tells whether the verdict waits for scores of a kept checkpoint. It asks for them."""
         scored = replace(self._gathered(record), same_as=record.same_as)
         owed = [*self.history.lacking(scored, self._voters()).items()]
         if not self._order.last:  # `score_last` has asked for the base

@@ -47,7 +47,7 @@ class Measures:
     def __init__(
         self, job: Job, record: Record, batching: Batching, accounts: dict[str, Account], now: float
     ) -> None:
-        """`batching` and `accounts` are live. The leader keeps `now` and `record` up to date."""
+        """Follows the live `batching` and `accounts`. The leader updates `now` and `record`."""
         self.job, self.record, self.batching, self.accounts = job, record, batching, accounts
         self.now, self._cut_of = now, cache(job.cut_of)
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
@@ -68,13 +68,13 @@ class Measures:
 
     @property
     def seconds(self) -> float:
-        """They count from the first update, and only while some office is here and may train."""
+        """The time trained: from the first update, while some office is here and may train."""
         running = 0 if self._running_since is None else self.now - self._running_since
         return self._seconds_before + running
 
     @property
     def tokens(self) -> int:
-        """Saved, or trained and about to be saved."""
+        """The tokens saved, or trained and about to be saved."""
         total = self.batching.total
         return self.tokens_before + total("folded_tokens") + total("uncollected_tokens")
 
@@ -112,7 +112,7 @@ class Measures:
         return max(0, 1 - max(by_tokens, by_time))
 
     def reaches_limit(self) -> bool:
-        """Whether the work done and in flight reaches the limit."""
+        """Tells whether the work done and in flight reaches the limit."""
         if not self.job.train.max_tokens:
             return self.limit_left(0) == 0
         in_flight = self.batching.total("open_trips") * self.tokens_a_trip
@@ -189,7 +189,10 @@ class Measures:
 
 
 def servers_limit(reports: Collection[Report], measures: Measures, did: bool) -> bool:
-    """Whether they set the pace. Being busy cannot tell: one with kept graphs waits idle."""
+    """Tells whether the servers set the pace.
+
+    Being busy cannot show that, since one with kept graphs waits idle.
+    """
     paces = [report.load.seconds_per_micro_batch for report in reports]
     rates = {
         client: 1 / max(load.compute_seconds, load.upload_seconds, load.download_seconds)

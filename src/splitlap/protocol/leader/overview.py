@@ -76,7 +76,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
 
 
 def _go_back_to_best(status: Status, history: History) -> None:
-    """The figures of a job that has diverged are those of the checkpoint that it hands over."""
+    """Gives a job that has diverged the figures of the checkpoint that it hands over."""
     best = history.row(history.best_checkpoint)
     status.checkpoint, status.saved, status.tokens_saved = best.number, best.saved, best.tokens
     status.loss_before, status.loss_after = history.before_and_after(history.best_checkpoint)
@@ -265,7 +265,10 @@ def _doubt(leader: Leader) -> str:
 
 
 def _forgetting(leader: Leader) -> str:
-    """No office knows what the others taught, and some not even what they did themselves."""
+    """Words the notice that a rise may be only the starting model's forgetting.
+
+    No office knows what the others taught, and some not even what they did themselves.
+    """
     names = sorted(leader.history.forgetters)
     text = f"the held-out text of {_some(names)}" if names else "that held-out text"
     return (

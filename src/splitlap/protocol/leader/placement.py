@@ -36,7 +36,10 @@ class Placement:
 
     @property
     def suspects(self) -> set[str]:
-        """Slow in their last report. Not waiting for one costs little, even if that was chance."""
+        """The servers whose last report was slow.
+
+        Not waiting for one costs little, even if that was chance.
+        """
         return {server for server, count in self._slow_reports.items() if count}
 
     @property
@@ -44,7 +47,7 @@ class Placement:
         return self._expected_by
 
     def is_moving(self, now: float) -> bool:
-        """Whether a client with work left is on its way between two servers."""
+        """Tells whether a client with work left is on its way between two servers."""
         return any(now < deadline for deadline in self._expected_by.values())
 
     def arrived(self, client: str) -> None:

@@ -56,8 +56,11 @@ class Weighting:
         return Weigh(raised, round(1 / mean, 2))
 
     def _apartness(self) -> dict[str, float]:
-        """0 to 1: the squared distance of its mean from all trips', over that of a trip from its
-        own office's mean, less what chance gives."""
+        """Rates from 0 to 1 how unlike the others each office's trips are.
+
+        That is the squared distance of its mean from all trips', over that of a trip from its own
+        office's mean, less what chance gives.
+        """
         trips, total = self._trips, self._trips.total()
         counts, channels = [trips[client] for client in self._sums], []
         for squares, sums in zip(

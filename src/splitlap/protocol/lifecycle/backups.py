@@ -25,7 +25,7 @@ def wanted(commit: Commit) -> list[Reference]:
 
 
 def is_newer(backup: Sequence[KeptJob], commit: Commit, others: Sequence[KeptJob]) -> bool:
-    """Whether writing the registry's jobs over this backup would lose work or an order."""
+    """Tells whether writing the registry's jobs over this backup would lose work or an order."""
     stored = [*(each.commit for each in others), commit]
     return is_behind(commit, backup[-1].commit) or bool(lacking(stored, backup))
 
@@ -57,7 +57,10 @@ def require_whole(jobs: Sequence[tuple[Commit, Sequence[Reference]]], out: str) 
 
 
 def holding(commit: Commit, strays: Collection[Reference]) -> Holding:
-    """A backup prunes even after an ending, and keeps every copy that is newer than it lists."""
+    """Returns what a backup prunes by.
+
+    It prunes even after an ending, and keeps every copy that is newer than it lists.
+    """
     return Holding(replace(commit, generation=0), strays, needs_room=True)
 
 

@@ -24,12 +24,12 @@ class Orders(Struct, frozen=True, omit_defaults=True):
 
     @property
     def serial(self) -> int:
-        """The newest. Every kind that is left out here comes with a `resume`."""
+        """The newest serial number. Every kind that is left out here comes with a `resume`."""
         return max(self.stop, self.resume, self.approval[0], *self.dismissals.values())
 
     @property
     def is_stopping(self) -> bool:
-        """Two commands have one serial only if neither knew of the other. A stop then wins."""
+        """Whether the last order is a stop. That wins a tie, when neither knew of the other."""
         return self.stop >= max(self.resume, 1)
 
     @property

@@ -37,7 +37,7 @@ class Progress:
         others: Sequence[KeptJob],
         reached: Sequence[tuple[str, Position]],
     ) -> None:
-        """`reached` is how far servers that wait have seen each job get."""
+        """Takes in `reached`, which is how far servers that wait have seen each job get."""
         self.commit, self.others = commit, others
         self._sources, self._census, self._reached = sources, census, reached
         ended_at = {each.commit.job: each.commit.position for each in others}

@@ -60,7 +60,10 @@ class NoServerHas(Exception):
 
 
 def plan_recovery(evidence: Evidence) -> Plan:
-    """Raises `UserError` or `NoServerHas` if the operator must bring more, or give something up."""
+    """Decides what the rebuilt registry holds.
+
+    Raises `UserError` or `NoServerHas` if the operator must bring more, or give something up.
+    """
     evidence = _with_former_words(evidence)
     sources, number, registries = evidence.sources, evidence.number, evidence.registries
     known = sources.newest_commit(*(each.current for each in registries))
@@ -243,10 +246,10 @@ def _continued(saved: Job, new: Job) -> Job:
 def _other_jobs(
     stored: Sequence[Sequence[KeptJob]], sources: Sources, known: Commit
 ) -> tuple[list[KeptJob], list[Commit]]:
-    """The newest of each job but `known`, and the rivals that lose their numbers to them.
+    """Finds the newest of each job but `known`, and the rivals that lose their numbers to them.
 
-    A job that a recovery left out may have lost its number to another. The history that is
-    furthest on then counts. The current job comes last in each.
+    A job that a recovery left out may have lost its number to another. The history that is furthest
+    on then counts. The current job comes last in each.
     """
     recorded = list(sources.jobs().values())
     histories = filter(None, [*stored, *sources.records])

@@ -43,7 +43,7 @@ def may_give_up(commit: Commit, pinned: Collection[int]) -> list[Kept]:
 
 
 def is_newer(copy: Reference, commit: Commit) -> bool:
-    """Whether no generation that this record knows of can have written the copy."""
+    """Tells whether no generation that this record knows of can have written the copy."""
     return copy.number > commit.next_checkpoint or copy.generation > commit.generation
 
 
@@ -67,7 +67,10 @@ def left_on_server(
 
 
 def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference]:
-    """The same for a backup, which gives up a checkpoint only for one that came by way of it."""
+    """Finds what a backup's new record may have left behind.
+
+    A backup gives up a checkpoint only for one that came by way of it.
+    """
     if not old:
         return set().union(*found.values())
     return _newly_lost(old, new) | {
@@ -104,14 +107,18 @@ def without(copies: Collection[Reference], others: Iterable[Reference]) -> list[
 
 
 def _newly_lost(old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference]:
-    """Part of a damaged copy may be of use, and a backup or a returning disk may have it whole."""
+    """Finds the checkpoints that have just been marked as lost, whose copies must stay.
+
+    Part of a damaged copy may be of use, and a backup or a returning disk may have it whole.
+    """
     return {x for seen, commit in _then_and_now(old, new) for x in {*commit.lost} - {*seen.lost}}
 
 
 def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
-    """A server may have lost sight of the registry just after a commit, which a restore undid.
+    """Tells whether an unlisted copy may hold saved work.
 
-    Nothing tells that from a copy that was never committed.
+    A server may have lost sight of the registry just after a commit, which a restore undid. Nothing
+    tells that from a copy that was never committed.
     """
     if copy.number < seen.next_checkpoint or copy.generation < seen.generation:
         return False

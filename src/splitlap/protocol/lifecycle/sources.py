@@ -69,7 +69,7 @@ class Sources(ABC):
         """Reads a good copy, if any folder has one."""
 
     def has(self, reference: Reference) -> bool:
-        """Whether any folder has a good copy. Each checkpoint is read once."""
+        """Tells whether any folder has a good copy. Each checkpoint is read once."""
         if reference not in self._is_good:
             self._is_good[reference] = bool(self.files(reference))
         return self._is_good[reference]
@@ -79,12 +79,15 @@ class Sources(ABC):
         return msgspec.json.decode(files[JOB_FILE], type=Job) if files else None
 
     def newest_commit(self, *others: Commit) -> Commit:
-        """Before the first generation, only its model tells a record from an empty registry's."""
+        """Picks the most recent of the folders' records and these.
+
+        Before the first generation, only its model tells a record from an empty registry's.
+        """
         commits = [*others, *self._commits]
         return max(commits, key=lambda each: (each.recency, bool(each.model)), default=Commit())
 
     def jobs(self) -> dict[str, KeptJob]:
-        """The newest that is known of each, by id."""
+        """Returns the newest that is known of each job, by id."""
         known = [each for jobs in self.records for each in jobs]
         recorded = {each.commit.job for each in known}
         for commit in self._commits:  # of a folder with no record, so a checkpoint gives the job
@@ -143,7 +146,7 @@ class Sources(ABC):
         return -copy.generation, -copy.number, -version, copy.digest
 
     def histories(self, job: str) -> list[Commit]:
-        """As each folder's record has it, the most recent first. Then any to a lost checkpoint."""
+        """Lists each folder's record of a job, newest first, and then any to a lost checkpoint."""
         told = [replace(x, checkpoints=self.listed(x)) for x, _ in reversed(self._of(job))]
         return told + [
             replace(each, checkpoints=(*_before(each, lost), Kept(lost, ())))
@@ -153,12 +156,15 @@ class Sources(ABC):
         ]
 
     def _has_lost(self, reference: Reference) -> bool:
-        """The servers gave it up, but here is a good copy."""
+        """Tells whether here is a good copy of a checkpoint that the servers gave up."""
         is_lost = any(reference in record.lost for record, _ in self._found)
         return is_lost and self.has(reference)
 
     def know_of(self, reference: Reference) -> bool:
-        """Whether one has it, or a server's record lists it. A backup's lists what it lacks too."""
+        """Tells whether a folder has it, or a server's record lists it.
+
+        A backup's record does not count, since it also lists what it lacks.
+        """
         is_here = any(reference in x for _, x in self._found) or self._has_lost(reference)
         return is_here or any(
             each.reference == reference
@@ -170,7 +176,10 @@ class Sources(ABC):
         return sorted((x for x in self._found if x[0].job == job), key=lambda x: x[0].recency)
 
     def listed(self, commit: Commit) -> tuple[Kept, ...]:
-        """With its ancestors here that another record lists, unless the servers pruned them."""
+        """Lists a commit's checkpoints, with the ancestors here that another record lists.
+
+        It leaves out those that the servers pruned.
+        """
         found = {each for _, copies in self._of(commit.job) for each in copies}
         newest = commit.newest.number if commit.newest else 0
         by_number = {
@@ -185,7 +194,10 @@ class Sources(ABC):
         return tuple(by_number[number] for number in sorted(by_number))
 
     def _was_pruned(self, ancestor: Reference, commit: Commit) -> bool:
-        """A later record lacks it. A backup's may lack more, and says apart what was kept."""
+        """Tells whether a later record lacks it.
+
+        A backup's may lack more, and says apart what was kept.
+        """
         servers = [each for each in self._of_servers if each.job == commit.job]
         may_be_kept = ancestor.number in commit.spared or any(
             ancestor == kept.reference for record in servers for kept in record.checkpoints
@@ -212,5 +224,8 @@ def _before(commit: Commit, later: Reference) -> list[Kept]:
 
 
 def _has_missed_a_step_back(record: Commit, commit: Commit) -> bool:
-    """An empty record says nothing: the folder has lost its own."""
+    """Tells whether a folder's record is from before the last step back.
+
+    An empty record says nothing: the folder has lost its own.
+    """
     return bool(record.generation) and record.recovered_at < commit.recovered_at

@@ -134,7 +134,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def best(self) -> int | None:
-        """None if it is not known."""
+        """The number of the best checkpoint, or None if that is not known."""
         return verdict.best if (verdict := self._verdict) else None
 
     @property
@@ -169,7 +169,10 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def has_begun(self) -> bool:
-        """A step back to before its start keeps only the count of a job's generations."""
+        """Whether it has had a generation.
+
+        A step back to before its start keeps only the count of a job's generations.
+        """
         return bool(self.leader or self.checkpoints or (self.generation and not self.gone_back_to))
 
     @property
@@ -216,7 +219,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def timeline(self) -> Timeline:
-        """That of the next checkpoint."""
+        """The timeline of the next checkpoint."""
         return Timeline(self.checkpoints, self.lineage)
 
     def adopting(self, kept: Kept, timeline: Timeline) -> "Commit":
@@ -272,7 +275,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(self, verdict=verdict)
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
-        """Whether it is known to have come by way of that one of `earlier`, or of its newest."""
+        """Tells whether it is known to descend from that checkpoint of `earlier`, or its newest."""
         checkpoint = checkpoint or earlier.newest
         number = checkpoint.number if checkpoint else 0
         ours, theirs = ([x for x in each.lineage if x[0] <= number] for each in (self, earlier))
@@ -292,14 +295,17 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def position(self) -> Position:
-        """Never goes down, unless the registry has lost data."""
+        """How far it has come. That never goes down, unless the registry has lost data."""
         return Position(
             self.recovered_at, self.turn, self.next_checkpoint, self.endings, self.generation
         )
 
     @property
     def recency(self) -> tuple[Position, int, float, bool]:
-        """It agrees with `is_behind`, or a recovery could choose what a server will not follow."""
+        """The key by which a recovery orders records.
+
+        It agrees with `is_behind`, or a recovery could choose what a server will not follow.
+        """
         return self.position, self.orders.resume, self.resumed_at, self.final is not None
 
 
@@ -333,7 +339,7 @@ def listed(numbers: Iterable[int]) -> str:
 
 
 def is_held(job: Job) -> bool:
-    """Whether offices may fetch its model only once the operator has approved it."""
+    """Tells whether offices may fetch its model only once the operator has approved it."""
     return job.clients.fetch == "approved"
 
 

@@ -50,7 +50,7 @@ def word(
 
 
 def is_behind(commit: Commit, seen: Commit | Ahead) -> bool:
-    """Whether the registry's record lacks work or an order that a server has seen."""
+    """Tells whether the registry's record lacks work or an order that a server has seen."""
     lacks_order = commit.job == seen.job and commit.orders.lacks(seen.orders)
     return lacks_order or commit.position < seen.position
 
@@ -62,7 +62,7 @@ def lacking(commits: Iterable[Commit], seen: Iterable[KeptJob]) -> list[Commit]:
 
 
 def must_restart(began: Commit, commit: Commit, lost_settings: bool) -> bool:
-    """Whether a server's process, which loads one job's layers once, is out of date.
+    """Tells whether a server's process, which loads one job's layers once, is out of date.
 
     To move to another job and back counts too. After a step back, or if the registry has lost the
     derived settings, they may be derived anew.
@@ -72,7 +72,7 @@ def must_restart(began: Commit, commit: Commit, lost_settings: bool) -> bool:
 
 
 def have_changed(then: Sequence[KeptJob], now: Sequence[KeptJob]) -> bool:
-    """Whether a recovery has mended the earlier jobs, which a process also reads only once."""
+    """Tells whether a recovery has mended the earlier jobs, which a process reads only once."""
     before, after = ([(x.commit.position, x.job) for x in jobs] for jobs in (then, now))
     return before != after
 

@@ -73,7 +73,7 @@ class Anchors:
         self._reserve()
 
     def __len__(self) -> int:
-        """With those that offices have been asked for."""
+        """Counts the anchors, with those that offices have been asked for."""
         asked = sum(len(session.recalls) for session in self._to_ask)
         return asked + len(self._open) + sum(len(x.anchors) for x in self.kept.of(0, 1))
 
@@ -129,7 +129,10 @@ class Anchors:
             self.kept.recalled.pop(session.client, None)
 
     def advance(self, now: float) -> None:
-        """Call before giving credit, so that anchors get their room even under overload."""
+        """Asks offices for anchors.
+
+        Call it before giving credit, so that they get their room even under overload.
+        """
         self._reserve()
         for session, seqs in list(self._to_ask.items()):
             while seqs and len(session.recalls) < session.window and self._has_room():

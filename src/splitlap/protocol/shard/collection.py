@@ -160,7 +160,7 @@ class Collection:
         return next((self.merges - base for base in session.bases if self._is_fresh(base)), -1)
 
     def _awaits(self, session: Session, now: float) -> bool:
-        """Whether a merge still waits for this client.
+        """Tells whether a merge still waits for this client.
 
         An upload looks like a silence, but not while an earlier tensor is still to come.
         """

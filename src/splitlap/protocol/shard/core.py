@@ -105,7 +105,7 @@ class Shard(Core):
     def from_client(
         self, link: int, client: str, message: m.Message, now: float, refusal: str = ""
     ) -> None:
-        """`refusal` is what the shell's checks found wrong with the message's tensor."""
+        """Handles an office's message. `refusal` is what the shell found wrong with its tensor."""
         self.now = now
         session = self.sessions.get(link)
         if session is None:
@@ -149,7 +149,7 @@ class Shard(Core):
             self._end(self.sessions[link])
 
     def carried(self, link: int, bytes_a_second: float, now: float) -> None:
-        """A poor link is not cut off while bytes flow."""
+        """Notes a link's rate, so that a poor one is not cut off while bytes flow."""
         if link in self.sessions and bytes_a_second >= SLOWEST_LINK_BYTES_A_SECOND:
             self.sessions[link].flowed_at = now
 
@@ -227,7 +227,10 @@ class Shard(Core):
         self.scoring.start(able, order, untrained)
 
     def _keeping_up(self) -> list[Session]:
-        """The rest get no block that training does not need, or a poor link's queue would grow."""
+        """Lists the sessions that have not stalled.
+
+        The rest get no block that training does not need, or a poor link's queue would grow.
+        """
         return [each for each in self.sessions.values() if not each.is_stalled(self.now)]
 
     def _admit(self, admit: t.Admit) -> None:
@@ -350,7 +353,7 @@ class Shard(Core):
         return self.take_effects()
 
     def shut_down(self) -> list[Effect]:
-        """The generation is over. Accepted work is reported before it is forgotten."""
+        """Ends the generation. Accepted work is reported before it is forgotten."""
         for session in self.sessions.values():
             self.trips.report_rolled_back(session)
         self.log("shut_down", peak_held_bytes=self.budget.peak)
@@ -398,7 +401,7 @@ class Shard(Core):
         self.idle.settle(now, self._should_want_more)
 
     def _should_want_more(self, session: Session) -> bool:
-        """Its work was sent back to it, and it has not asked to send that again."""
+        """Tells whether work was sent back to an office that has not asked to send it again."""
         if session.remaining or session.uncollected:
             return False
         return bool(ledger.unsent(session.ledger, self.job.train.epochs).edges)
@@ -471,7 +474,7 @@ class Shard(Core):
             self.borrowing.send(lender, work, now)
 
     def _next_pass(self, relies_on_graphs: bool) -> Pass | HeldOutPass | GuestPass | None:
-        """Held-out passes and training's take turns, so that neither stops the other."""
+        """Picks a pass to run. Held-out passes and training's take turns, so neither starves."""
         if guest := self.lending.next_pass():
             return guest
         scoring, free_lanes = self.scoring, self.costs.lanes - len(self.running)
@@ -491,7 +494,7 @@ class Shard(Core):
         return pipeline.next_pass(self._most_forwarded(), spare, running, self.now)
 
     def _spare_bytes(self) -> int:
-        """For more graphs."""
+        """Returns the bytes of the budget that more graphs may take."""
         # No more offices than the server has trips open for can hold a window at once.
         offices = min(len(self.sessions), max(FEWEST_PROVIDED_FOR, self.desk.workload.most_open))
         for_trips = offices * (self._window + 1) * self.costs.trip_bytes
@@ -499,7 +502,10 @@ class Shard(Core):
         return self.budget.total - max(spoken_for, self.budget.held)
 
     def _slots_a_version(self) -> float:
-        """At least an even share, since the largest client may have a server to itself."""
+        """Estimates this server's part of a batch.
+
+        That is at least an even share, since the largest client may have a server to itself.
+        """
         plan = self.desk.plan
         by_clients = self.tallying.last.active_clients / max(1, plan.active_clients)
         return plan.batch * min(
@@ -507,7 +513,7 @@ class Shard(Core):
         )
 
     def _most_forwarded(self) -> int:
-        """How far this server may run ahead of its backward passes."""
+        """Returns how far this server may run ahead of its backward passes."""
         slots = self._slots_a_version()
         still_fresh = max(1, ceil(self.pipeline.bound * slots))
         return min(still_fresh, self.desk.workload.most_forwarded(ceil(slots)))

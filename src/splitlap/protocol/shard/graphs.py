@@ -44,13 +44,16 @@ class Graphs:
                 self.let_go(trip)
 
     def last(self) -> bool:
-        """Whether a gradient is likely to return before its version's end takes its graph."""
+        """Tells whether a gradient is likely to return before its version's end takes its graph."""
         pipeline, workload = self.pipeline, self.workload
         ages = pipeline.bound and pipeline.on_current_weights
         return not ages or workload.turnaround < max(self._version_seconds, workload.pace)
 
     def most_at_once(self, spare: int, slots: float) -> int:
-        """0 if so few could not cover the wait for an office: drafts are then quicker."""
+        """Returns how many trips to reserve slots for.
+
+        That is 0 if so few could not cover the wait for an office: drafts are then quicker.
+        """
         if not (self.bytes_each and self.pipeline.on_current_weights):
             return 0
         turnaround, pace = self.workload.turnaround, self.workload.pace

@@ -10,7 +10,10 @@ from splitlap.protocol.waits import Wait, Waits
 def lane_waits(
     trips: Trips, running: Sequence[object], spare_bytes: int, lacks_slots: bool, exchanges: bool
 ) -> Waits:
-    """Call it once every pass that can start has started. `exchanges` is true during a step."""
+    """Tells what the lanes are waiting for.
+
+    Call it once every pass that can start has started. `exchanges` is true during a step.
+    """
     pipeline, graph_bytes, lanes = trips.pipeline, trips.graphs.offered_bytes, trips.costs.lanes
     repeats = graph_bytes and sum(
         isinstance(each, Pass) and each.kind == "forward" and each.spare_bytes < graph_bytes

@@ -38,7 +38,7 @@ class ToHome(Effect):
 
 class Lending:
     def __init__(self, core: Core, pipeline: Pipeline, budget: Budget, spare: Callable[[], int]):
-        """`spare` gives the bytes that this server's own offices do not need."""
+        """Lends only the bytes that `spare` gives, which this server's own offices do not need."""
         self.core, self.pipeline, self.budget, self._spare = core, pipeline, budget, spare
         self.held_bytes = 0
         costs = pipeline.costs  # an office that comes later must be able to close a version
@@ -50,7 +50,7 @@ class Lending:
 
     @property
     def versions(self) -> set[int]:
-        """Those whose weights must be kept for loans."""
+        """The versions whose weights must be kept for loans."""
         with_graphs = [each for each in self._finished.values() if each.graph is not None]
         return {each.loan.version for each in self._waiting + self._running + with_graphs}
 

@@ -71,7 +71,10 @@ class Pipeline:
             trip.scheduled = False
 
     def lose_slots(self) -> None:
-        """Their version has closed without them, and the next may not wait either."""
+        """Takes back the slots of trips that wait for a lane.
+
+        Their version has closed without them, and the next may not wait either.
+        """
         for trip in [trip for trip in self._ready if not (trip.in_pass or trip.replay)]:
             self._ready.remove(trip)
             trip.scheduled = False
@@ -115,18 +118,21 @@ class Pipeline:
         return ledger.is_fresh(self.version - self.age(trip), self.version, self.bound)
 
     def can_use(self, version: int) -> bool:
-        """Whether a gradient on these weights is within `max_lag`. Only K binds with no refresh."""
+        """Tells whether a gradient on these weights is within `max_lag`.
+
+        With no refresh, only K binds it, so any version will do here.
+        """
         return self.version - version <= self.max_lag or not self.on_current_weights
 
     def is_due(self, trip: Trip) -> bool:
-        """Whether the open version is the last that its graph or its pass can serve."""
+        """Tells whether the open version is the last that its graph or its pass can serve."""
         return trip.scheduled and trip.weights_at == self.version - self.max_lag
 
     def due(self) -> int:
         return sum(map(self.is_due, self.forwarded))
 
     def stale(self) -> list[Trip]:
-        """Trips whose gradient is back, but too old to run."""
+        """Lists the trips whose gradient is back, but too old to run."""
         return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
 
     def slot(self, slots: int, expiring: list[Trip], now: float) -> int:
@@ -149,7 +155,7 @@ class Pipeline:
         return len(self._reserved) + sum(not trip.replay for trip in self._ready)
 
     def park(self, silent: Iterable[Session]) -> None:
-        """Trips that wait for a silent client must not keep the others from their forward pass."""
+        """Discounts trips that wait for a silent client, lest they hold up forward passes."""
         self._parked = sum(
             bool(trip.output) and trip.gradient is None and self.is_fresh(trip)
             for session in silent
@@ -157,7 +163,7 @@ class Pipeline:
         )
 
     def expiring(self, now: float) -> list[Trip]:
-        """Trips that the open version should wait for, since the next would find them stale."""
+        """Lists the trips that the open version waits for, since the next would find them stale."""
         trips = []
         for trip in self.forwarded if self.bound else ():
             age = self.age(trip)
@@ -171,7 +177,7 @@ class Pipeline:
         return trips
 
     def insisting(self, now: float) -> int:
-        """Expiring trips on a second try, which a slow enough server would repeat for ever."""
+        """Counts expiring trips on a second try, which a slow server would repeat for ever."""
         redone = [trip for trip in self.expiring(now) if trip.redone]
         return sum(trip.in_pass or not self.on_current_weights for trip in redone)
 
@@ -183,7 +189,7 @@ class Pipeline:
         now: float,
         may_run: Callable[[Trip], bool] | None = None,
     ) -> Pass | None:
-        """Backward work first. Run ahead only with nothing else to do."""
+        """Starts a backward pass, or with none to do a forward one."""
         return self._start(
             self._backward(running, may_run) or self._run_ahead(most_forwarded, spare, running, now)
         )
@@ -195,9 +201,10 @@ class Pipeline:
         now: float,
         may_run: Callable[[Trip], bool] | None = None,
     ) -> Pass | None:
-        """With no lag, scheduled trips leave once there are `spare` bytes, so that we wait less.
+        """Starts a pass, on a server that keeps graphs.
 
-        With a lag they leave when a lane would idle, so that they lag less, even with no graph.
+        With no lag, scheduled trips leave once there are `spare` bytes, so that we wait less. With
+        a lag they leave when a lane would idle, so that they lag less, even with no graph.
         """
         due = [trip for trip in self.arrived if trip.scheduled or trip.replay]
         may_leave = due and (spare or self.max_lag) and self.can_use(self.weights_version)
@@ -238,7 +245,7 @@ class Pipeline:
         return list(takewhile(lambda trip: not self.is_fresh(trip), self.forwarded))
 
     def _share(self, available: int, free_lanes: int) -> int:
-        """Evenly: a last pass of one micro-batch would cost twice as much for it."""
+        """Divides trips evenly among passes: a last pass of one would cost twice as much for it."""
         most = min(self.costs.pass_size, self.ration or self.costs.pass_size)
         return ceil(available / max(free_lanes, ceil(available / most)))
 

@@ -41,11 +41,14 @@ class Scoring:
 
     @property
     def _is_shown(self) -> bool:
-        """Or else the scores are of a blend or a kept checkpoint, and only help to choose one."""
+        """Whether the scores are shown.
+
+        Those of a blend or a kept checkpoint only help to choose one.
+        """
         return self._order is not None and not self._order.kept
 
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
-        """`earlier` is the client block to score, if the order is for latecomers."""
+        """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
         able = [session for session in sessions if session.held_out]
         if order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
@@ -71,7 +74,10 @@ class Scoring:
             self._order = None
 
     def leave_out_stragglers(self, sessions: Collection[Session], now: float) -> list[Session]:
-        """The first save and the job's end wait for scores, but not for those of a poor link."""
+        """Drops from the round the offices that are very late, and returns them.
+
+        The first save and the job's end wait for scores, but not for those of a poor link.
+        """
         usual = median_low(each.turnaround for each in sessions) if self._under_way else 0
         since = now - max(LEAST_SECONDS_AWAITED, TURNAROUNDS_AWAITED * usual)
         late = [each for each, at in self._under_way.items() if each.owes_held_out and at < since]

@@ -147,7 +147,10 @@ class Session:
 
     @property
     def hold_seconds(self) -> float:
-        """From an Output. Every office waits during a hold, so it grows only if drops go on."""
+        """How long a version waits for a trip, from its Output.
+
+        Every office waits meanwhile, so that grows only if drops go on.
+        """
         least: float = LEAST_HOLD_SECONDS * 2 ** min(self.stale_rounds, 11)
         return max(least, min(2 * self.fresh_turnaround, 8 * least))
 
@@ -156,7 +159,7 @@ class Session:
         return LEAST_STALL_SECONDS + 3 * self.turnaround
 
     def short_patience(self, allowed: float) -> float:
-        """While all others may be waiting for it."""
+        """Returns how long it may be silent while all others may be waiting for it."""
         computing = self.load.compute_seconds or self.announced_seconds
         usual = self.stall_seconds + self.window * computing
         return min(allowed, max(SHORT_PATIENCE_SECONDS, allowed / 3, 2 * usual))
@@ -167,7 +170,7 @@ class Session:
         self.bases[base.merges] = self.bases.get(base.merges, 0) + 1
 
     def release(self, base: Base) -> None:
-        """A micro-batch has joined a merge, or will not."""
+        """Stops counting a micro-batch that has joined a merge, or will not."""
         self.bases[base.merges] -= 1
         if not self.bases[base.merges]:
             del self.bases[base.merges]
@@ -178,7 +181,7 @@ class Session:
         return earlier or self.used < self.granted_at_collect
 
     def expect(self, now: float) -> None:
-        """Call before asking it for something: its silence counts only from then."""
+        """Starts timing its silence. Call it before asking the office for something."""
         self.wake(self)
         if not self.owes:
             self.heard_at = now
@@ -190,12 +193,12 @@ class Session:
         return now - self.heard_at > self.stall_seconds and self.owes
 
     def left_to_grant(self, more: int) -> float:
-        """Where the plan's clock would stand if it followed this client's credit, and `more`."""
+        """Returns where the plan's clock would stand at this client's credit, and `more`."""
         clock, work = self.anchor
         return clock * (self.wanted + self.deferred - self.granted - more) / work if work else 0
 
     def place_in_line(self, more: int) -> float:
-        """The highest gets scarce credit first."""
+        """Returns its priority. The highest gets scarce credit first."""
         return self.boost * self.left_to_grant(more)
 
     def lead_over(self, left: float) -> float:

@@ -33,7 +33,7 @@ class Tallying:
         self._counted_at = float("-inf")
 
     def note_merge(self, sessions: Collection[Session]) -> None:
-        """Has the answer to this Close carry the ledgers that have changed since the last merge."""
+        """Makes the answer to this Close carry the ledgers that changed since the last merge."""
         told, self._told = (
             self._told,
             {x: (x.account, x.server_set, x.client_set) for x in sessions},
@@ -105,7 +105,10 @@ class Tallying:
         self.last, self._counted_at, self.closed = tally, now, None
 
     def _most_scheduled(self) -> int:
-        """Enough to last until more slots come. With more, all would wait if this server slowed."""
+        """Returns how many slots last until more come.
+
+        With more, all would wait if this server slowed.
+        """
         costs, pace = self.trips.costs, self.trips.desk.workload.pace
         in_passes = PASSES_SCHEDULED * costs.pass_size * self.trips.desk.workload.lanes
         reserved = self.trips.pipeline.most_reserved
