@@ -325,7 +325,7 @@ def test_few_sit_out_and_no_broken_link_remains(unreached, out):
 
 def test_a_server_that_waits_at_a_silent_door_is_not_said_to_be_fetching():
     lineup = Lineup()
-    lineup.expect_knocks(["a"], 0)
+    lineup.expect_probes(["a"], 0)
     assert not lineup.notices(f.SILENCE_SECONDS + 1)
     assert lineup.notices(9) == ["a is fetching a checkpoint."]
 
@@ -341,9 +341,9 @@ def test_a_regrouping_gives_no_healthy_servers_place_to_one_that_cannot_be_reach
     lineup = Lineup()
     for name in "ab":
         lineup.add(name, f.Join("model", name in former), 0)
-    lineup.expect_knocks(["a", "b"], 0)
-    lineup.knocked("a", f.Knocked(unreached), False, 0)
-    lineup.knocked("b", f.Knocked(("a",)), False, 0)
+    lineup.expect_probes(["a", "b"], 0)
+    lineup.probed("a", f.Probed(unreached), False, 0)
+    lineup.probed("b", f.Probed(("a",)), False, 0)
     assert lineup.able_to_meet(0) == ["b"]
 
 

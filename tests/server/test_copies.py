@@ -294,21 +294,21 @@ def test_downloads_share_one_copy_for_as_long_as_they_last(there):
     assert copy() is None
 
 
-def test_a_knock_finds_each_door_through_which_no_gradient_would_pass(monkeypatch):
+def test_a_probe_finds_each_link_through_which_no_gradient_would_pass(monkeypatch):
     async def lose_large_packets(channel):
         channel.limit = 9000
-        await peers.answer_knock(channel)
+        await peers.answer_probe(channel)
 
-    async def knock(closed):
+    async def probe(closed):
         addresses = {"closed": f"{HOST}:{closed.getsockname()[1]}"}
-        for name, answer in ("open", peers.answer_knock), ("small MTU", lose_large_packets):
+        for name, answer in ("open", peers.answer_probe), ("small MTU", lose_large_packets):
             listener = await listen(HOST, 0, credentials_of(name), answer, lambda _: 60)
             addresses[name] = f"{HOST}:{listener.port}"
         addresses["forwarded to another"] = addresses["open"]
-        return await peers.unreachable(addresses, credentials_of("knocker"))
+        return await peers.unreachable(addresses, credentials_of("prober"))
 
-    for deadline in "KNOCK_SECONDS", "SILENCE_SECONDS":
+    for deadline in "PROBE_SECONDS", "SILENCE_SECONDS":
         monkeypatch.setattr(peers, deadline, 60)
     with socket.socket() as closed:
         closed.bind((HOST, 0))
-        assert asyncio.run(knock(closed)) == ("closed", "small MTU", "forwarded to another")
+        assert asyncio.run(probe(closed)) == ("closed", "small MTU", "forwarded to another")

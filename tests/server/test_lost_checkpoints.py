@@ -40,7 +40,7 @@ BACKUP, BACK_UP = Path("backup"), "backup cluster --out backup"
 def no_deadline_passes(monkeypatch):
     for deadline in "CENSUS_SECONDS", "LOSS_GAP_SECONDS":
         monkeypatch.setattr(committer, deadline, 600)
-    monkeypatch.setattr(peers, "KNOCK_SECONDS", 600)
+    monkeypatch.setattr(peers, "PROBE_SECONDS", 600)
 
 
 async def with_best(tier, best, preferred=5, **fields):

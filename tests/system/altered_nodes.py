@@ -204,7 +204,7 @@ def with_wiretap(words):
 
 
 def with_followers_cut_apart(words):
-    """No knock of one follower reaches another until the job has made two commits."""
+    """No probe of one follower reaches another until the job has made two commits."""
     nodes, real_unreachable = folder_of(words).parent, peers.unreachable
 
     async def unreachable(addresses, credentials):

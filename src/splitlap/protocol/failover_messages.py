@@ -54,7 +54,7 @@ class Join(Message, frozen=True):
     model: str
     was_member: bool  # of an earlier generation, so the other servers are probably up too
     too_slow: bool = False
-    could_not_meet: str = ""  # why not: a knock may pass where TLS does not
+    could_not_meet: str = ""  # why not: a probe may pass where TLS does not
     process: float = 0  # tells a restart from a new connection
     health: dict[str, Health] = msgspec.field(default_factory=dict)
 
@@ -79,7 +79,7 @@ class Veto(Message, frozen=True):
     """In place of an offer: nothing that the last generation has not saved may be kept."""
 
 
-class Knocked(Message, frozen=True):
+class Probed(Message, frozen=True):
     unreached: tuple[str, ...]
     fetch_seconds: float = 0  # of its last download since it was a member
     padding: bytes = b""  # a link that loses only large packets must not pass for a good one
@@ -96,7 +96,7 @@ class Stored(Message, frozen=True):
     is_salvage: bool = False  # if that is given up, the next checkpoint has its number
 
 
-ToFailover = Heartbeat | Knocked | Leaving | Stored  # the leader's other rules never see these
+ToFailover = Heartbeat | Probed | Leaving | Stored  # the leader's other rules never see these
 
 
 # From the leader.
@@ -182,8 +182,8 @@ class Tell(Effect):
 
 
 @dataclass(slots=True)
-class AskToKnock(Effect):
-    """It tries their doors, and gets the newest checkpoint. The answer is a `Knocked`."""
+class AskToProbe(Effect):
+    """That server dials the others, and gets the newest checkpoint. The answer is a `Probed`."""
 
     server: str
     others: tuple[str, ...]

@@ -1,7 +1,7 @@
 """Who leads, who is a member, and when to regroup: one server's rules, across generations.
 
     resting -> campaigning -> following ----------------------------------------------> resting
-                           -> gathering -> preparing -> knocking -> salvaging -> leading -> resting
+                           -> gathering -> preparing -> probing -> salvaging -> leading -> resting
 
 - Whoever holds the registry's lease leads, and the others dial it. The lease only keeps servers
   from competing: the compare-and-swap on the commit record is what fences an old leader. So the
@@ -74,11 +74,11 @@ Phase = Literal[
     "following",
     "gathering",
     "preparing",
-    "knocking",
+    "probing",
     "salvaging",
     "leading",
 ]
-WITH_LEASE = ("gathering", "preparing", "knocking", "salvaging", "leading")
+WITH_LEASE = ("gathering", "preparing", "probing", "salvaging", "leading")
 
 
 class Failover(Core):
@@ -106,7 +106,7 @@ class Failover(Core):
         self._gone: list[str] = []  # the last leader, and members that fell silent: not waited for
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
-        self._knocking = self._draining = False
+        self._probing = self._draining = False
         self._has_failed = False  # its last generation
         self._offers: dict[str, f.Offer | f.Veto | None] = {}
         self._able: list[str] = []  # the members, or those who are to be
@@ -174,7 +174,7 @@ class Failover(Core):
             elif now < self._yields_from:  # those that have not tried come first
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
-        self._is_member = self._knocking = self._draining = False
+        self._is_member = self._probing = self._draining = False
         self._offers, self._able = {}, []
         self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
@@ -249,9 +249,9 @@ class Failover(Core):
         if isinstance(message, f.Heartbeat):
             _mark(self.outage.in_touch, server, message.has_registry)
             _mark(self.lineup.without_registry, server, message.is_cut_off)
-        elif isinstance(message, f.Knocked):
-            self.lineup.knocked(server, message, self.phase == "leading", now)
-            if self.phase == "knocking":
+        elif isinstance(message, f.Probed):
+            self.lineup.probed(server, message, self.phase == "leading", now)
+            if self.phase == "probing":
                 self._offers[server] = message.offer
         elif isinstance(message, f.Leaving):
             self._departure_at = now
@@ -274,8 +274,8 @@ class Failover(Core):
 
     def prepared(self, offer: f.Offer | f.Veto | None = None) -> None:
         if self.phase == "preparing":
-            self.phase, self._offers = "knocking", {self.name: offer}
-            self._knock()
+            self.phase, self._offers = "probing", {self.name: offer}
+            self._probe()
 
     def leads(self, leader: Leader, now: float) -> None:
         if self.phase == "leading":
@@ -320,8 +320,8 @@ class Failover(Core):
             self._keep_lease()
         if self.phase == "gathering":
             self._gather()
-        if self._knocking and (others := self.lineup.able_to_meet(now, self._members)) is not None:
-            self._knocking = False
+        if self._probing and (others := self.lineup.able_to_meet(now, self._members)) is not None:
+            self._probing = False
             self._line_up([self.name, *others])
         if self.phase == "salvaging":
             self._salvage()
@@ -443,15 +443,15 @@ class Failover(Core):
             self.phase, self._preparing_since = "preparing", self.now
             self.emit(f.Prepare())
 
-    def _knock(self) -> None:
+    def _probe(self) -> None:
         servers = self.lineup.eligible(self.view.servers, self.now)
-        self.lineup.expect_knocks(servers, self.now)
-        self._knocking = True
+        self.lineup.expect_probes(servers, self.now)
+        self._probing = True
         for server in servers:
-            self.emit(f.AskToKnock(server, tuple(x for x in servers if x != server)))
+            self.emit(f.AskToProbe(server, tuple(x for x in servers if x != server)))
 
     def _line_up(self, able: list[str]) -> None:
-        if self.phase == "knocking":
+        if self.phase == "probing":
             self._able, offer, self._offers = able, choose(self._offers.values()), {}
             if offer is None:
                 self._open()
@@ -512,8 +512,8 @@ class Failover(Core):
             self._parting_since = min(self._parting_since, now)
             self._regroup(leader)
         newcomers = set(lineup.eligible(view.servers, now)) - set(self._members)
-        if self._is_worth_regrouping(len(newcomers)) and not (self._knocking or self._draining):
-            self._knock()
+        if self._is_worth_regrouping(len(newcomers)) and not (self._probing or self._draining):
+            self._probe()
         if lineup.linked or leader.directory.owners or view.alive == 1:
             self._accompanied_at = now
         stuck = now - self.replication.stuck_since > STUCK_DRAIN_SECONDS

@@ -1,8 +1,8 @@
 """Which of the servers that have dialled the leader take part, and why the others sit out.
 
-- Two followers may each reach the leader and not each other. So they probe each other (a knock),
+- Two followers may each reach the leader and not each other. So they probe each other,
   and as few as possible sit out until no broken link is left.
-- A server answers a knock only when it has the newest checkpoint. So a newcomer fetches that while
+- A server answers a probe only when it has the newest checkpoint. So a newcomer fetches that while
   the others train, and they regroup for it only if that was quick: they will wait for one more
   download, and its link will carry as much at every save. Even then they do not wait for long.
 - A slow server sits out until it says that it is quick again.
@@ -15,13 +15,13 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from math import inf
 
-from splitlap.protocol.failover_messages import SILENCE_SECONDS, Join, Knocked
+from splitlap.protocol.failover_messages import SILENCE_SECONDS, Join, Probed
 from splitlap.protocol.probation import MOST_DOUBLINGS, SILENT, Probation
 
 UNMET_TERM_SECONDS = 30.0
 QUICK_FETCH_SECONDS, QUICK_FETCH_SAVES = 5.0, 3  # whichever is longer
 FETCH_TERM_SECONDS = 30.0
-LONGEST_KNOCK_SECONDS = SILENCE_SECONDS + 2
+LONGEST_PROBE_SECONDS = SILENCE_SECONDS + 2
 FETCHING = "it is still fetching a checkpoint"
 LEAVING = "it is leaving"
 NO_REGISTRY = "it cannot reach the registry"
@@ -39,8 +39,8 @@ class Lineup:
         self._terms: dict[str, tuple[float, str]] = {}  # until when, and why
         self._former: set[str] = set()  # members of an earlier generation
         self._times: Counter[str] = Counter()
-        self._knocks: dict[str, Collection[str] | None] = {}  # whom each could not reach
-        self._knocked_at = self._most_awaited_at = 0.0
+        self._probes: dict[str, Collection[str] | None] = {}  # whom each could not reach
+        self._probed_at = self._most_awaited_at = 0.0
         self._cut_off: dict[str, list[str]] = {}
 
     def add(self, server: str, join: Join, now: float) -> None:
@@ -58,7 +58,7 @@ class Lineup:
         self.linked.discard(server)
         self.leaving.discard(server)
         self.without_registry.discard(server)
-        self._knocks.pop(server, None)
+        self._probes.pop(server, None)
         self._cut_off.pop(server, None)
 
     def excluded(self, now: float) -> dict[str, str]:
@@ -80,27 +80,27 @@ class Lineup:
     def notices(self, now: float) -> list[str]:
         cut = {name: f"it is cut off from {', '.join(x)}" for name, x in self._cut_off.items()}
         reasons = sorted((self.excluded(now) | cut).items())
-        late = self._awaited if now - self._knocked_at > LONGEST_KNOCK_SECONDS else []
+        late = self._awaited if now - self._probed_at > LONGEST_PROBE_SECONDS else []
         named = self.linked | self.probation.out(now).keys()  # between two crashes too
         return [f"{name} sits out: {why}." for name, why in reasons if name in named] + [
             f"{name} is fetching a checkpoint." for name in late
         ]
 
-    # One round of knocks.
+    # One round of probes.
 
-    def expect_knocks(self, servers: list[str], now: float) -> None:
-        self._knocks = dict.fromkeys(servers)
-        self._knocked_at = self._most_awaited_at = now
+    def expect_probes(self, servers: list[str], now: float) -> None:
+        self._probes = dict.fromkeys(servers)
+        self._probed_at = self._most_awaited_at = now
 
-    def knocked(self, server: str, answer: Knocked, training: bool, now: float) -> None:
+    def probed(self, server: str, answer: Probed, training: bool, now: float) -> None:
         if self._is_fetching(server):
             del self._terms[server]
         if training and answer.fetch_seconds > self._quick_seconds:
             why = f"it took {answer.fetch_seconds:.0f} s to fetch a checkpoint. Check its link"
             self._terms[server] = (now + FETCH_TERM_SECONDS, why)
-            self._knocks.pop(server, None)
-        elif server in self._knocks:
-            self._knocks[server] = answer.unreached
+            self._probes.pop(server, None)
+        elif server in self._probes:
+            self._probes[server] = answer.unreached
 
     def able_to_meet(self, now: float, members: Collection[str] = ()) -> list[str] | None:
         """Returns the followers that all reach each other.
@@ -108,16 +108,16 @@ class Lineup:
         It is None until all who were asked have answered, are gone, or are far behind most.
         """
         if awaited := self._awaited:
-            if 2 * len(awaited) > len(self._knocks) + 1:  # as when all have restarted
+            if 2 * len(awaited) > len(self._probes) + 1:  # as when all have restarted
                 self._most_awaited_at = now
-            usual = max(self._quick_seconds, self._most_awaited_at - self._knocked_at)
-            if now - self._knocked_at < 2 * usual:
+            usual = max(self._quick_seconds, self._most_awaited_at - self._probed_at)
+            if now - self._probed_at < 2 * usual:
                 return None
         for server in awaited:
-            del self._knocks[server]
+            del self._probes[server]
             self._terms[server] = (inf, FETCHING)
-        asked = self._knocks.keys()
-        unreached = {name: asked & (x or ()) for name, x in self._knocks.items()}
+        asked = self._probes.keys()
+        unreached = {name: asked & (x or ()) for name, x in self._probes.items()}
         self._cut_off = left_out(unreached, members, self._former)
         return [server for server in asked if server not in self._cut_off]
 
@@ -132,7 +132,7 @@ class Lineup:
 
     @property
     def _awaited(self) -> list[str]:
-        return [server for server, unreached in self._knocks.items() if unreached is None]
+        return [server for server, unreached in self._probes.items() if unreached is None]
 
     @property
     def _quick_seconds(self) -> float:
@@ -155,7 +155,7 @@ def left_out(
 ) -> dict[str, list[str]]:
     """Picks servers without which no link is broken, each with those that it is cut from.
 
-    On a tie a member stays, then one whose door others reach, then one that has taken part before.
+    On a tie a member stays, then one that others reach, then one that has taken part before.
     """
     closed = Counter(name for names in unreached.values() for name in names)
     broken = {frozenset((one, other)) for one in unreached for other in unreached[one]}

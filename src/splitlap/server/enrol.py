@@ -1,4 +1,4 @@
-"""A server's door: its own credentials, who is let in, and certificates for offices."""
+"""A server's access control: its own credentials, who is let in, and certificates for offices."""
 
 import asyncio
 import contextlib
@@ -154,8 +154,8 @@ async def serve(
         if channel.path == SERVERS_PATH:
             roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
             channel.send(Servers(list(roster.servers.values()), roster.revocations, release))
-        elif channel.path == peers.KNOCK_PATH and channel.peer.role == "server":
-            await peers.answer_knock(channel)
+        elif channel.path == peers.PROBE_PATH and channel.peer.role == "server":
+            await peers.answer_probe(channel)
         elif channel.path == peers.KNOWN_PATH and channel.peer.role in ("server", "operator"):
             await _tell_known(channel, server)
         elif channel.peer.role == "invite" or channel.path == ENROL_PATH:

@@ -31,9 +31,9 @@ from splitlap.wire.sockets import split_address
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 CENSUS_SECONDS = 5.0
 READING_SECONDS = 120.0  # for a server to check a whole copy
-KNOCK_PATH, KNOWN_PATH, NEWS_PATH = "/knock", "/known", "/news"
+PROBE_PATH, KNOWN_PATH, NEWS_PATH = "/knock", "/known", "/news"
 PADDING = bytes(2**15)  # fills packets of any size, which a link with a wrong MTU loses
-KNOCK_SECONDS = 1.5  # time for TCP to send a lost SYN once more
+PROBE_SECONDS = 1.5  # time for TCP to send a lost SYN once more
 
 
 class Begin(Message, frozen=True):
@@ -55,8 +55,8 @@ class Sealed(Message, frozen=True):
     files: dict[str, bytes]
 
 
-class Knock(Message, frozen=True):
-    """Try the door of each of these servers, and get this checkpoint."""
+class ProbePeers(Message, frozen=True):
+    """Dial each of these servers, and get this checkpoint."""
 
     servers: tuple[str, ...]
     newest: Reference | None
@@ -144,9 +144,9 @@ class TellStatus(Message, frozen=True):
 
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    ToLeaderMessage | ToShardMessage | Join | Knock | f.ToFailover | f.TooSlow | f.LeaderHeartbeat
+    ToLeaderMessage | ToShardMessage | Join | f.ToFailover | f.TooSlow | f.LeaderHeartbeat
     | Begin | Sealed | Stranded | Store | Over | Get | Piece | Answer | AskStatus | TellStatus
-    | AskCopies | TellCopies | AskKnown | TellKnown | Leave
+    | AskCopies | TellCopies | AskKnown | TellKnown | Leave | ProbePeers
 )  # fmt: skip
 
 
@@ -302,11 +302,11 @@ async def all_lack(
 
 async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dict[str, str]:
     """Asks each server what keeps it from the registry, and leaves out the slow to answer."""
-    answers = (await _ask_each(servers, credentials, AskStatus(), KNOCK_SECONDS)).items()
+    answers = (await _ask_each(servers, credentials, AskStatus(), PROBE_SECONDS)).items()
     return {server: told.obstacle for server, told in answers if isinstance(told, TellStatus)}
 
 
-async def answer_knock(channel: Channel) -> None:
+async def answer_probe(channel: Channel) -> None:
     channel.send(await channel.receive(DECODER))
 
 
@@ -315,11 +315,11 @@ async def unreachable(addresses: Mapping[str, str], credentials: Credentials) ->
 
     async def answers(name: str, address: str) -> bool:
         with suppress(OSError, ChannelClosed):
-            async with asyncio.timeout(KNOCK_SECONDS):  # the kernel answers this, however busy
+            async with asyncio.timeout(PROBE_SECONDS):  # the kernel answers this, however busy
                 (await asyncio.open_connection(*split_address(address)))[1].close()
             async with asyncio.timeout(SILENCE_SECONDS):
-                with closing(await reach(address, name, credentials, KNOCK_PATH)) as channel:
-                    channel.send(Knock((), None))
+                with closing(await reach(address, name, credentials, PROBE_PATH)) as channel:
+                    channel.send(ProbePeers((), None))
                     await channel.receive(DECODER)
                     return True
         return False

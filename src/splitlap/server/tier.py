@@ -200,10 +200,10 @@ class Tier:
                 self._prepared, self._salvage, self._stranded = None, None, {}
             case f.Tell(server, message):
                 self._send(server, message)
-            case f.AskToKnock(server, others):
+            case f.AskToProbe(server, others):
                 commit = self.watch.own_commit
                 failed = commit if commit.running and self._prepared else None
-                self._send(server, peers.Knock(others, commit.start, failed=failed))
+                self._send(server, peers.ProbePeers(others, commit.start, failed=failed))
             case f.AskToStore(server) if self._salvage:
                 self._send(server, peers.Store(self._salvage.reference, self._stranded, True))
             case f.AskToStore(server) if self._committer:
@@ -331,8 +331,8 @@ class Tier:
                 self._rules.invited()
                 self._lease = self._lease_of(message)
                 self._spawn(self._serve_under(leader, message))
-            case peers.Knock():
-                self._spawn(self._knock(leader, message))
+            case peers.ProbePeers():
+                self._spawn(self._probe(leader, message))
             case f.LeaderHeartbeat():
                 self._rules.leader_heartbeat(message, time.monotonic())
             case f.TooSlow(usual_seconds):
@@ -354,8 +354,8 @@ class Tier:
             case _:
                 self._early.append((leader, message))
 
-    async def _knock(self, leader: str, knock: peers.Knock) -> None:
-        servers, newest, offer = knock.servers, knock.newest, None
+    async def _probe(self, leader: str, probe: peers.ProbePeers) -> None:
+        servers, newest, offer = probe.servers, probe.newest, None
         if newest and not (self.member or self.copies.remembers(newest)):
             await self._fetch([leader, *servers], newest)
         if not self.watch.roster.servers.keys() >= set(servers):
@@ -363,10 +363,10 @@ class Tier:
         addresses = {name: at for name, at in self.watch.roster.servers.items() if name in servers}
         seconds = 0 if self.member else self.copies.download_seconds
         unreached = await peers.unreachable(addresses, self.watch.server.credentials)
-        if knock.failed and self._survives(knock.failed):
+        if probe.failed and self._survives(probe.failed):
             base = await self._load(self.watch.job, newest, partial(self._fetch, [leader]))
-            offer = await self._offer(knock.failed, base)
-        self._to_leader(leader, f.Knocked(unreached, seconds, peers.PADDING, offer))
+            offer = await self._offer(probe.failed, base)
+        self._to_leader(leader, f.Probed(unreached, seconds, peers.PADDING, offer))
 
     def _survives(self, commit: Commit) -> bool:
         """Tells whether it has a merge of that record's failed generation, and frees any other."""
@@ -453,7 +453,7 @@ class Tier:
         self._rules.prepared(await self._offer(commit, base) if self._survives(commit) else None)
         del base
         self._poller.soon()
-        while self._rules.phase == "knocking":
+        while self._rules.phase == "probing":
             if notice := self._rules.notice:
                 self.notices.publish(waiting_status(job, commit, notice))
             await asyncio.sleep(1)

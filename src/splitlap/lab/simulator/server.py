@@ -23,7 +23,7 @@ from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.anchors import Kept
 
 DIAL_SECONDS = 2.0
-KNOCK_SECONDS = 1.5
+PROBE_SECONDS = 1.5
 SOURCE_PATIENCE_SECONDS = 5.0
 REBUILT_BYTES_A_SECOND = 5e8
 
@@ -35,7 +35,7 @@ class Store:
 
 
 @dataclass
-class Knock:
+class ProbePeers:
     servers: tuple[str, ...]
     newest: Reference | None
     failed: Commit | None
@@ -155,9 +155,9 @@ class Server:
                 soon(self._open, members, self.commit)
             case f.Tell(server, message):
                 self.send(server, message)
-            case f.AskToKnock(server, others):
+            case f.AskToProbe(server, others):
                 failed = None if self._leads else self.commit
-                self.send(server, Knock(others, self.commit.checkpoint, failed))
+                self.send(server, ProbePeers(others, self.commit.checkpoint, failed))
             case f.AskToStore(server) if self._salvage:
                 self.send(server, Store(_named(self._salvage), True))
             case f.AskToStore(server) if self._leads:
@@ -276,10 +276,10 @@ class Server:
                 self.rules.invited()
                 self.lobby.invited_to = message.number
                 self._find(message.start, partial(self._arrive, message))
-            case Knock(_, newest) if newest and newest not in self.machine.memory:
-                self._find(newest, partial(self._knock, leader, message))
-            case Knock():
-                self._knock(leader, message, True)
+            case ProbePeers(_, newest) if newest and newest not in self.machine.memory:
+                self._find(newest, partial(self._probe, leader, message))
+            case ProbePeers():
+                self._probe(leader, message, True)
             case f.LeaderHeartbeat():
                 self.rules.leader_heartbeat(message, self.clock.now)
             case f.TooSlow(usual_seconds):
@@ -293,13 +293,13 @@ class Server:
             case _:
                 self._early.append((leader, message))
 
-    def _knock(self, leader: str, knock: Knock, found: bool) -> None:
+    def _probe(self, leader: str, probe: ProbePeers, found: bool) -> None:
         if not found:
             self.tell_rules(self.rules.end, "no good copy arrived")
             return
-        unreached = tuple(each for each in knock.servers if not self._reaches(each))
-        seconds = KNOCK_SECONDS if unreached else self.network.delay()
-        answer = f.Knocked(unreached, self._fetch_seconds, offer=self._offer(knock.failed))
+        unreached = tuple(each for each in probe.servers if not self._reaches(each))
+        seconds = PROBE_SECONDS if unreached else self.network.delay()
+        answer = f.Probed(unreached, self._fetch_seconds, offer=self._offer(probe.failed))
         self.term.after(seconds, self._to_leader, leader, answer)
 
     def _offer(self, commit: Commit | None) -> f.Offer | None:
