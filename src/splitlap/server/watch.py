@@ -298,9 +298,15 @@ class Watch:
         await asyncio.wrap_future(self._looks.submit(unless_done_since))
 
     async def confirmed_commit(self) -> Commit:
-        """Reads the commit now. Raises `RegistryUnavailable`, also if another job is current."""
+        """Reads the commit now, and makes `job` at least as new as its orders.
+
+        Raises `RegistryUnavailable`, also if another job is current.
+        """
         try:
-            return (await asyncio.to_thread(self._witness.read_commit))[0]
+            commit, _ = await asyncio.to_thread(self._witness.read_commit)
+            if commit.orders != self._orders:
+                await self.look()
+            return commit
         except JobChanged as error:
             raise RegistryUnavailable("the cluster has moved to another job") from error
 
@@ -451,7 +457,7 @@ class Watch:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
             self.offices = included(self.job, self.roster.clients)
-            self._settings_serial, self.dismissed = commit.orders.settings, commit.orders.dismissed
+            self._orders, self.dismissed = commit.orders, commit.orders.dismissed
             self.declines = read_declines(self.registry, self.job)
             self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), self.declines)
             self.server.sightings.offices = len(self.roster.clients)
@@ -469,7 +475,7 @@ class Watch:
         """Publishes the newest commit, which need not be the one that the caller has."""
         with self._showing:
             self.commit = self._witness.newest
-            if self.commit.orders.settings <= self._settings_serial:  # or it misdates these ones
+            if self.commit.orders.settings <= self._orders.settings:  # or it misdates these ones
                 self._witness.keep(self.commit, self.job, self.roster)
 
 
