@@ -35,6 +35,7 @@ from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.waits import Waits
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
@@ -129,6 +130,7 @@ class Member:
             SharedBlock, begin.job, start, replica._collective, sizes.shape[2]
         )
         self._measured_at = (time.monotonic(), lanes.busy_seconds)
+        self._waits: Waits = {}
 
     def link_to_others(self, credentials: Credentials, job: str) -> None:
         self.loans = LoanLinks(self.shard, self.poller, credentials, job, self._answered)
@@ -238,7 +240,16 @@ class Member:
         self.shard.budget.excess = self._room.excess
         report = self.shard.report(measured)
         self.to_leader(report)
+        self._waits = report.waits
         return report.load
+
+    def timings(self) -> dict[str, float]:
+        """Returns the `load` event's fields on what the lanes and the steps spend their time."""
+        fields = {f"waits_{x.split()[0]}": round(share, 3) for x, share in self._waits.items()}
+        fields |= self.replica.stopwatch.fields("step")
+        if self._shared.done() and not (self._shared.cancelled() or self._shared.exception()):
+            fields |= self._shared.result().replica.stopwatch.fields("merge")
+        return fields | {"max_lag": self.shard.pipeline.max_lag}
 
     def release_offices(self) -> list[Channel]:
         """Their connections then outlive the generation."""

@@ -583,6 +583,8 @@ class Node:
             peak_held_bytes=self._load.peak_held_bytes,
             busy_share=round(self._load.busy_share, 3),
             seconds_per_micro_batch=round(self._load.seconds_per_micro_batch, 6),
+            cpu_seconds=round(time.process_time(), 1),
+            **(self.tier.member.timings() if self.tier.member else {}),
         )
 
     def _memory(self) -> int:

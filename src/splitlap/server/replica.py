@@ -26,6 +26,7 @@ from splitlap.recipe import share_for_padding, share_of_rate
 from splitlap.server import checksums
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
+from splitlap.server.stopwatch import Stopwatch
 from splitlap.storage.contents import read_sealed, to_file
 from splitlap.storage.room import Room
 
@@ -94,6 +95,7 @@ class Replica:
         shared_width: int | None = None,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
+        self.stopwatch = Stopwatch()
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._dtype = exchanged_dtype(job, layout, collective.size)
@@ -156,7 +158,8 @@ class Replica:
         sent, terms = self._gradient.to(self._dtype), []
         if sent is not self._gradient:  # so that rounding needs no wider tolerance
             terms.append(Term(checksums.change(checksum(self._gradient), checksum(sent))))
-        total = self._reduce(sent)
+        with self.stopwatch.timing("reduce"):
+            total = self._reduce(sent)
         if self._waiting:
             terms.append(Term(self.summed.checksum))
             total, self._waiting = self._waiting.joined_by(total, batch), None
@@ -181,12 +184,16 @@ class Replica:
             own_share = min(own_share, share_of_rate(tokens * batch / count, self._fullest))
         share *= own_share
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
-        squares = self._gather(square, [1] * len(self._sizes))
+        with self.stopwatch.timing("reduce"):
+            squares = self._gather(square, [1] * len(self._sizes))
         norm = math.sqrt(math.fsum(squares.tolist()))
         own = self.weights.split(self._sizes)[self._collective.rank]
-        change = self._optimizer.change(gradient, replace(step, rate=step.rate * share), norm, own)
+        step = replace(step, rate=step.rate * share)
+        with self.stopwatch.timing("optimizer"):
+            change = self._optimizer.change(gradient, step, norm, own)
         change = hardshrink(change, SMALLEST_CHANGE).to(self._dtype)
-        self.weights = self.weights + self._gather(change, self._sizes)
+        with self.stopwatch.timing("gather"):
+            self.weights = self.weights + self._gather(change, self._sizes)
         return self.weights
 
     def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
@@ -222,7 +229,9 @@ class Replica:
             own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's
             sizes = self._gather(torch.tensor([len(own)]), [1] * len(self._sizes)).tolist()
             into = torch.frombuffer(room.allocate(sum(sizes)), dtype=own.dtype) if room else None
-            for part in self._collective.exchange([own] * len(sizes), sizes, into).split(sizes):
+            with self.stopwatch.timing("state"):
+                parts = self._collective.exchange([own] * len(sizes), sizes, into).split(sizes)
+            for part in parts:
                 state |= read_sealed(cast(bytes, part.cpu().numpy().data))
         return state
 

@@ -94,6 +94,7 @@ class SharedBlock:
         if all(torch.equal(old[name], new[name]) for name in filter(is_a, old)):
             learnt = self._only_b  # which halves the news
             weights = torch.cat([new[name].flatten() for name in learnt.layout.names])
-        news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
-        self.held = learnt.put(self.held, held)
-        return codec.encode_block(self.held), news
+        with self.replica.stopwatch.timing("coding"):
+            news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
+            self.held = learnt.put(self.held, held)
+            return codec.encode_block(self.held), news

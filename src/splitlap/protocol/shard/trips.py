@@ -143,6 +143,7 @@ class Trips:
                 lag=lag,
                 tokens=trip.tokens,
                 **({"lender": task.lender} if task.lender else {}),
+                **({"kept_graph": True} if trip.graph is not None else {}),
             )
             self.results += 1
             self.result_tokens += trip.tokens
