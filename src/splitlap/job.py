@@ -143,6 +143,9 @@ class Model(Section, frozen=True, dict=True):
 class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
+    # 3 took exact fees from 89% to 100% right. It is off because it costs the prose a little, and
+    # multiplies the passes that offices must allow. Turn it on for a few hundred exact answers
+    # among much prose: journal/exact-answers.md.
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
@@ -281,7 +284,6 @@ class Local(Section, frozen=True):
     tier_rtt_ms: NonNegative = 1
     tier_loss_percent: Percent = 0.01
     registry: Literal["sqlite", "etcd"] = "sqlite"
-    # Unset, it is not encoded. An office of release 0.2.0 rejects settings with an unknown key.
     sites: Annotated[int, Meta(ge=1, le=64)] | msgspec.UnsetType = msgspec.UNSET
     test_data: str | msgspec.UnsetType = msgspec.UNSET
 
