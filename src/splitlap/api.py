@@ -20,7 +20,7 @@ from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
 from splitlap.learning.contention import watch_default_threads
 from splitlap.operator.control import export_checkpoint
-from splitlap.operator.folders import Choice
+from splitlap.protocol.lifecycle.choice import Choice
 
 __all__ = [
     "Comparison",

@@ -10,7 +10,7 @@ from splitlap.job import Job, Model
 from splitlap.operator import recovery
 from splitlap.operator.cluster import init_cluster
 from splitlap.operator.control import last_commit
-from splitlap.operator.folders import pick
+from splitlap.protocol.lifecycle.choice import pick
 from splitlap.protocol.status import Status
 from splitlap.storage.checkpoints import seal
 from splitlap.storage.commit import Commit, Kept, Verdict, swap_commit

@@ -22,12 +22,13 @@ from splitlap.learning.model_files import base_folder, fingerprint, has_digest, 
 from splitlap.learning.start import with_start
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
-from splitlap.operator.folders import Choice, Folders, is_server_folder, listed, pick, read_head
+from splitlap.operator.folders import Folders, is_server_folder, read_head
 from splitlap.operator.lineage import taught_to
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.choice import Choice, pick
 from splitlap.protocol.lifecycle.commands import (
     JOB_CHANGED,
     Approve,
@@ -38,6 +39,7 @@ from splitlap.protocol.lifecycle.commands import (
     Stop,
     ended,
 )
+from splitlap.protocol.lifecycle.state import listed
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.recipe import trip_tokens
@@ -375,7 +377,7 @@ def load_record(folder: Path, number: int, job: int | None = None) -> Record:
 
 def _good_copy(folder: Path, number: Choice, job: int | None) -> dict[str, bytes]:
     commit = last_commit(folder, job)
-    kept, wanted = commit.checkpoints, pick(commit, number, folder)
+    kept, wanted = commit.checkpoints, pick(commit, number, str(folder))
     if files := fetch_copy(folder, wanted):
         return files
     others = listed(each.reference.number for each in kept if each.reference != wanted)

@@ -1,25 +1,20 @@
-"""Reads servers' folders and backups, and picks the checkpoint that a user means."""
+"""Reads servers' folders and backups, for a recovery or an export."""
 
 import logging
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from numbers import Integral
 from pathlib import Path
-from typing import Literal
 
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.protocol.lifecycle.sources import Source, Sources
-from splitlap.protocol.lifecycle.state import listed as listed
 from splitlap.storage.checkpoints import BadCopy, CheckpointStore, Reference
-from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit, Kept
+from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import job_folder, job_folders
 from splitlap.storage.migration import from_fields
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, read_copy
-
-Choice = int | Literal["best", "last"] | None  # of a checkpoint; None: the job's model
 
 _log = logging.getLogger(__name__)
 
@@ -81,43 +76,3 @@ def _unless_damaged(path: Path) -> Iterator[None]:
         yield
     except ValueError as error:
         _log.warning("%s is damaged (%s), and is left out.", path, error)
-
-
-def pick(commit: Commit, choice: Choice, where: Path | str) -> Reference:
-    number = int(choice) if isinstance(choice, Integral) else None
-    if number is None and choice not in (None, "best", "last"):
-        raise UserError(f'{choice!r} names no checkpoint. Give an integer, "best" or "last".')
-    if choice is None:
-        number = commit.preferred.number if commit.preferred else 0
-    elif choice == "best":
-        number = commit.best
-        if commit.checkpoints and number is None:
-            kept = listed(each.reference.number for each in commit.checkpoints)
-            raise UserError(
-                f"the job in {where} has not recorded its best checkpoint since an upgrade or a "
-                f"recovery. Choose one by the losses in `status --json`. Kept: {kept}."
-            )
-    if commit.checkpoints and choice in (None, "best") and not number:
-        raise UserError(
-            f"no checkpoint of the job in {where} is known to score better than the base model. "
-            "`--checkpoint last` gives the newest all the same."
-        )
-    if choice in (None, "best") and commit.is_doubted:
-        raise UserError(
-            f"the model of the job in {where} is in doubt, as `status` explains. "
-            f"Export it with --checkpoint {number}, `evaluate` it, and `approve` it if it is good."
-        )
-    lost = {each.number: each for each in commit.lost}  # a backup may have a good copy
-    if number and number in lost.keys() - {each.reference.number for each in commit.checkpoints}:
-        return lost[number]
-    return choose(commit.checkpoints, number, where).reference
-
-
-def choose(kept: Iterable[Kept], number: int | None, where: Path | str) -> Kept:
-    by_number = {each.reference.number: each for each in kept}
-    if not by_number:
-        raise UserError(f"the job in {where} has saved nothing yet. Wait for its first checkpoint.")
-    number = max(by_number) if number is None else number
-    if number not in by_number:
-        raise UserError(f"checkpoint {number} is not kept. Kept: {listed(by_number)}.")
-    return by_number[number]

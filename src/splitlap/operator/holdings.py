@@ -10,10 +10,9 @@ from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
-from splitlap.operator.folders import listed
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.lifecycle import state
-from splitlap.protocol.lifecycle.state import still_awaiting
+from splitlap.protocol.lifecycle.state import listed, still_awaiting
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
 from splitlap.server import peers

@@ -15,9 +15,10 @@ from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.control import fetch_copy, open_cluster, require_current
-from splitlap.operator.folders import Folders, choose
+from splitlap.operator.folders import Folders
 from splitlap.operator.serials import next_serial
 from splitlap.protocol.lifecycle import backups
+from splitlap.protocol.lifecycle.choice import choose
 from splitlap.protocol.lifecycle.recovery import Evidence, NoServerHas, plan_recovery
 from splitlap.server import peers
 from splitlap.storage import commit as keys
@@ -76,7 +77,7 @@ def back_up(folder: Path, out: Path) -> Commit:
             if earlier and backups.is_newer(earlier.jobs, commit, others):
                 raise UserError(f"the backup in {out} is newer than the registry. {keys.RECOVER}")
             if not others:
-                choose(commit.checkpoints, None, folder)
+                choose(commit.checkpoints, None, str(folder))
             whole, commit = commit, _with_copies(folder, out, commit, earlier)
             if not _missing(out, whole, backups.wanted):
                 break

@@ -21,6 +21,7 @@ from msgspec import Meta, Struct
 from splitlap.errors import UserError
 from splitlap.protocol.lifecycle.retention import Holding, may_delete
 from splitlap.protocol.lifecycle.state import JOB_FILE as JOB_FILE
+from splitlap.protocol.lifecycle.state import RECORD_FILE as RECORD_FILE
 from splitlap.protocol.lifecycle.state import Digest, Number
 from splitlap.protocol.lifecycle.state import Reference as Reference
 from splitlap.protocol.lifecycle.state import copy_name as copy_name
@@ -29,7 +30,6 @@ from splitlap.storage.room import Allocate, on_heap
 
 FORMAT = 3  # the one that is written; every earlier one is read
 MANIFEST = "manifest.json"
-RECORD_FILE = "record.json"  # the audit reads it without torch
 MANIFEST_LIMIT = 1 << 20
 PIECE_BYTES = 1 << 20
 TENSORS = ".safetensors"

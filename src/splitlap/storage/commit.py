@@ -152,7 +152,7 @@ def is_approved(registry: JobRegistry, reference: Reference) -> bool:
     commit = read_commit(registry)[0]
     if commit.job != registry.job:
         commit = read_commit(JobRegistry(registry.shared, registry.job, current=False))[0]
-    return commit.orders.approval[1] == reference.digest
+    return commit.orders.approves(reference.digest)
 
 
 def read_job(registry: Registry) -> Job:

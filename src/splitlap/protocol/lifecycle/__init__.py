@@ -6,4 +6,5 @@
 - `witness.py`: when a server must not follow the registry, or must restart.
 - `sources.py`, `recovery.py`: `plan_recovery(evidence)`. `backups.py`: what a backup holds.
 - `retention.py`: `may_delete(state, copy)`.
+- `choice.py`: which checkpoint an export takes.
 """

@@ -41,6 +41,9 @@ class Orders(Struct, frozen=True, omit_defaults=True):
         """The offices that the job does not wait for."""
         return frozenset(self.dismissals)
 
+    def approves(self, digest: str) -> bool:
+        return digest == self.approval[1]
+
     def lacks(self, other: "Orders") -> bool:
         return self != other and merged([self, other]) != self
 

@@ -20,6 +20,7 @@ from splitlap.job import Job
 from splitlap.protocol.lifecycle.retention import Found, without
 from splitlap.protocol.lifecycle.state import (
     JOB_FILE,
+    RECORD_FILE,
     TIMELINE_FILE,
     Commit,
     Kept,
@@ -28,8 +29,6 @@ from splitlap.protocol.lifecycle.state import (
     Timeline,
 )
 from splitlap.protocol.status import Status
-
-RECORD_FILE = "record.json"
 
 
 class Source(Struct, frozen=True):

@@ -15,7 +15,7 @@ from splitlap.protocol.status import Status
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
-JOB_FILE, TIMELINE_FILE = "job.json", "timeline.json"  # in a checkpoint
+JOB_FILE, RECORD_FILE, TIMELINE_FILE = "job.json", "record.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
 
 
@@ -122,7 +122,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def is_approved(self) -> bool:
-        return self.preferred is not None and self.preferred.digest == self.orders.approval[1]
+        return self.preferred is not None and self.orders.approves(self.preferred.digest)
 
     @property
     def is_doubted(self) -> bool:
