@@ -62,18 +62,6 @@ def read_documents(
     )
 
 
-def read_with_places(
-    data: Path,
-    report: Report,
-    ignore: Path | None = None,
-    columns: Sequence[str] = (),
-    cores: int | None = None,
-    exclude: Sequence[str] = (),
-) -> Iterator[tuple[str, str | None, Document]]:
-    """Like `read_documents`, but yields each document after its file's name and its place there."""
-    return _read(data, report, lambda *placed: placed, ignore, columns, cores, exclude)
-
-
 def read_with_skipped_rows(
     data: Path,
     report: Report,
@@ -82,7 +70,7 @@ def read_with_skipped_rows(
     cores: int,
     exclude: Sequence[str] = (),
 ) -> Iterator[Placed]:
-    """Like `read_with_places`, but also yields why rows were skipped, with their cells."""
+    """Yields each document, and each skipped row's reason, after its file's name and its place."""
 
     def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
         return name, place, found

@@ -65,6 +65,8 @@ NOT_TEXT = "has a picture, a recording or another part that is not text; remove 
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
 ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
+NO_ROLE = "has a message without `role` or `content`; give each message both"
+PARTLY_MARKED = "marks only a part of an answer to be learnt; mark whole messages"
 NO_PROSE = "has no one column of prose"
 NO_NOTES = "has no prose"
 MISWRITTEN = "`", "has different text in two columns"  # how the reasons for a bad field begin
@@ -324,7 +326,7 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
 def _role(turn: dict[str, Any]) -> str:
     written = field_name(_text(_first(turn, ["role", "from"]), "role"))
     if not written:
-        raise Unusable("has a message without `role` or `content`; give each message both")
+        raise Unusable(NO_ROLE)
     if written not in ROLES:
         raise Unusable("has an unknown role; use `system`, `user`, `assistant` or `tool`")
     return ROLES[written]
@@ -334,7 +336,7 @@ def _message(turn: dict[str, Any]) -> Message:
     role, written = _role(turn), _first(turn, ["content", "value"])
     calls = _first(turn, ["tool_calls", "function_call"])
     if not calls and not turn.keys() & {"content", "value"}:
-        raise Unusable("has a message without `role` or `content`; give each message both")
+        raise Unusable(NO_ROLE)
     if field_name(_first(turn, ["role", "from"])) == "function_call":
         calls, written = written, None
     if role == "tool":
@@ -346,7 +348,7 @@ def _message(turn: dict[str, Any]) -> Message:
     if role != "assistant":
         return Message(role, content)
     if _first(turn, PARTLY_LEARNT):
-        raise Unusable("marks only a part of an answer to be learnt; mark whole messages")
+        raise Unusable(PARTLY_MARKED)
     calls = _decoded(calls or [], "tool_calls")
     return Message(
         role,
@@ -369,7 +371,7 @@ def _content(written: Any) -> tuple[str, str]:
         if kind not in ("text", "input_text", "output_text", *REASONING):
             raise Unusable(NOT_TEXT)
         if not _weight(part):
-            raise Unusable("marks only a part of an answer to be learnt; mark whole messages")
+            raise Unusable(PARTLY_MARKED)
         text = _first(part, ["text", "value", "content", *REASONING])
         if text is None and not part.keys() & {"text", "value", "content", *REASONING}:
             raise Unusable(NOT_TEXT)

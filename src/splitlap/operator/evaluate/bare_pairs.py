@@ -17,7 +17,7 @@ from splitlap.job import Job
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.records.chats import NO_LOSS
 from splitlap.records.documents import Chat, Document, Unusable
-from splitlap.records.folder import read_with_places
+from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
 from splitlap.records.snapshot import IGNORED_LABEL
 from splitlap.records.tokenising import Tokeniser
@@ -40,7 +40,7 @@ def tokenizer_if_better(
     exclude: Sequence[str] = (),
 ) -> ModelTokenizer | None:
     """One that lays pairs out bare, if the model then has the lower loss on the folder's own."""
-    documents = (x for *_, x in read_with_places(data, Report(), scratch, columns, None, exclude))
+    documents = read_documents(data, Report(), lambda x: x, scratch, columns, None, exclude)
     pairs = list(islice(filter(_is_pair, documents), TRIED))
     documents.close()
     if not pairs:

@@ -30,6 +30,7 @@ from splitlap.records.formats.found import (
     CHOICES,
     COMMENTS,
     CONCEALED,
+    DEEPEST_STYLE,
     DRAWN,
     LOCKED,
     SYMBOLS,
@@ -52,7 +53,6 @@ INLINE = b"\x3f\x05\x01\0\x01\0"  # the setting of a shape that stands in its li
 PICTURE, TEXT_BOX, LINES = 75, 202, (20, *range(32, 41))  # types of shape, also in RTF
 OLD_COLOURS = dict(enumerate(HIGHLIGHTS.values(), 1))
 OPERAND = (1, 1, 2, 4, 2, 2, None, 3)  # bytes, by the top three bits of a property's code
-DEEPEST_STYLE = 32
 
 Properties = dict[int, bytes]
 

@@ -23,6 +23,7 @@ from splitlap.records.formats.colours import (
 from splitlap.records.formats.found import (
     COMMENTS,
     CONCEALED,
+    DEEPEST_STYLE,
     DRAWN,
     Attachment,
     Cleaned,
@@ -36,7 +37,6 @@ from splitlap.records.formats.shapes import Theme
 from splitlap.records.formats.symbols import symbol
 
 CONCEALING = ("vanish", "strike", "dstrike")
-DEEPEST_STYLE = 32
 STORY = re.compile(rb"<(\w+:)?(document|footnotes|endnotes)[\s>]")
 
 Styles = dict[str | None, Any]

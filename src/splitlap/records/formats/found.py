@@ -14,6 +14,7 @@ from splitlap.records.documents import Document, Text, Unusable, tidy
 MIB = 2**20
 LARGEST_FILE = 256 * MIB  # of the formats that are read whole
 LARGEST_MARKUP = 64 * MIB
+DEEPEST_STYLE = 32  # of a word processor's styles, each based on the next
 OLE = b"\xd0\xcf\x11\xe0"  # starts DOC and MSG files, and DOCX and XLSX files with a password
 CHECK = "; check it"  # ends each reason for which text is kept, though it may be misread
 NEEDS = "needs the program"  # starts each reason that installing one cures

@@ -21,6 +21,7 @@ from splitlap.records.formats.found import (
     CHOICES,
     COMMENTS,
     CONCEALED,
+    DEEPEST_STYLE,
     DRAWN,
     LOCKED,
     Cleaned,
@@ -30,7 +31,6 @@ from splitlap.records.formats.found import (
 )
 from splitlap.records.formats.numerals import SUPERSCRIPT
 
-DEEPEST_STYLE = 32
 FAMILIES = {"p": "paragraph", "h": "paragraph", "span": "text", "a": "text"}
 SHAPES = ("frame", "custom-shape", "rect", "ellipse", "circle", "polygon", "path", "g")
 LINES = ("line", "polyline", "connector")
