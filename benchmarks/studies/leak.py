@@ -19,8 +19,9 @@ from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import BlockOptimizer, Step
+from splitlap.records.batches import IGNORED_LABEL
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import IGNORED_LABEL, Snapshot, open_snapshot
+from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.wire.codec import Codec, output_kind
 
 MODELS = ["EleutherAI/pythia-14m", "HuggingFaceTB/SmolLM2-135M"]

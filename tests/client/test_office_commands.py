@@ -23,7 +23,7 @@ from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import read_provenance
 from splitlap.operator.control import read_status, resume
-from splitlap.records import snapshot
+from splitlap.records import batches, snapshot
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.records.split_digest import own_split
 from splitlap.storage.commit import read_commit, swap_commit
@@ -207,7 +207,7 @@ def test_an_office_is_told_that_its_notes_changed_and_rereads_them(
     site, capsys, caplog, monkeypatch, loses_snapshot
 ):
     caplog.set_level(logging.INFO, "splitlap")
-    monkeypatch.setattr(snapshot, "MOST_GAPS", 1)  # so that empty micro-batches are sent too
+    monkeypatch.setattr(batches, "MOST_GAPS", 1)  # so that empty micro-batches are sent too
     notes, data = site.options.data, ("--data", str(site.options.data))
     for name in "gone", "new":
         text = "".join(f"The {name} matter had its hearing number {n} today.\n" for n in range(80))

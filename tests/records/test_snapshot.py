@@ -19,7 +19,8 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing, tokenising
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import ACCEPTED, SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.snapshot_file import ACCEPTED
 
 END = "<|endoftext|>"
 NOTES = [f"Note {n}: " + "the rent is due. " * (1 + n % 7) + "End." for n in range(120)]

@@ -19,8 +19,8 @@ from splitlap.learning.optimizer import BlockOptimizer
 from splitlap.operator import control
 from splitlap.operator.audit.checks import audit_events
 from splitlap.operator.audit.handed_in import read_ledger
-from splitlap.records.snapshot import ACCEPTED, Snapshot
-from splitlap.records.snapshot_file import Manifest
+from splitlap.records.snapshot import Snapshot
+from splitlap.records.snapshot_file import ACCEPTED, Manifest
 from splitlap.server.replica import WAITING
 from splitlap.storage import profiles
 from splitlap.storage.commit import read_commit, read_job

@@ -16,8 +16,7 @@ from splitlap.errors import UserError
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
-from splitlap.records.snapshot import ACCEPTED
-from splitlap.records.snapshot_file import Manifest
+from splitlap.records.snapshot_file import ACCEPTED, Manifest
 from splitlap.records.split_digest import own_split
 from splitlap.storage.contents import read_weights
 from splitlap.storage.files import read_sealed

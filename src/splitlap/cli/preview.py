@@ -15,8 +15,9 @@ from splitlap.cli.common import (
 from splitlap.cli.text_options import add_text_arguments, chosen_privacy
 from splitlap.job import load_job
 from splitlap.learning.model_files import base_folder
+from splitlap.records.batches import Decoded
 from splitlap.records.report import NoUsableText, Report
-from splitlap.records.snapshot import Decoded, open_snapshot
+from splitlap.records.snapshot import open_snapshot
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

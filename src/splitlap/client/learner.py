@@ -30,8 +30,9 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
+from splitlap.records.batches import Batch
 from splitlap.records.fixed_text import FixedText
-from splitlap.records.snapshot import Batch, Snapshot
+from splitlap.records.snapshot import Snapshot
 from splitlap.wire.codec import (
     Codec,
     CodecError,

@@ -16,12 +16,13 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
+from splitlap.records.batches import Batch
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.packing import Indices
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.reading import privacy_mark
 from splitlap.records.report import some
-from splitlap.records.snapshot import SNAPSHOT, Batch, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
 from splitlap.records.withheld import withheld
 from splitlap.text import counted, printable
 

@@ -10,8 +10,8 @@ from test_rereading import EPOCHS, MARKS, Folder
 
 from splitlap.protocol.ledger import Account, place
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
-from splitlap.records.snapshot import ACCEPTED, SNAPSHOT, Snapshot
-from splitlap.records.snapshot_file import Writer
+from splitlap.records.snapshot import SNAPSHOT, Snapshot
+from splitlap.records.snapshot_file import ACCEPTED, Writer
 
 STEPS = 60
 ON_DISK = SNAPSHOT, ACCEPTED

@@ -15,11 +15,11 @@ import torch
 
 from splitlap.job import Job
 from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.records.batches import IGNORED_LABEL
 from splitlap.records.chats import NO_LOSS
 from splitlap.records.documents import Chat, Document, Unusable
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
-from splitlap.records.snapshot import IGNORED_LABEL
 from splitlap.records.tokenising import Tokeniser
 
 TEMPLATE = (

@@ -18,11 +18,11 @@ from numpy.typing import NDArray
 from tokenizers.decoders import DecodeStream
 
 from splitlap.learning.tokenizer import QUESTION, ModelTokenizer
+from splitlap.records.batches import IGNORED_LABEL, Batch
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
-from splitlap.records.snapshot import IGNORED_LABEL, Batch
 
 PASSAGE_TOKENS, NEW_TOKENS = 24, 8  # with fewer new ones, it only rearranges the text before it
 CACHED_ROWS = 8  # of logits, whose softmax then never goes to memory

@@ -1,0 +1,301 @@
+"""An office's text, tokenised once, so that a micro-batch's index always means the same tokens."""
+
+import hashlib
+import mmap
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitlap.errors import UserError
+from splitlap.lengths import count_long
+from splitlap.protocol.ledger import Account, Rereads, number
+from splitlap.protocol.ranges import Ranges
+from splitlap.records import packing
+from splitlap.records.contents import Stamp, differences, stamps
+from splitlap.records.earlier_jobs import history_of
+from splitlap.records.formats.found import NEEDS
+from splitlap.records.formats.readers import reader
+from splitlap.records.reading import Size
+from splitlap.records.rereading import Earlier
+from splitlap.records.snapshot_file import (
+    ACCEPTED,
+    CHECKSUM_BYTES,
+    SNAPSHOT,
+    Damaged,
+    insisting,
+    open_verified,
+    shuffled,
+)
+from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
+from splitlap.storage.files import (
+    encode_sealed,
+    write_file,
+)
+from splitlap.text import counted, printable
+
+Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
+
+IGNORED_LABEL = -100
+ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD | packing.GOES_ON)
+MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
+SAMPLE_TOKENS = 160
+BLIND = (
+    "This office has lost its record of what it taught in this job, so it teaches nothing more "
+    "until the next. To add the whole folder now, though some of it may then be learnt twice, "
+    "start `client` with --reread-all."
+)
+NO_HISTORY = (
+    "This office has no record of an earlier job, so it cannot tell what the starting model has "
+    "learnt of its text. It trains and scores as usual, but a rise over the starting model's loss "
+    "ends the job only if it goes beyond the base model's."
+)
+
+
+class Decoded(NamedTuple):
+    text: str
+    learnt: str  # the part of the text that has a loss
+    marked: str  # safe to print, with the other parts in ⟦brackets⟧
+    held_out: bool
+
+
+class Snapshot:
+    def __init__(self, path: Path) -> None:
+        self.manifest, self._content = manifest, _ = insisting(lambda: open_verified(path))
+        self.recipe, self._made_at = manifest.recipe, path.stat().st_mtime_ns
+        self.digest, self.size = manifest.digest, len(self._content)
+        self.checksum = self._content[-CHECKSUM_BYTES:]
+        self.report, self.privacy = manifest.report, manifest.privacy
+        # By kind and original. Only a new snapshot has these: real names are not stored.
+        self.replaced: Counter[tuple[str, str]] = Counter()
+        self.lots: list[bytes] = []  # of each added document's family; not stored either
+        self.is_fresh = False  # just made, with no usable one before it
+        self._parts = manifest.training, *manifest.later
+        again = self.recipe.chat_epochs - 1
+        # With a loss, in one epoch.
+        self.tokens = sum(part.tokens + again * part.chat_tokens for part in self._parts)
+        self.per_epoch = manifest.micro_batches(manifest.training)
+        rows, width = manifest.rows, self.recipe.sequence_length + 1
+        self.rows = np.frombuffer(self._content, "<u4", rows * width).reshape(rows, width)
+        held = manifest.held_out
+        firsts = np.concatenate([part.firsts for part in (*self._parts, held)])
+        self._bounds = np.append(np.sort(firsts), rows)  # between sequences, in rows
+        self._hold_out(self.rows[held.start : held.start + held.sequences])
+
+    @classmethod
+    def load(cls, node_dir: Path) -> "Snapshot":
+        try:
+            return cls(node_dir / SNAPSHOT)
+        except (Damaged, OSError) as error:
+            raise UserError(
+                f"{node_dir} has no whole snapshot of its text. Start that client to make one."
+            ) from error
+
+    def leave_taught_unscored(self, node_dir: Path, job_dir: Path) -> None:
+        """Takes the loss off held-out text that earlier jobs may have taught. The file stays."""
+        documents = history_of(node_dir, job_dir).taught_among_held_out(self.manifest)
+        part, spans = self.manifest.held_out, self.manifest.owners()
+        held = self.rows[part.start : part.start + part.sequences].copy()
+        for first, end in spans[np.isin(spans[:, 0], documents), 1:] - part.start * held.shape[1]:
+            held.reshape(-1)[max(0, first) : max(0, end)] |= NO_LOSS
+        self._hold_out(held)
+
+    def _hold_out(self, rows: Tokens) -> None:
+        self._held, firsts = rows, self.manifest.held_out.firsts
+        every = {at: self._sequence(at) for at in firsts[shuffled(0, len(firsts), 0, 0)]}
+        scored = {at: each.tobytes() for at, each in every.items() if (each[1:] < NO_LOSS).any()}
+        self._held_at = np.array([*scored], np.int64)
+        self.held_out = -(-len(scored) // self.recipe.micro_batch)
+        self.held_out_digest = hashlib.sha256(b"".join(scored.values())).hexdigest()[:16]
+
+    def long_chats(self) -> list[int]:
+        """Returns the lengths of the chats that fill several rows, with the end of their turn."""
+        firsts = self._bounds[:-1][np.diff(self._bounds) > 1]
+        return [len(self._sequence(first)) for first in firsts]
+
+    def measure(self) -> Size:
+        counts = count_long(self.long_chats(), self.recipe.sequence_length)
+        ready = sum(map(self.manifest.micro_batches, self._parts))
+        whole = ready + self.manifest.pending
+        return Size(whole, self.tokens * whole // (ready or 1), counts)
+
+    def as_earlier(self) -> Earlier:
+        return Earlier(self.manifest, self.manifest.read_contents(), self.rows)
+
+    def account(self, epochs: int) -> Account:
+        """What the servers are told of it."""
+        manifest, per_epoch, size = self.manifest, self.per_epoch, self.recipe.micro_batch
+        gone, emptied, first = Ranges(), [], 0
+        for part in self._parts:
+            for epoch in range(epochs if part.lost or (manifest.empty and manifest.rereads) else 0):
+                start = number(per_epoch, epoch, first)
+                if part.lost:
+                    gone |= Ranges((start, start + part.lost))
+                empty = np.isin(manifest.order(part, epoch), manifest.empty)
+                empty = np.append(empty, np.ones(-len(empty) % size, bool)).reshape(-1, size)
+                emptied += (start + np.flatnonzero(empty.all(1))).tolist()
+            first += manifest.micro_batches(part)
+        withdrawn = gone | Ranges(Ranges.of(emptied).edges[-2 * MOST_GAPS :])
+        added = first - per_epoch
+        rereads = Rereads(manifest.rereads, added, withdrawn, manifest.parts, manifest.pending)
+        return Account(self.digest, per_epoch, rereads=rereads)
+
+    def batch(self, epoch: int, index: int) -> Batch:
+        """Inputs and shifted labels."""
+        return self._gather(self.manifest.rows_of(epoch, index))
+
+    def held_out_batch(self, index: int) -> Batch:
+        """The order is shuffled, so the first few batches are a fair sample."""
+        return self._gather(self._held_rows(index))
+
+    def opens(self, epoch: int, index: int) -> NDArray[np.bool_]:
+        """For each input of that batch, whether a chat begins there. Release 0.1.0 marked none."""
+        return self._opens(self.manifest.rows_of(epoch, index))
+
+    def held_out_opens(self, index: int) -> NDArray[np.bool_]:
+        return self._opens(self._held_rows(index))
+
+    def owners(self, epoch: int, index: int) -> packing.Indices:
+        """Numbers the document of each label in that batch."""
+        return self._owners(self.manifest.rows_of(epoch, index))
+
+    def held_out_owners(self, index: int) -> packing.Indices:
+        return self._owners(self._held_rows(index))
+
+    def _owners(self, rows: packing.Indices) -> packing.Indices:
+        spans, width = self.manifest.owners(), self.rows.shape[1]
+        columns = np.arange(1, self._tokens(rows).shape[1])
+        places = np.resize(rows, self.recipe.micro_batch)[:, None] * width + columns
+        return np.take(spans[:, 0], np.searchsorted(spans[:, 1], places, "right") - 1)
+
+    def differences(self, data: Path, node_dir: Path, exclude: Sequence[str] = ()) -> str:
+        """How the folder has changed since it was last read. Empty if that changes nothing."""
+        if self.manifest.is_blind:
+            return ""
+        known = self.manifest.read_listing().files if self.manifest.contents else {}
+        try:
+            now = stamps(data, node_dir, known, exclude)
+        except UserError:
+            return f"{printable(str(data))} cannot be read"
+        if not self.manifest.contents:  # release 0.1.0 kept only names
+            older = {name: each for name, each in now.items() if each.modified <= self._made_at}
+            names = filter(reader, [*self.report.read, *self.report.skipped])
+            known = {name: older.get(name, Stamp(0, 0, b"")) for name in names}
+        return differences(known, now)
+
+    def is_outdated(
+        self, data: Path, node_dir: Path, columns: Sequence[str], exclude: Sequence[str] = ()
+    ) -> bool:
+        if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
+            return True  # that program may have been installed since
+        chosen = self.manifest.read_listing().columns if self.manifest.contents else columns
+        return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir, exclude))
+
+    def note_accepted(self, job_dir: Path) -> None:
+        """A copy of the manifest, which tells what was learnt if the snapshot is lost."""
+        if self.manifest.contents:
+            with suppress(OSError):
+                write_file(job_dir / ACCEPTED, encode_sealed(self.manifest))
+
+    def describe(self) -> str:
+        """What was read, what was skipped and why, and how much will be trained on."""
+        if self.manifest.is_blind:
+            return BLIND
+        held = self.manifest.held_out
+        lines = [str(self.report), *[NO_HISTORY] * self.manifest.lacks_history]
+        if self.report.repeats:
+            lines.append(f"Dropped {counted(self.report.repeats, 'repeated passage')}.")
+        if self.report.replaced is None:
+            lines.append("Names and numbers are kept as they are written.")
+        else:
+            kinds = ", ".join(f"{kind} {count:,}" for kind, count in self.report.replaced.items())
+            lines.append(f"Replaced with pseudonyms: {kinds or 'nothing'}.")
+        lines.append(
+            f"Training on {counted(self.tokens, 'token')} an epoch. Holding out "
+            f"{counted(held.documents, 'document')} ({counted(held.tokens, 'token')}) "
+            "to measure the loss."
+        )
+        if steps := self.manifest.pending:
+            lines.append(f"About {counted(steps, 'more step')} an epoch are yet to be prepared.")
+        return "\n".join(lines)
+
+    def describe_replaced(self, most: int | None = None) -> str:
+        """The commonest originals of each kind. They are for the office's eyes, never for a log."""
+        by_kind = defaultdict(list)
+        for (kind, original), count in self.replaced.most_common():
+            by_kind[kind].append(printable(original) + f" ({count:,})" * (count > 1))
+        lines = []
+        for kind, originals in by_kind.items():
+            shown = originals[:most]
+            more = len(originals) - len(shown)
+            lines.append(
+                f"Replaced {kind}: {'; '.join(shown)}" + f"; and {more:,} more" * bool(more)
+            )
+        return "".join(f"{line}\n\n" for line in lines)
+
+    def sequences(self, model_folder: Path) -> Iterator[Decoded]:
+        """Every sequence as text, without its padding."""
+        tokeniser, held = Tokeniser(model_folder), self.manifest.held_out
+        for index in self._filled():
+            row = self._sequence(index)
+            filled = np.flatnonzero(row != tokeniser.end_of_text | NO_LOSS)
+            tokens = row[: filled.max(initial=0) + 1].copy()
+            tokens[0] |= NO_LOSS  # nothing comes before it
+            yield _decoded(tokens, tokeniser, bool(0 <= index - held.start < held.sequences))
+
+    def sample_text(self, model_folder: Path) -> str:
+        """The start of one training sequence. Text that is read but not learnt is in ⟦brackets⟧."""
+        if not len(filled := self._filled()):
+            return ""
+        row = self._sequence(filled[0]).copy()
+        row[0] |= NO_LOSS
+        learnt = np.flatnonzero(row < NO_LOSS)
+        shown = row[max(0, learnt[0] - SAMPLE_TOKENS // 2) : learnt[-1] + 1][:SAMPLE_TOKENS]
+        return _decoded(shown, Tokeniser(model_folder), held_out=False).marked
+
+    def _filled(self) -> packing.Indices:
+        return np.setdiff1d(self._bounds[:-1], self.manifest.empty)
+
+    def _sequence(self, first: int) -> Tokens:
+        """Returns the one that begins in that row. A long chat ends with its last label."""
+        end, held = self._bounds[np.searchsorted(self._bounds, first) + 1], self.manifest.held_out
+        is_held = 0 <= first - held.start < held.sequences
+        rows = (
+            self._held[first - held.start : end - held.start] if is_held else self.rows[first:end]
+        )
+        used = np.flatnonzero(rows < NO_LOSS).max(initial=0) + 1
+        return rows.reshape(-1)[: max(used, rows.shape[1])]
+
+    def _held_rows(self, index: int) -> packing.Indices:
+        size = self.recipe.micro_batch
+        return self._held_at[index * size : (index + 1) * size]
+
+    def _tokens(self, rows: packing.Indices) -> Tokens:
+        sequences = [*map(self._sequence, rows)]
+        width = max(map(len, sequences), default=self.rows.shape[1])
+        tokens = np.full((self.recipe.micro_batch, width), NO_LOSS)
+        for row, sequence in zip(tokens, sequences, strict=False):
+            row[: len(sequence)] = sequence
+        self._content.madvise(mmap.MADV_DONTNEED)  # or resident memory grows to the file's size
+        return tokens
+
+    def _opens(self, rows: packing.Indices) -> NDArray[np.bool_]:
+        return (self._tokens(rows)[:, :-1] & packing.OPENS).astype(bool)
+
+    def _gather(self, rows: packing.Indices) -> Batch:
+        tokens = self._tokens(rows)
+        ids = (tokens & ID_BITS).astype(np.int64)
+        return ids[:, :-1].copy(), np.where(tokens[:, 1:] < NO_LOSS, ids[:, 1:], IGNORED_LABEL)
+
+
+def _decoded(tokens: Tokens, tokeniser: Tokeniser, held_out: bool) -> Decoded:
+    ids, has_loss = tokens & ID_BITS, tokens < NO_LOSS
+    runs = np.split(np.arange(len(ids)), np.flatnonzero(np.diff(has_loss)) + 1)
+    pieces = ((has_loss[run[0]], tokeniser.decode(ids[run].tolist())) for run in runs)
+    marked = "".join(text if learnt else f"⟦{text}⟧" for learnt, text in pieces)
+    text, learnt = tokeniser.decode(ids.tolist()), tokeniser.decode(ids[has_loss].tolist())
+    return Decoded(text, learnt, printable(marked, keep="\n\t\xa0"), held_out)
