@@ -102,7 +102,8 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
 
     sessions: dict[Channel, object] = {}
     with (
-        patch.multiple(node, prepare=prepare_once, outdated=lambda *_: ""),
+        patch.object(node, "prepare", prepare_once),
+        patch("splitlap.client.session.outdated", lambda *_: ""),
         patch.object(node, "_objection", lambda *_: None),
         patch.multiple(Channel, send=send_late, receive=receive_noted),
         patch.object(Dialler, "greet", greet_noted),

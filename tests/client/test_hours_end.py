@@ -39,7 +39,7 @@ def test_the_search_for_names_stops_with_the_hours_and_goes_on_from_there(site, 
 
 def test_a_client_that_waits_for_its_hours_stops_when_the_office_leaves(site, monkeypatch, caplog):
     caplog.set_level("INFO", "splitlap")
-    monkeypatch.setattr(node, "LOAD_SECONDS", 0.01)
+    monkeypatch.setattr(node, "HOURS_POLL_SECONDS", 0.01)
     monkeypatch.setattr(Hours, "are_now", lambda self: False)
 
     async def refuse(channel, request):

@@ -90,7 +90,7 @@ def welcome(site, hello, value):
 def _hear_everything(caplog, monkeypatch):
     caplog.set_level(logging.INFO, "splitlap")
     monkeypatch.setattr(node, "BAD_PAYLOAD_SECONDS", 0)
-    monkeypatch.setattr(node, "LOAD_SECONDS", 0.01)
+    monkeypatch.setattr("splitlap.client.session.LOAD_SECONDS", 0.01)
 
 
 def test_fetch_tries_the_next_server_when_one_has_no_copy(site):
@@ -293,8 +293,8 @@ def test_an_office_that_is_stuck_in_a_step_asks_for_no_more(site, caplog, monkey
             channel.send(message)
 
     said = []
-    monkeypatch.setattr(node, "STUCK_SECONDS", 0.05)
-    monkeypatch.setattr(node.Learner, "carry_out", stuck)
+    monkeypatch.setattr("splitlap.client.session.STUCK_SECONDS", 0.05)
+    monkeypatch.setattr(learner.Learner, "carry_out", stuck)
     assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
     assert said == [False, True]
 
@@ -316,7 +316,7 @@ def test_an_office_says_how_long_it_computes_and_counts_a_step_that_was_slow(sit
 
     said, ahead = [], [0]
     monkeypatch.setattr(learner, "time", Mock(monotonic=lambda: monotonic() + ahead[0]))
-    monkeypatch.setattr(node.Learner, "_carry_out", slow)
+    monkeypatch.setattr(learner.Learner, "_carry_out", slow)
     assert with_servers(site, script, lambda: node.run_client(site.options)) == "limit"
     assert 0 < said[0] < 1000 <= said[1]
 

@@ -24,7 +24,7 @@ EAGER = (
     ("client/dialler.py", "\nASK_SECONDS = 60.0", "\nASK_SECONDS = 0.5"),
     ("server/waves.py", "POLL_SECONDS = 5.0", "POLL_SECONDS = 0.2"),
 )
-CANNOT_TRAIN = ("client/node.py", "self.learner.carry_out(each)", "self.learner.carry_out()")
+CANNOT_TRAIN = ("client/session.py", "self.learner.carry_out(each)", "self.learner.carry_out()")
 
 
 def until(condition):

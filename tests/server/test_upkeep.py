@@ -17,7 +17,7 @@ from registries import submit
 from splitlap.cli.main import main
 from splitlap.client import requests
 from splitlap.client.dialler import FROM_SERVER, OfficeOptions
-from splitlap.client.node import Office, _lasting
+from splitlap.client.session import Office, lasting
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest
@@ -830,7 +830,7 @@ def test_an_office_that_was_greeted_before_a_recovery_is_greeted_again(story, re
             await channel.receive(FROM_SERVER)
         channel, after = await dialler.greet(dialler.home)
         channel.close()
-        assert (_lasting(after) != _lasting(before)) == recovers
+        assert (lasting(after) != lasting(before)) == recovers
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is left records it")

@@ -1,54 +1,46 @@
-"""One office's process: the event loop moves bytes while one thread computes."""
+"""One office's process: it waits for each job, gets ready for it, and starts its sessions."""
 
 import asyncio
 import dataclasses
 import gc
 import logging
 import time
-from collections.abc import Callable
 from concurrent.futures import Executor
 from contextlib import closing, suppress
 from functools import partial
-from typing import Any
-
-from msgspec.structs import replace
 
 from splitlap.client.arrival import arrive, telling_progress
-from splitlap.client.commentary import tell_score
 from splitlap.client.dialler import (
     FROM_SERVER,
-    SILENCE_SECONDS,
     Dialler,
     OfficeOptions,
     Refusal,
     TurnedAway,
 )
 from splitlap.client.introduction import introduce
-from splitlap.client.learner import Learner
 from splitlap.client.parts import LaterParts
-from splitlap.client.policy import JobDeclined, note_joined, objection_to
+from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import (
     OutOfHours,
     end_early_reading,
-    outdated,
     prepare,
     reading_at_once,
 )
 from splitlap.client.release import note_trial
-from splitlap.client.requests import CALL_SECONDS, LEDGER_BYTES, LEFT_FILE, report
-from splitlap.client.tracing import STAGES, Tracer
-from splitlap.client.trouble import blaming
+from splitlap.client.requests import CALL_SECONDS, LEFT_FILE, report
+from splitlap.client.session import (
+    IDLE_NEWS_SECONDS,
+    FilesExcluded,
+    Office,
+    lasting,
+)
 from splitlap.errors import RunError, UserError
 from splitlap.job import job_number
-from splitlap.learning.threads import SpareCores, executor, use_cores
-from splitlap.protocol import client as c
+from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
-from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.leader.directory import SUPERSEDED
-from splitlap.protocol.ledger import Account, place
-from splitlap.protocol.status import LAST_ENDINGS, ClientLoad, Ending
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.status import LAST_ENDINGS, Ending
 from splitlap.protocol.terms import Objection
-from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import SNAPSHOT
 from splitlap.records.snapshot_file import read_accepted
 from splitlap.selection import NOT_INCLUDED
@@ -58,16 +50,11 @@ from splitlap.text import counted, printable
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError
 
-LOAD_SECONDS = 2.0
 WAIT_SECONDS = 15.0  # while the job is stopped, or has ended
-IDLE_NEWS_SECONDS = 24 * 3600.0
+HOURS_POLL_SECONDS = 2.0
 RETRY_SECONDS = 600.0
 DECLINING_CALLS = 5  # before an office exits though no server has recorded why
 BAD_PAYLOAD_SECONDS = 5.0
-STUCK_SECONDS = 60.0
-RECONNECT_NEWS_SECONDS = 10.0
-FIRST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS = 10.0, 900.0
-FOLDER_SECONDS = 3600.0  # between looks at whether the files have changed
 OTHER_TEXT = (
     "This office joined with another snapshot, the rest of which is now withdrawn. Only files that "
     "are known not to have been learnt are added. Any others wait for the next job."
@@ -77,21 +64,8 @@ TOOK_NO_PART = (
     "box, its text is not in the model. To add it, ask the operator for `splitlap resume`."
 )
 LEFT_OUT = "Job {} does not include this office. Waiting for one that does."
-SERVERS_NOT_READY = "Waiting for the servers, which are loading the model or regrouping."
-STUCK_PREPARING = (
-    "This box is stuck in preparing its text, and counts as absent until that goes on. Check its "
-    "memory, its disk and the data folder's share, and restart it."
-)
-OVERTAKEN = (
-    "another copy of this office went on training after this one replaced its lost snapshot, so "
-    "some text would be learnt twice. Stop that copy, and give --reread."
-)
 
 _log = logging.getLogger(__name__)
-
-
-class FilesExcluded(Exception):
-    """The snapshot holds text of a file that has since been excluded."""
 
 
 async def run_client(options: OfficeOptions) -> Ending:
@@ -257,7 +231,7 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                     channel.close()
                     continue
                 settings = resolved
-            if office is None or office.is_astray or office.settings != _lasting(settings):
+            if office is None or office.is_astray or office.settings != lasting(settings):
                 office = None  # its memory is needed for the new one
                 gc.collect()  # an error that ended its session refers to it
                 with telling_progress(channel, options.hours):
@@ -318,11 +292,6 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
                 dialler.put_back(channel, settings)
 
 
-def _lasting(settings: m.Settings) -> m.Settings:
-    """Without what may change while the office goes on as it is."""
-    return replace(settings, servers=[], ending=None, is_current=True)
-
-
 async def _wait_for_hours(options: OfficeOptions) -> None:
     hours, left = options.hours, options.folder / LEFT_FILE
     left.unlink(missing_ok=True)  # a server has just let the office in
@@ -331,7 +300,7 @@ async def _wait_for_hours(options: OfficeOptions) -> None:
     while not hours.are_now():  # the clock may be set, or the box may sleep
         if left.exists():
             raise TurnedAway("this office has left the job.")
-        await asyncio.sleep(LOAD_SECONDS)
+        await asyncio.sleep(HOURS_POLL_SECONDS)
 
 
 async def _set_up(
@@ -359,317 +328,3 @@ async def _set_up(
         _log.info("Rereading has added %s, and left %d with no text.", steps, withdrawn)
     await office.look_at_folder()
     return office
-
-
-class Office:
-    _evaluation: m.Evaluate  # the last that the compute thread began
-    _mark: tuple[int, ...] = ()  # of the last generation that it trained in
-    is_astray = False  # the servers know nothing of that one, so its blocks' ids may name others
-    wants_account = False  # of other text: its digest may tell what a lost snapshot held out
-
-    def __init__(
-        self,
-        dialler: Dialler,
-        settings: m.Settings,
-        learner: Learner,
-        compute: Executor,
-        log: EventLog,
-    ) -> None:
-        self.dialler, self.learner, self.compute, self.log = dialler, learner, compute, log
-        self.settings = _lasting(settings)
-        snapshot, train = learner.snapshot, settings.job.train
-        text = snapshot.account(train.epochs)
-        self.core = c.Client(dialler.name, train, text, snapshot.held_out, settings.model)
-        self.parts = dialler.options.parts or LaterParts()
-        self._may_be_behind = True  # in making again the parts that the servers know
-        self._is_behind = self._has_new_parts = False
-        self.other_text: Account | None = None  # the servers' account, if it is not of this text
-        values = train.micro_batch * train.longest * learner.block.width
-        self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
-        self._loop = asyncio.get_running_loop()
-        self._tracer = Tracer()
-        self._exclusions = self._watch()
-        self._failure: BaseException | None = None
-        self._results = self._output_bytes = 0
-        self._job_progress: float | None = None
-        self._measured = (0, 0.0, time.monotonic())
-        self._looked_at = time.monotonic()
-        self._paused_for: str | None = None
-        self._pause_seconds = FIRST_PAUSE_SECONDS
-
-    async def look_at_folder(self) -> None:
-        self._looked_at = time.monotonic()
-        if news := await asyncio.to_thread(outdated, self.dialler.options, self.learner.snapshot):
-            self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
-
-    def _watch(self) -> ExclusionWatch:
-        data, patterns = self.dialler.options.data, self.dialler.options.privacy.exclude
-        assert data is not None
-        return ExclusionWatch(self.learner.snapshot.manifest, data, patterns)
-
-    def take_new_parts(self) -> None:
-        """Moves to the newest snapshot, between two sessions. Raises what broke off its making."""
-        snapshot = self.parts.newest(self.learner.snapshot)
-        if snapshot is not self.learner.snapshot:
-            self.learner.snapshot, self._has_new_parts = snapshot, True
-            self.core.take_up(snapshot.account(self.core.train.epochs), snapshot.held_out)
-            self._exclusions = self._watch()  # a folder that had changed may have given more files
-            if not snapshot.manifest.pending:
-                _log.info("All of your text is prepared.\n%s", snapshot.describe())
-
-    async def wait_if_behind(self) -> None:
-        while self._is_behind and not self.parts.has_news(self.learner.snapshot):
-            self.dialler.commentary.say("Making again the text that this office had prepared.")
-            await asyncio.sleep(LOAD_SECONDS)
-        self._is_behind = False
-        while self.parts.is_stuck(self._measured[2]):
-            self.dialler.commentary.say(STUCK_PREPARING, gap=FOLDER_SECONDS)
-            await asyncio.sleep(LOAD_SECONDS)
-
-    async def sit_out_pause(self) -> None:
-        reason, self._paused_for = self._paused_for, None
-        if reason is not None:
-            _log.warning(
-                "The servers have paused this office, because %s. Trying again in %.0f s. If this "
-                "repeats, restart it, test the box's memory, and fetch the base model afresh.",
-                printable(reason),
-                self._pause_seconds,
-            )
-            await asyncio.sleep(self._pause_seconds)
-            self._pause_seconds = min(2 * self._pause_seconds, LONGEST_PAUSE_SECONDS)
-
-    async def catch_up(self) -> None:
-        """A box that hangs would otherwise take credit again, and hold up the others each time."""
-        idle = asyncio.wrap_future(self.compute.submit(lambda: None))
-        while not (await asyncio.wait([idle], timeout=STUCK_SECONDS))[0]:
-            self.dialler.commentary.say(
-                "This box is stuck in a step. Training goes on without it until the step ends. "
-                "If this lasts, check its memory and disk, and restart it."
-            )
-
-    async def session(self, channel: Channel) -> Ending | None:
-        """Runs one session. Returns the job's ending, if that is what the server had to say."""
-        self._is_regrouping = False
-        channel.limit = self._largest_message
-        self._may_be_behind &= bool(self.learner.snapshot.manifest.pending)
-        channel.send(
-            replace(
-                self.core.hello(),
-                home=self.dialler.home,
-                may_reread=bool(
-                    self.dialler.options.reread or self.wants_account or self._may_be_behind
-                ),
-                known_answer=self.learner.block.known_answer,
-                stops=self.learner.snapshot.manifest.stops,
-                held_out_digest=self.learner.snapshot.held_out_digest,
-                compute_seconds=self.learner.trip_seconds,
-                lacks_history=self.learner.snapshot.manifest.lacks_history,
-                too_long=self.learner.snapshot.report.too_long,
-                leaves_in_seconds=self.dialler.options.hours.seconds_left(time.time()),
-                texts=self.learner.texts,
-            )
-        )
-        reporter = asyncio.create_task(self._keep_reporting(channel))
-        renewer = asyncio.create_task(self.dialler.keep_renewed())
-        watcher = asyncio.create_task(self.dialler.replace_if_dead(channel))
-        try:
-            return await self._listen(channel)
-        except ChannelClosed as closed:
-            if m.NOT_READY in closed.reason:
-                self.dialler.commentary.say(SERVERS_NOT_READY)
-                return None
-            is_meant = self._failure or self.parts.has_news(self.learner.snapshot)
-            if not is_meant and self.dialler.options.hours.are_now():
-                self._say(f"Lost {self.dialler.address} ({closed.reason}). Connecting again.")
-            if time.monotonic() - channel.last_progress > SILENCE_SECONDS:
-                self.dialler.avoid()  # a paused server would take as long again to fail
-            return None
-        finally:
-            reporter.cancel()
-            renewer.cancel()
-            watcher.cancel()
-            if not self._is_regrouping or self._failure:
-                channel.close("the office has gone")
-            self._carry_out(self.core.disconnected(), channel)
-            if self._failure is not None:
-                raise self._failure
-            if self._is_regrouping:
-                self.dialler.keep(channel)
-
-    async def _listen(self, channel: Channel) -> Ending | None:
-        manifest = self.learner.snapshot.manifest
-        while True:
-            match message := await channel.receive(FROM_SERVER):
-                case m.Output(seq, payload):
-                    self._output_bytes = len(payload)
-                    self._tracer.note(seq, "got2", time.time())
-                case m.Result(seq):
-                    self._tracer.note(seq, "got4", time.time())
-                    self._results += 1
-                    self.dialler.worked()
-                case m.Credit(progress=progress):
-                    self._job_progress = progress
-                case m.Saved(account=account):
-                    self._loop.run_in_executor(None, self.log.sync)  # for the audit
-                    if self._results:
-                        note_trial(self.dialler.options.folder, "trained")
-                    self.dialler.worked()
-                    total = account.total(self.core.train.epochs)
-                    self.dialler.commentary.progress(
-                        len(account.saved), total, self._job_progress, account.rereads.was_reread
-                    )
-                case m.Evaluate() | m.HeldOutOutput():
-                    self.compute.submit(self._compute, [message], channel, self.core.session)
-                    continue
-                case m.Welcome(account=account) if manifest.is_overtaken(account):
-                    if not self.dialler.options.reread:
-                        raise UserError(OVERTAKEN)
-                    self.other_text = account
-                    return None
-                case m.Welcome(generation):
-                    if generation < self.core.generation:
-                        raise ChannelClosed("it is behind the other servers")
-                    if self._mark and self._mark[0] not in message.marks:
-                        self.is_astray = True
-                        return None
-                    self._mark = message.marks[-1:]
-                    if self._has_new_parts or not self.core.generation:
-                        self._note_accepted()
-                    self.dialler.served()
-                    self._say(f"Training with {self.dialler.address}.")
-                case m.Regroup():
-                    self._is_regrouping = True
-                    return None
-                case m.Redirect(address):
-                    self.dialler.redirect(address)
-                    return None
-                case m.Declined(seq, reason, retired=True):
-                    _log.warning(
-                        "Micro-batch %d of epoch %d is left out of the job, because %s.",
-                        *reversed(place(self.core.account.per_epoch, seq)),
-                        printable(reason),
-                    )
-                case m.Paused(reason):
-                    self._paused_for = reason
-                    return None
-                case m.OtherText(account):
-                    self._take_other_text(account)
-                    return None
-                case m.Refused(reason):
-                    # A copy that stayed, and tried again, would push the other out in its turn.
-                    raise (TurnedAway if reason == SUPERSEDED else Refusal)(printable(reason))
-                case m.Ended(ending):
-                    return ending
-            self._carry_out(self.core.receive(message), channel)
-
-    def _take_other_text(self, account: Account) -> None:
-        self._may_be_behind &= self.learner.snapshot.account(1).precedes(account)
-        self._is_behind = self._may_be_behind
-        if not self._is_behind and (self.dialler.options.reread or self.wants_account):
-            self.other_text = account
-
-    def _note_accepted(self) -> None:
-        """The office asked for one reread. It is not done again when the job is resumed."""
-        options, self._has_new_parts = self.dialler.options, False
-        note_joined(self.settings, options.folder)
-        self.learner.snapshot.note_accepted(options.job_folder)
-        end_early_reading(options)
-        self.dialler.options = dataclasses.replace(options, reread="")
-
-    def _say(self, text: str) -> None:
-        self.dialler.commentary.say(text, gap=RECONNECT_NEWS_SECONDS)
-
-    def _carry_out(self, effects: list[Effect], channel: Channel) -> None:
-        work = []
-        for effect in effects:
-            match effect:
-                case Log(event, fields):
-                    self.log.write(event, self.core.generation, **fields)
-                case Send(message):
-                    channel.send(message)
-                case _:
-                    work.append(effect)
-                    if isinstance(effect, c.Forward):
-                        note_trial(self.dialler.options.folder, "trying")
-        self.log.flush()
-        if work:
-            self.compute.submit(self._compute, work, channel, self.core.session)
-
-    def _compute(self, work: list[Any], channel: Channel, session: int) -> None:
-        """Runs on the compute thread. What it makes for a session that has ended goes nowhere."""
-
-        def send(message: m.Message, on_flushed: Callable[[], None] | None) -> None:
-            if session == self.core.session:
-                channel.send(message, on_flushed)
-
-        try:
-            for each in work:
-                if self._failure is None:
-                    began = time.time()
-                    message = self.learner.carry_out(each)
-                    if isinstance(each, m.Evaluate):
-                        self._evaluation = each
-                    if isinstance(message, m.Score):
-                        tell_score(self._evaluation, message)
-                    on_flushed = self._trace(each, (began, time.time()))
-                    if message is not None:
-                        self._require_none_excluded()
-                        self._loop.call_soon_threadsafe(send, message, on_flushed)
-        except Exception as error:
-            self._failure = error
-            why = "is withdrawing text" if isinstance(error, FilesExcluded) else "has failed"
-            self._loop.call_soon_threadsafe(channel.close, f"the office {why}")
-
-    @blaming("files")
-    def _require_none_excluded(self) -> None:
-        if self._exclusions.finds_any() or self.learner.test.has_excluded_file():
-            raise FilesExcluded
-
-    def _trace(self, work: Any, span: tuple[float, float]) -> Callable[[], None] | None:
-        """Returns what notes the sending of this work's message, if its trip is traced."""
-        tracer, stage = self._tracer, STAGES.get(type(work))
-        if isinstance(work, c.Forward):
-            tracer.begin(work.seq)
-        traced = stage and tracer.note(work.seq, stage, span)
-        if isinstance(work, c.Backward | c.Forget):
-            trace = tracer.end(work.seq)
-            if trace and stage:
-                self.log.write("trip", self.core.generation, trace=trace)
-        elif traced:
-            return partial(self._sent, work.seq, "sent1" if stage == "forward" else "sent3")
-        return None
-
-    def _sent(self, seq: int, name: str) -> None:
-        self._tracer.note(seq, name, time.time())
-
-    async def _keep_reporting(self, channel: Channel) -> None:
-        codec = self.learner.codec
-        up = sum(codec.upload_sizes)
-        cores = self.dialler.options.cores
-        spare = SpareCores(cores)
-        while self.dialler.options.hours.are_now():
-            await asyncio.sleep(LOAD_SECONDS)
-            if time.monotonic() - self._looked_at > FOLDER_SECONDS:
-                await self.look_at_folder()
-            if self.parts.has_news(self.learner.snapshot):
-                self.dialler.worked()
-                channel.close("the office has prepared more text")
-                return
-            if self.parts.is_stuck(self._measured[2]):  # only an absent office's grace runs out
-                channel.close("the office is stuck in preparing its text")
-                return
-            if cores > 1:
-                self.compute.submit(use_cores, spare.count())
-            results, busy = self._results, self.learner.busy_seconds
-            if results > self._measured[0]:
-                down = self._output_bytes + codec.size(4)
-                load = ClientLoad(
-                    (busy - self._measured[1]) / (results - self._measured[0]),
-                    up / channel.upload_rate if channel.upload_rate else 0,
-                    down / channel.download_rate if channel.download_rate else 0,
-                    channel.rtt,
-                    (time.monotonic() - self._measured[2]) / (results - self._measured[0]),
-                )
-                channel.send(m.Load(load))
-                self._measured = (results, busy, time.monotonic())
-        channel.close("the office's working hours are over")
