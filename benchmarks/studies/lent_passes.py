@@ -5,17 +5,14 @@ python -m benchmarks.studies.lent_passes 'lends=0,1 max_lag=0,4' 'mode=sync batc
 The floor is what the tier's lanes, or the largest office's own box and link, allow.
 """
 
-import sys
-from dataclasses import dataclass, replace
-from itertools import product
+from dataclasses import dataclass
 from random import Random
 from statistics import fmean
 from typing import Any
 from unittest.mock import patch
 
 from benchmarks.studies import version_waits
-from benchmarks.studies.version_waits import JITTER, TENSOR_BYTES, machines
-from splitlap.job import Job, Model, with_settings
+from benchmarks.studies.version_waits import JITTER, TENSOR_BYTES, job_of, machines, sweep
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
 from splitlap.lab.plan import model as plan
 from splitlap.protocol.leader.broker import Broker
@@ -40,10 +37,7 @@ def measure(case: Case) -> str:
             passes.append(hasattr(task, "loan"))
             super()._start(task)
 
-    keys = [f"train.{key}={getattr(case, key)}" for key in ("max_lag", "batch", "mode", "window")]
-    keys += [f"local.servers={case.servers}", f"server.memory_mib={case.memory}"]
-    keys += [f"train.max_staleness={max(10, case.window * 3 // 2)}", "train.merge_every=2"]
-    job = with_settings(Job(model=Model(name="")), keys)
+    job = job_of(case)
     sizes = {f"client-{n}": (n + 1) ** -case.skew for n in range(case.offices)}
     links, unit = draw_links(job, list(sizes)), case.trips / sum(sizes.values())
     links["client-0"] = LinkSettings(case.mbps, 200, 0.5)
@@ -62,8 +56,4 @@ def measure(case: Case) -> str:
 
 
 if __name__ == "__main__":
-    for grid in sys.argv[1:]:
-        axes = {key: each.split(",") for key, each in (pair.split("=") for pair in grid.split())}
-        for values in product(*axes.values()):
-            given = {k: type(getattr(Case, k))(x) for k, x in zip(axes, values, strict=True)}
-            print(given, measure(replace(Case(), **given)), flush=True)
+    sweep(Case(), measure)

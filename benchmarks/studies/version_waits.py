@@ -7,7 +7,7 @@ Each argument is a grid over the fields of `Case`. Unlike `plan`, it varies each
 
 import sys
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from itertools import product
 from math import inf
@@ -57,6 +57,13 @@ def machines(case: Case, slowness: float = 1) -> plan.Machines:
     return plan.Machines(sizes, costs, (0.03, 0.1, 0.04), *passes, *graph, *steps, alone=case.alone)
 
 
+def job_of(case: Case) -> Job:
+    keys = [f"train.{key}={getattr(case, key)}" for key in ("max_lag", "batch", "mode", "window")]
+    keys += [f"local.servers={case.servers}", f"server.memory_mib={case.memory}"]
+    keys += [f"train.max_staleness={max(10, case.window * 3 // 2)}", "train.merge_every=2"]
+    return with_settings(Job(model=Model(name="")), keys)
+
+
 def measure(case: Case) -> str:
     draws, lags, kept = Random(0), Counter[int](), Counter[bool]()
     speeds = [1 + case.spread * (1 - 2 * n / max(1, case.servers - 1)) for n in range(case.servers)]
@@ -85,10 +92,7 @@ def measure(case: Case) -> str:
             loads[home] += share.trips
             super().__init__(model, number, share, model.servers[f"server-{home}"])
 
-    keys = [f"train.{key}={getattr(case, key)}" for key in ("max_lag", "batch", "mode", "window")]
-    keys += [f"local.servers={case.servers}", f"server.memory_mib={case.memory}"]
-    keys += [f"train.max_staleness={max(10, case.window * 3 // 2)}", "train.merge_every=2"]
-    job = with_settings(Job(model=Model(name="")), keys)
+    job = job_of(case)
     sizes = {f"client-{n}": (n + 1) ** -case.skew for n in range(case.offices)}
     links, unit = draw_links(job, list(sizes)), TRIPS / sum(sizes.values())
     offices = [plan.Share(x, round(unit * sizes[x]), links[x], plan.Depth()) for x in sizes]
@@ -117,9 +121,14 @@ def measure(case: Case) -> str:
     )
 
 
-if __name__ == "__main__":
+def sweep(usual: Case, measure: Callable[..., str]) -> None:
+    """Measures every case in the grids of the command line."""
     for grid in sys.argv[1:]:
         axes = {key: each.split(",") for key, each in (pair.split("=") for pair in grid.split())}
         for values in product(*axes.values()):
-            given = {k: type(getattr(Case, k))(x) for k, x in zip(axes, values, strict=True)}
-            print(given, measure(replace(Case(), **given)), flush=True)
+            given = {k: type(getattr(usual, k))(x) for k, x in zip(axes, values, strict=True)}
+            print(given, measure(replace(usual, **given)), flush=True)
+
+
+if __name__ == "__main__":
+    sweep(Case(), measure)
