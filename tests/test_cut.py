@@ -1,5 +1,6 @@
 """Which cuts `client_layers = "auto"` comes to, for machines like Quillmark's and phi-1_5."""
 
+from functools import partial
 from random import Random
 from statistics import fmean
 
@@ -121,7 +122,8 @@ def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory
 def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]
-    assert (cuts[0].layers < cuts[-1].layers == job.model.cut) == (memory > 2048)
+    assert cuts[-1].layers == job.model.cut
+    assert 1 < cuts[0].layers < job.model.cut if memory > 2048 else job.model.cut == 1
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
@@ -169,8 +171,11 @@ def test_slow_links_keep_the_cut_shallow_since_merges_cross_them():
     assert quick > 16 and slow <= 12 and slowest == 1
 
 
-def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry():
-    job = chosen("clients.memory_mib=16384", servers=2, speed=Speed(0.004, 0.01))
+def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry(monkeypatch):
+    choose = partial(chosen, "clients.memory_mib=16384", servers=2, speed=Speed(0.004, 0.01))
+    assert choose().model.cut <= 6
+    monkeypatch.setattr("splitlap.cut.MERGING_SECONDS", 0)  # or that alone keeps the cut shallow
+    job = choose()
     trips_a_second = 1 / (0.01 + (24 - job.model.cut) * 0.004)  # at each server
     news, merges_a_trip = job.model.cut * 18432 * 16 / 2, 1 / 128
     assert 400 * news * merges_a_trip * trips_a_second < 1e9 / 8 / 3
@@ -192,6 +197,8 @@ def test_no_report_that_a_server_accepts_leaves_the_job_unresolved_or_unreadable
     box = {"name": "a", "cores": pick([[], [0]]), "cores_used": pick(extremes)}
     speed = {pick(Speed.__struct_fields__[:5]): pick(extremes)}
     speed["box"] = pick([None, box | {"free_bytes": pick(extremes)}])
+    speed["lanes"] = pick([1, 4096])
+    speed["int8"] = pick([None, {name: pick(extremes) for name in Layer.__struct_fields__}])
     said = {"per_epoch": pick([1, 2**36]), "speed": speed, "rtt_seconds": pick(extremes)}
     try:
         odd = msgspec.convert(said | {"upload_bytes_a_second": pick(extremes)}, OfficeProfile)
@@ -199,7 +206,7 @@ def test_no_report_that_a_server_accepts_leaves_the_job_unresolved_or_unreadable
         assert "that slow" in str(error)
         return
     offices = odd, OfficeProfile(1000, OFFICE, 4e6, 0.19, "sound")
-    facts = Facts(2048, 24, 18432, offices, (PROCESSORS,))
+    facts = Facts(2048, 24, 18432, offices, (replace(PROCESSORS, int8=PROCESSORS.layer),))
     settings = pick([[], ["train.max_staleness=10000", "clients.memory_mib=1e9"]])
     job = resolve(choose_cut(with_settings(AUTO, settings), facts), facts)
     assert msgspec.json.decode(msgspec.json.encode(job), type=Job) == job

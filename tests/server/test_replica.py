@@ -128,24 +128,24 @@ def test_a_short_version_steps_short_and_an_empty_one_not_at_all():
 
 
 @pytest.mark.parametrize(
-    ("width", "ages", "left"),
-    [(None, 0, 0.9), (128, 2, 0.9), (None, 2, 0.99)],  # a lag shortens the step
+    ("width", "ages", "steps"),
+    [(None, 0, 30), (128, 2, 30), (None, 2, 120)],  # a lag shortens the step
 )
-def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width, ages, left):
+def test_soap_learns_alike_on_any_tier_and_every_server_has_the_same_state(width, ages, steps):
     job, target = make_job(optimizer="soap"), GRADIENTS[0, 0] / 100
 
     def work(collective):
         replica = Replica(
             LAYOUT, job, collective, torch.zeros(LAYOUT.size), None, shared_width=width
         )
-        for _ in range(30):
+        for _ in range(steps):
             if collective.rank == collective.size - 1:
                 replica.accumulate((replica.weights - target) / 100, 1, 8, age_sum=ages)
             replica.step(batch=8, progress=0, share=0.5)
         return replica.weights, replica.optimizer_state()
 
     ((alone, state),) = on_tier(1, work)
-    assert (alone - target).norm() < left * target.norm()
+    assert (alone - target).norm() < 0.9 * target.norm()
     for weights, theirs in on_tier(4, work):
         assert torch.equal(weights, alone)
         torch.testing.assert_close(theirs, state, rtol=0, atol=0)
