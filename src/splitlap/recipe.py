@@ -26,7 +26,7 @@ from splitlap.upload_bits import CODING_SECONDS, FEWEST_VALUES, predicted_bits
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
 SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
-USUAL_BITS = (4, 4, 4, 2)
+USUAL_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 # The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
 NARROW_WIDTH, NARROW_BITS, DELICATE_BITS = 512, 5, 8
 DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning

@@ -172,7 +172,7 @@ class History(Ranking, frozen=True):
             return self
         loss = _pooled(scores)
         if both := (self.first.keys() & scores.keys()) - differing(self.first, scores):
-            loss = self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+            loss = self._from_first(scores, both)
         return replace(self.with_first(scores), points=(LossPoint(0, 0, 0, loss), *self.points))
 
     def with_scores(self, scored: Candidate, voters: int, is_open: bool = False) -> "History":
@@ -212,6 +212,10 @@ class History(Ranking, frozen=True):
         ratios = _ratios(self.best, points[-1].loss) if points else {}
         return replace(history._undoubted(), points=points, ratios=ratios)._pruned()
 
+    def _from_first(self, scores: Scores, both: set[str]) -> float:
+        """Scales the curve's first point by how these offices' loss has changed since."""
+        return self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+
     def _on_curve(self, scores: Scores) -> float | None:
         """Turns scores into a point of the loss curve.
 
@@ -221,7 +225,7 @@ class History(Ranking, frozen=True):
             return _pooled(scores)
         known, both = scores.keys() & self.ratios.keys(), scores.keys() & self.first.keys()
         if both and (not known or scores.keys() == self.first.keys()):
-            return self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+            return self._from_first(scores, both)
         if not known:
             return None
         ratios = {x: Sums(self.ratios[x] * scores[x].tokens, scores[x].tokens) for x in known}

@@ -29,6 +29,10 @@ class ClientLoad(Struct, frozen=True):
     rtt_seconds: Seconds = 0
     trip_seconds: Seconds = 0  # from one finished trip to the next
 
+    @property
+    def slowest_stage_seconds(self) -> float:
+        return max(self.compute_seconds, self.upload_seconds, self.download_seconds)
+
 
 class ServerLoad(Struct, frozen=True):
     """Counts are since the generation began."""

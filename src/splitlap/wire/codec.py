@@ -14,13 +14,13 @@ from splitlap.job import Job, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.rounding import rounded
 from splitlap.lengths import trip_lengths
+from splitlap.recipe import USUAL_BITS
 from splitlap.upload_bits import predicted_bits
 from splitlap.wire import trellis
 from splitlap.wire.long_rows import LongRowQuantiser
 from splitlap.wire.predicted import PredictedQuantiser
 from splitlap.wire.quantiser import LARGEST, Quantiser, fastest_quantiser
 
-_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 _DRAFT, _DRAFT_BITS = 5, 2  # the kind of a tensor 2 whose error a refresh is sure to cancel
 _FINE_OUTPUT_BITS = 6  # with fewer and no refresh, one token can put a gradient a third off
 _SAMPLED_A_LAYER = 4  # so that an office with fewer layers can be sent the start of the sample
@@ -46,7 +46,7 @@ class Codec:
 
     def __init__(self, job: Job, width: int, seed: int | None = None) -> None:
         train = job.train
-        bits = job.wire.bits or _BITS
+        bits = job.wire.bits or USUAL_BITS
         self._compact = job.wire.codec == "compact"
         self._sequences, self._usual, self._width = train.micro_batch, train.length, width
         self.mask_bytes = self._tail(1, train.length)

@@ -9,7 +9,6 @@ import struct
 
 IP = 10
 TCP = IP + 20  # nothing here sends IP options
-SOURCE = slice(IP + 12, IP + 16)
 DESTINATION = slice(IP + 16, IP + 20)
 SOURCE_PORT = slice(TCP, TCP + 2)
 DESTINATION_PORT = slice(TCP + 2, TCP + 4)

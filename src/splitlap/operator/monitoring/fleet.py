@@ -239,7 +239,7 @@ def _seconds_left(status: Status, now: float) -> float | None:
     ends = [min(_hours(each).end_of(left, now) for each in working)]
     for office in () if status.has_limit else working:
         load, trips = office.load, office.micro_batches - office.saved - office.retired
-        pace = max(load.compute_seconds, load.upload_seconds, load.download_seconds)
+        pace = load.slowest_stage_seconds
         if (hours := _hours(office)).minutes != Hours().minutes:
             ends.append(hours.end_of(trips * pace, now))
     return max(ends) - now

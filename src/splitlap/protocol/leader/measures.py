@@ -195,7 +195,7 @@ def servers_limit(reports: Collection[Report], measures: Measures, did: bool) ->
     """
     paces = [report.load.seconds_per_micro_batch for report in reports]
     rates = {
-        client: 1 / max(load.compute_seconds, load.upload_seconds, load.download_seconds)
+        client: 1 / load.slowest_stage_seconds
         for report in reports
         for client, load in report.clients.items()
         if load.compute_seconds
