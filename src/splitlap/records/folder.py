@@ -3,7 +3,7 @@
 import io
 import os
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
@@ -49,7 +49,7 @@ def read_documents(
     columns: Sequence[str] = (),
     cores: int | None = None,
     exclude: Sequence[str] = (),
-) -> Iterator[T]:
+) -> Generator[T, None, None]:
     """Yields `prepare(document)` for each document in a file or folder, and fills the report.
 
     `prepare` may raise `Unusable` to skip a document. The folder `ignore` is not entered.
@@ -87,7 +87,7 @@ def _read(
     cores: int | None,
     exclude: Sequence[str],
     skipped: Callable[[str, str | None, Unusable], T] | None = None,
-) -> Iterator[T]:
+) -> Generator[T, None, None]:
     threads = Threads()
     names: dict[str, None] = {}
     quoting = set()
