@@ -87,7 +87,7 @@ class Tier:
         self._stranded: dict[str, bytes] = {}  # members' log lines, for the open checkpoint
 
     async def run(self, engine: Engine) -> None:
-        """Until it is cancelled, or meets an error that no new generation would mend."""
+        """Runs generations until it is cancelled, or meets an error that no new one would mend."""
         self._engine, self._rules.model = engine, engine.fingerprint
         self._poller = Poller(self._poll)
         try:
@@ -98,7 +98,7 @@ class Tier:
             self._clear_away()
 
     async def leave(self) -> None:
-        """Has the tier commit its work and go on without this server, within `LEAVE_SECONDS`."""
+        """Asks the tier to commit its work and go on without this server, in `LEAVE_SECONDS`."""
         self._left.clear()
         self._rules.leave(time.monotonic())
         if self._rules.model:  # or else it is still loading
@@ -126,7 +126,7 @@ class Tier:
                 self._lose(name, closed.reason)
 
     async def wait(self) -> None:
-        """Until this server is a member, the job has ended, or the others have begun without it."""
+        """Waits until this server is a member, the job ends, or the others begin without it."""
         while (
             self.member is None
             and self.watch.commit.final is None
@@ -144,7 +144,7 @@ class Tier:
         self._change = asyncio.Event()
 
     def sources(self, reference: Reference | None, near: Collection[str]) -> dict[str, str]:
-        """Where to look for it. Holders come in any order, so that they share a crowd."""
+        """Orders the servers to ask for a checkpoint. Holders are shuffled, to share the load."""
         servers, kept = self.watch.roster.servers, self.watch.commit.checkpoints
         holders = {name for each in kept if each.reference == reference for name in each.holders}
         others = servers.keys() - {self.name}
@@ -200,10 +200,10 @@ class Tier:
                 self._prepared, self._salvage, self._stranded = None, None, {}
             case f.Tell(server, message):
                 self._send(server, message)
-            case f.AskToKnock(server, others):
+            case f.AskToProbe(server, others):
                 commit = self.watch.own_commit
                 failed = commit if commit.running and self._prepared else None
-                self._send(server, peers.Knock(others, commit.start, failed=failed))
+                self._send(server, peers.ProbePeers(others, commit.start, failed=failed))
             case f.AskToStore(server) if self._salvage:
                 self._send(server, peers.Store(self._salvage.reference, self._stranded, True))
             case f.AskToStore(server) if self._committer:
@@ -331,8 +331,8 @@ class Tier:
                 self._rules.invited()
                 self._lease = self._lease_of(message)
                 self._spawn(self._serve_under(leader, message))
-            case peers.Knock():
-                self._spawn(self._knock(leader, message))
+            case peers.ProbePeers():
+                self._spawn(self._probe(leader, message))
             case f.LeaderHeartbeat():
                 self._rules.leader_heartbeat(message, time.monotonic())
             case f.TooSlow(usual_seconds):
@@ -354,8 +354,8 @@ class Tier:
             case _:
                 self._early.append((leader, message))
 
-    async def _knock(self, leader: str, knock: peers.Knock) -> None:
-        servers, newest, offer = knock.servers, knock.newest, None
+    async def _probe(self, leader: str, probe: peers.ProbePeers) -> None:
+        servers, newest, offer = probe.servers, probe.newest, None
         if newest and not (self.member or self.copies.remembers(newest)):
             await self._fetch([leader, *servers], newest)
         if not self.watch.roster.servers.keys() >= set(servers):
@@ -363,13 +363,13 @@ class Tier:
         addresses = {name: at for name, at in self.watch.roster.servers.items() if name in servers}
         seconds = 0 if self.member else self.copies.download_seconds
         unreached = await peers.unreachable(addresses, self.watch.server.credentials)
-        if knock.failed and self._survives(knock.failed):
+        if probe.failed and self._survives(probe.failed):
             base = await self._load(self.watch.job, newest, partial(self._fetch, [leader]))
-            offer = await self._offer(knock.failed, base)
-        self._to_leader(leader, f.Knocked(unreached, seconds, peers.PADDING, offer))
+            offer = await self._offer(probe.failed, base)
+        self._to_leader(leader, f.Probed(unreached, seconds, peers.PADDING, offer))
 
     def _survives(self, commit: Commit) -> bool:
-        """Whether it has a merge of that record's failed generation. It frees one of any other."""
+        """Tells whether it has a merge of that record's failed generation, and frees any other."""
         if self._unsaved and not (commit.running and self._unsaved.origin == last_origin(commit)):
             self._unsaved = None
         return self._unsaved is not None
@@ -453,7 +453,7 @@ class Tier:
         self._rules.prepared(await self._offer(commit, base) if self._survives(commit) else None)
         del base
         self._poller.soon()
-        while self._rules.phase == "knocking":
+        while self._rules.phase == "probing":
             if notice := self._rules.notice:
                 self.notices.publish(waiting_status(job, commit, notice))
             await asyncio.sleep(1)
@@ -510,7 +510,7 @@ class Tier:
         self._poller.now()
 
     async def _report_unwritten(self, job: Job) -> None:
-        """A generation's first commit comes before it has any other report."""
+        """Publishes why a generation's first commit waits, since it has no other status yet."""
         while not self._committer:
             if notice := self.watch.unwritten:
                 self.notices.publish(waiting_status(job, self.watch.own_commit, notice))
@@ -537,7 +537,7 @@ class Tier:
         return start
 
     async def _earlier(self, begin: Begin, number: int) -> Contents | None:
-        """0 is the weights before training. None if no good copy is to be had."""
+        """Loads a kept checkpoint, or for 0 the weights before training. None if it has no copy."""
         if not number:
             return await self._engine.starting_point(begin.job, None)
         for reference in (each.reference for each in self.watch.commit.checkpoints):
