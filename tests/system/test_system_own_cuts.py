@@ -28,6 +28,13 @@ def test_in_lockstep_they_equal_unsplit_training(deep):
     assert_equals_unsplit_training(deep, job, deep.complete(job))
 
 
+def test_so_they_do_when_a_pass_has_many_micro_batches(deep):
+    deep.write_notes(offices=3, notes=6)
+    job = deep.job(*EXACT, *CUTS, "train.batch=9", "train.window=4", "local.servers=1")
+    summary = deep.complete(job, entry="altered_nodes:with_no_deadlines")
+    assert_equals_unsplit_training(deep, job, summary)
+
+
 def test_overlapped_and_coded_they_learn_through_a_rollback(deep):
     deep.write_notes(offices=3, notes=14)
     links = ["local.shaper=stream", "local.rtt_ms=15", "local.loss_percent=0"]

@@ -15,6 +15,7 @@ from splitlap.learning.base import Base
 from splitlap.learning.capped_head import CappedHead
 from splitlap.learning.head import Head, allows_16_bits
 from splitlap.learning.known_answer import Answerer
+from splitlap.learning.layout import Learnt
 from splitlap.learning.model_files import Unwritten
 from splitlap.learning.precision import layer_dtype
 from splitlap.learning.stack import Graph, Stack, Stem
@@ -108,6 +109,7 @@ class ServerBlock:
     ) -> None:
         base = Base(folder, job, depth)
         self.layout, self.width = base.layouts()[1], base.width
+        self.learnt = Learnt(base.layouts()[0], job)  # of the client block
         self._device = torch.device(device)
         stem, self._stack, self.head = _load(base, True, self._device)
         self.dtype, self._draft_head = self._stack.dtype, self.head.draft()

@@ -109,6 +109,13 @@ class Learnt:
             matrices.div_(squares.sqrt_().clamp_min_(1e-20)).mul_(usual)
         return part
 
+    def even_in_place(self, gradient: Tensor) -> None:
+        """Changes one micro-batch's gradient so that `take` returns it `evened`."""
+        evened, rows = self.evened(gradient).view(self._rows, -1), gradient.view(self._rows, -1)
+        parts = evened.split([at.stop - at.start for at in self._taken], 1)
+        for at, part in zip(self._taken, parts, strict=True):
+            rows[:, at] = part
+
     def put(self, flat: Tensor, part: Tensor) -> Tensor:
         """A new block: `flat`, with `part` in the place of what learns."""
         views = self._whole.views(flat) | self.layout.views(part)

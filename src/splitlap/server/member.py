@@ -608,9 +608,7 @@ class Member:
     ) -> None:
         """For the layers of the shared block that this server ran."""
         cuts = [(self._cut_of(client).layers, tokens) for client, tokens in joined.trips]
-        evened = self._learnt.evened(
-            done.gradient[: len(done.gradient) - len(self.replica.weights)]
-        )
+        evened = self._learnt.take(done.gradient[: -len(self.replica.weights)])
         terms.append(Term(checksum(evened)))
         merge.add_served(evened, cuts)
         if done.rehearsed is not None:

@@ -260,9 +260,11 @@ class Worker(Sizes):
     def _backward(
         self, task: Task, items: list[Item], weights: Tensor
     ) -> tuple[list[Outcome], Tensor | None]:
-        """The gradient is the sum for those that are not refused."""
-        runs_shared_layers = (items[0].cut or math.inf) < self.job.model.cut
-        if len(items) == 1 or not runs_shared_layers or self._answer_weights(items) is None:
+        """The gradient is the sum for those that are not refused.
+
+        In shared layers each micro-batch's is evened before it is summed, as its office would.
+        """
+        if len(items) == 1 or not self._runs_shared_layers(items[0]):
             found = self._backward_together(task, items, weights)
             if not isinstance(found, str):
                 return found
@@ -271,6 +273,9 @@ class Worker(Sizes):
         singly = [self._backward(task, [item], weights) for item in items]
         parts = [part for _, part in singly if part is not None]
         return [each[0] for each, _ in singly], torch.stack(parts).sum(0) if parts else None
+
+    def _runs_shared_layers(self, item: Item) -> bool:
+        return (item.cut or math.inf) < self.job.model.cut
 
     def _backward_together(
         self, task: Task, items: list[Item], weights: Tensor
@@ -312,6 +317,8 @@ class Worker(Sizes):
             each = map(self._each, (activations, sent, gradients, outputs))
             if refusal := self._objection(task, items, weights, mask, expected, *each):
                 return refusal
+        if gradient is not None and self._runs_shared_layers(items[0]):
+            self.block.learnt.even_in_place(gradient[: -block.layout.size])
         payloads = self.codec.encode(4, returned)
         finite = gradient is None or math.isfinite(gradient.norm())
         if task.screened and (
