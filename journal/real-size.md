@@ -85,3 +85,15 @@ The question for the whole job is now its pace at defaults against the release *
 
 So deep cuts have not been shown to win at this size, and they cost 27 TB of merges. They were the default for long jobs from 3c3f1d33 to 5d583850, and are an option again.
 Next to try: merging less often than stepping, or beside it.
+
+## The release, one layer and a death, on those servers
+
+The same 16 servers then ran two slices of 241 s, with the offices on 14 machines. Both audits were clean.
+
+| | trips/s | days by the tier; by the last office | lanes busy | a server's MiB | first update; `stop` |
+|---|---|---|---|---|---|
+| Release 0.2 | 4.39 | 5.16; 5.51 | 50% | 10,492 | 85 s; 54 s |
+| 5d583850 with one layer, for the 120 s before a server was killed | 9.41 | 2.4 | | 7,653 | 79 s; 55 s |
+
+So these machines were a quarter slower than the first set, and the comparison with 13.0 above was unfair to deep cuts: on the same servers they gave 1.4x of one layer, and 3.0x of the release.
+The kill undid 110 trips. The next update came 16 s later, and in all it cost 52 s at the earlier pace.
