@@ -95,5 +95,7 @@ The same 16 servers then ran two slices of 241 s, with the offices on 14 machine
 | Release 0.2 | 4.39 | 5.16; 5.51 | 50% | 10,492 | 85 s; 54 s |
 | 5d583850 with one layer, for the 120 s before a server was killed | 9.41 | 2.4 | | 7,653 | 79 s; 55 s |
 
-So these machines were a quarter slower than the first set, and the comparison with 13.0 above was unfair to deep cuts: on the same servers they gave 1.4x of one layer, and 3.0x of the release.
 The kill undid 110 trips. The next update came 16 s later, and in all it cost 52 s at the earlier pace.
+
+We first read this as deep cuts giving 1.4x of one layer. That was wrong. Both new slices hold a regrouping for servers that had loaded late, and the release's does not.
+Between regroupings, one layer took 9.6 s for a version of 128 trips, or 13 a second, and deep cuts made 14.9 in their last four minutes.
