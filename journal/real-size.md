@@ -98,4 +98,4 @@ The same 16 servers then ran two slices of 241 s, with the offices on 14 machine
 The kill undid 110 trips. The next update came 16 s later, and in all it cost 52 s at the earlier pace.
 
 We first read this as deep cuts giving 1.4x of one layer. That was wrong. Both new slices hold a regrouping for servers that had loaded late, and the release's does not.
-Between regroupings, one layer took 9.6 s for a version of 128 trips, or 13 a second, and deep cuts made 14.9 in their last four minutes.
+Between regroupings, one layer took 9.6 s for a version of 128 trips, or 13 a second, and deep cuts made 14.6 in their last four minutes.
