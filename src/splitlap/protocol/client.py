@@ -95,7 +95,7 @@ class Adopt(Effect):
 
 @dataclass(slots=True)
 class GoBack(Effect):
-    """To a shared block that was kept."""
+    """Go back to a shared block that was kept."""
 
     block: BlockId
 

@@ -21,7 +21,7 @@ class Log(Effect):
 
 @dataclass(slots=True)
 class Send(Effect):
-    """To the one peer above: from a client to its server, or from a server to the leader."""
+    """Send it to the peer above: from a client to its server, or from a server to the leader."""
 
     message: Message
 

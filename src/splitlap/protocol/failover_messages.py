@@ -203,7 +203,7 @@ class Replicated(Effect):
 
 @dataclass(slots=True)
 class TimePasses(Effect):
-    """Answer with `timed`."""
+    """Time some made-up passes, and answer with `timed`."""
 
 
 @dataclass(slots=True)

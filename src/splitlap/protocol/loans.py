@@ -28,7 +28,7 @@ class Answer(Message, frozen=True):
 
 
 class Settlement(Message, frozen=True):
-    """From a home to one lender, for the version that has just closed."""
+    """Tells a lender which of its gradients a home took for the version that has just closed."""
 
     taken: dict[int, Accumulate]  # the loans whose gradients joined it
     open: frozenset[int]  # those that are unanswered, or whose graph is still wanted

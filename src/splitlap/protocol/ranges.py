@@ -9,7 +9,10 @@ from msgspec import Meta, Struct
 
 
 class Ranges(Struct, frozen=True, array_like=True):
-    """`edges` lists start, stop, start, stop, ... of half-open ranges, strictly rising."""
+    """A set of whole numbers, kept as ranges.
+
+    `edges` lists start, stop, start, stop, ... of half-open ranges, strictly rising.
+    """
 
     edges: tuple[Annotated[int, Meta(le=2**56)], ...] = ()
 

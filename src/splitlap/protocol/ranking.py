@@ -36,7 +36,10 @@ MOST_HELD = 3
 
 
 class Ranking(Struct, frozen=True):
-    """Only the table has scores. All else names a checkpoint by number, and 0 is the base."""
+    """Which checkpoints are best, by the table of scores.
+
+    Only the table has scores. All else names a checkpoint by number, and 0 is the base.
+    """
 
     table: dict[int, Candidate] = {}
     best_checkpoint: int = 0

@@ -53,7 +53,7 @@ T = TypeVar("T")
 
 
 class Files(dict[str, bytes]):
-    """Unlike a plain dict, it can be referred to weakly."""
+    """A checkpoint's files by name. Unlike a plain dict, it can be referred to weakly."""
 
 
 @dataclass

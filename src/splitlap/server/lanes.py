@@ -59,7 +59,7 @@ LOAD = "loading"  # as a kind of pass
 
 
 class PassHung(RunError):
-    """Nothing can end the pass but the end of its process."""
+    """A pass has hung, and only the end of its process can end it."""
 
 
 def count_lanes(folder: Path, values: int, cores: int) -> int:

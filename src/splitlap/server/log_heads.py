@@ -12,7 +12,7 @@ from splitlap.storage.migration import read_record
 
 
 class LogHeads:
-    """For one generation, whose first checkpoint is always logged."""
+    """Logs the ledger in each part of the log, and always for a generation's first checkpoint."""
 
     def __init__(self, log: EventLog, begin: Begin) -> None:
         self._log, self._begin = log, begin

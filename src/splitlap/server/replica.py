@@ -60,7 +60,7 @@ class Total(NamedTuple):
     prose_padding: float  # likewise. It hides no words, but does not shorten the step
 
     def joined_by(self, other: "Total", batch: int) -> "Total":
-        """This one has aged by about as many versions as the other has batches."""
+        """Adds a later sum. This one has aged by about as many versions as that has batches."""
         waited = self.micro_batches * other.micro_batches / batch
         return Total(
             self.gradient + other.gradient,
@@ -236,9 +236,9 @@ class Replica:
         return state
 
     def _by_layer(self, total: Total) -> tuple[Tensor, float]:
-        """A merge's gradient and tokens, such that each layer is divided by its own mean.
+        """Scales a merge's gradient so that each layer is divided by its own mean.
 
-        With own cuts, each layer has other trips. The step is that for the noisiest layer.
+        With own cuts, each layer has other trips. The tokens returned are the noisiest layer's.
         """
         job, count = self._job, total.micro_batches
         if not job.model.cuts:
@@ -266,7 +266,10 @@ class Replica:
         return Total(sums.sum(0, dtype=torch.float32), layers, *totals[:whole])
 
     def _reduce_rehearsed(self) -> Tensor:
-        """Apart from the rest, since only the whole merge's tokens tell how much it must weigh."""
+        """Sums the tier's rehearsed gradients.
+
+        They stay apart from the rest, since only the whole merge's tokens tell their weight.
+        """
         own, self._rehearsed = torch.zeros(len(self.weights)) + self._rehearsed, 0
         pieces = own.to(self.weights.device, self._dtype).split(self._sizes)
         length, servers = self._sizes[self._collective.rank], len(self._sizes)
@@ -277,5 +280,5 @@ class Replica:
         return self._collective.exchange([own] * len(sizes), sizes)
 
     def _note(self, *numbers: float) -> Tensor:
-        """The bytes of fp32 numbers, to travel unrounded at the end of a message."""
+        """Packs fp32 numbers, to travel unrounded at the end of a message."""
         return self._gradient.new_tensor(numbers).view(self._dtype)

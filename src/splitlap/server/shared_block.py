@@ -44,7 +44,7 @@ class PartialMerge:
         self.padding += padding
 
     def add_served(self, gradient: Tensor, trips: list[tuple[int, int]]) -> None:
-        """For layers that the server ran, with each trip's cut and tokens.
+        """Adds the gradient of layers that the server ran, with each trip's cut and tokens.
 
         Those trips' contributions may join a later merge.
         """
@@ -54,7 +54,10 @@ class PartialMerge:
 
 
 class SharedBlock:
-    """Use it from the thread that steps the server block, so that exchanges keep their order."""
+    """One server's copy of the shared client block, which it merges with the others.
+
+    Use it from the thread that steps the server block, so that exchanges keep their order.
+    """
 
     def __init__(self, job: Job, start: Contents, collective: Collective, width: int) -> None:
         self._learnt = learnt = Learnt(start.layouts[0], job)

@@ -253,7 +253,7 @@ def _load(folder: Path) -> RegistryCopy | None:
 
 
 class NameTaken(RunError):
-    """Two processes with one name would push each other out of the tier for ever."""
+    """Another process has this server's name. They would push each other out for ever."""
 
 
 def _place(folder: Path) -> str:

@@ -75,7 +75,7 @@ class Done(Struct, array_like=True):
     checksum: Any = None  # of what the gradient should be, from where its parts were made
 
     def with_gradient(self, gradient: Tensor | None) -> "Done":
-        """One that has overflowed could not be applied, so its trips are refused."""
+        """Attaches the pass's gradient, or refuses its trips if that has overflowed."""
         if gradient is self.gradient:
             return self
         length = 0 if gradient is None else float(gradient.norm())
@@ -102,11 +102,11 @@ class Sizes:
 
     @property
     def keeps_graphs(self) -> bool:
-        """A graph serves a whole pass at once, and the gradients of a pass return one by one."""
+        """Whether a pass is one trip: a graph serves a whole pass, but gradients return singly."""
         return self.pass_size == 1
 
     def sends_drafts(self, has_room_for_graph: bool = True) -> bool:
-        """Whether a refresh is sure to follow."""
+        """Tells whether a refresh is sure to follow."""
         keeps = self.keeps_graphs and has_room_for_graph
         return self.codec.cancels_output_error or (self.refreshes and not keeps)
 
@@ -115,7 +115,10 @@ class Sizes:
         return (length + PASS_OVERHEAD) / (self.shape[1] + PASS_OVERHEAD)
 
     def codec_errors(self) -> tuple[float, float]:
-        """Squared error over squared length: of tensor 3, and between a contribution's codings."""
+        """Measures the codec's relative squared error.
+
+        The first is that of tensor 3, and the second lies between two codings of a contribution.
+        """
         codec, noise = self.codec, torch.randn(self.shape, generator=torch.Generator())
         flat = torch.randn(CHANGE_SAMPLE, generator=torch.Generator())
         gradient = codec.decode(3, codec.encode(3, noise))
@@ -129,7 +132,7 @@ class Sizes:
         )
 
     def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
-        """`saved` is the number of weights in a checkpoint."""
+        """Computes the sizes that admission goes by. A checkpoint has `saved` weights."""
         # Credit comes before a trip's length is known, so it reserves the longest one's bytes.
         first, second, *back = (self.codec.size(kind, self.longest) for kind in (1, 2, 3, 4))
         mask_bytes = math.ceil(self.shape[0] * self.longest / 8)
@@ -155,7 +158,7 @@ def require_room(job: Job, width: int, client_size: int) -> None:
 
 
 class Worker(Sizes):
-    """Use it from one thread."""
+    """Computes one lane's passes. Use it from one thread."""
 
     def __init__(self, block: ServerBlock, job: Job, device: str) -> None:
         super().__init__(job, block.width, device)
@@ -199,7 +202,7 @@ class Worker(Sizes):
         return [*groups.values()]
 
     def _own(self, gradient: Tensor) -> Tensor:
-        """The server block's part."""
+        """Returns the server block's part of a gradient."""
         return gradient[len(gradient) - self.block.layout.size :]
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
@@ -280,7 +283,7 @@ class Worker(Sizes):
     def _backward_together(
         self, task: Task, items: list[Item], weights: Tensor
     ) -> tuple[list[Outcome], Tensor | None] | str:
-        """Or why one of them must be refused."""
+        """Runs one backward pass for all these trips, or returns why one must be refused."""
         block, decode, mask = self.block, self.codec.decode, self._mask(items)
         activations = decode(1, [item.activation for item in items], self.device)
         sent = decode(3, [item.gradient for item in items], self.device)
@@ -370,7 +373,7 @@ class Worker(Sizes):
             return MISFIT
 
         def picked(index: int, at: tuple[Tensor, ...]) -> tuple[Tensor, Tensor]:
-            """Tensor 3 at these tokens of one trip, and m(h) as its office had it."""
+            """Returns tensor 3 at these tokens of one trip, and m(h) as its office had it."""
             if expected is None:
                 return sent[index][at], self.block.expected(self._output(task, [items[index]])[at])
             return sent[index][at], self._each(expected)[index][at]
@@ -415,7 +418,7 @@ class Worker(Sizes):
         return block.refresh(outputs, sent, self._mask(items), expected), outputs
 
     def _expected(self, task: Task, items: list[Item]) -> Tensor:
-        """m(h) as the office took it. For chats that is with the whole head, even of a draft.
+        """Computes m(h) as the office did: for chats with the whole head, even of a draft.
 
         Most of their answers soon become certain. A draft's head would leave those a long tensor 3,
         whose rounding drowns the few answers that are still to be learnt.
@@ -429,12 +432,12 @@ class Worker(Sizes):
         return expected
 
     def _output(self, task: Task, items: list[Item]) -> Tensor:
-        """Tensor 2, exactly as the office decoded it."""
+        """Decodes tensor 2, exactly as the office did."""
         payloads = [item.output for item in items]
         return self.codec.decode(output_kind(task.draft), payloads, self.device)
 
     def _paddings(self, items: list[Item]) -> list[tuple[float, bool]]:
-        """For each trip, the share of a micro-batch left empty, and whether it is plain prose."""
+        """Finds for each trip the share of a micro-batch left empty, and if it is plain prose."""
         masks, shares = self._host_mask(items).chunk(len(items)), []
         for mask, opens in zip(masks, self._opens(items).chunk(len(items)), strict=True):
             is_plain = mask.any() and not (opens.any() or _has_prompts(mask))

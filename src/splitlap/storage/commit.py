@@ -41,7 +41,7 @@ STATUS_FILE = "status.json"
 
 
 class RegistryLost(UserError):
-    """It answers, but has nothing of this cluster."""
+    """The registry answers, but has nothing of this cluster."""
 
 
 class JobRegistry:

@@ -45,7 +45,10 @@ _decoder = msgspec.json.Decoder(dict[str, Any])
 
 
 class EventLog:
-    """Safe across threads. Events that a full disk cost are counted in a later `lost` event."""
+    """Appends a node's events to its log.
+
+    Safe across threads. Events that a full disk cost are counted in a later `lost` event.
+    """
 
     def __init__(self, path: Path, *, part_bytes: int = PART_BYTES) -> None:
         self.path = path

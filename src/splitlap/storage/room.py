@@ -38,7 +38,7 @@ def on_heap(_size: int) -> Buffer:
 
 
 class Room:
-    """For any thread. A buffer's bytes are free again once nothing refers to them."""
+    """Gives buffers to any thread. Their bytes are free again once nothing refers to them."""
 
     def __init__(self, folder: Path) -> None:
         self.limit = 0

@@ -26,7 +26,7 @@ class Reference(Struct, frozen=True):
 
 
 class Position(NamedTuple):
-    """In the order of weight. Saved work and endings count before mere tries."""
+    """How far a job has come, in the order of weight. Work and endings count before tries."""
 
     recovered_at: float
     turn: int
@@ -73,7 +73,10 @@ class Restore(Struct, frozen=True):
 
 
 class Commit(Struct, frozen=True, kw_only=True):
-    """Every change is a compare-and-swap, so a leader that was replaced can commit nothing."""
+    """The registry's record of a job: its orders, its checkpoints and its ending.
+
+    Every change is a compare-and-swap, so a leader that was replaced can commit nothing.
+    """
 
     job: JobId = FIRST_JOB
     turn: int = 0  # how often the cluster has moved to another job

@@ -32,7 +32,10 @@ class Costs:
 
 
 class Budget:
-    """`total` and `held` are for accepted work. `limit` and `peak` include the checkpoints."""
+    """A server's bytes of memory, and how many are reserved.
+
+    `total` and `held` are for accepted work. `limit` and `peak` include the checkpoints.
+    """
 
     def __init__(self, limit: int, costs: Costs | None = None) -> None:
         self.limit, self.checkpoints, self.held, self._least = limit, 0, 0, 0
@@ -69,7 +72,10 @@ class Budget:
 
 
 class Workload:
-    """By Little's law. A longer queue adds no speed, and traps its clients if the server slows."""
+    """How much work a server takes on, by Little's law.
+
+    A longer queue adds no speed, and traps its clients if the server slows.
+    """
 
     def __init__(self, lanes: int) -> None:
         self.lanes = lanes  # with those that it borrows

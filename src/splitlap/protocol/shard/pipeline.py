@@ -29,7 +29,7 @@ LONGEST_PASSED_OVER_SECONDS = 10  # or an office's last trip waits for most of t
 
 @dataclass(slots=True)
 class Pass(Effect):
-    """Answer with `pass_finished`. One runs on each lane, and they may end in any order."""
+    """Run these trips on a lane, and answer with `pass_finished`. Passes may end in any order."""
 
     kind: Literal["forward", "backward"]
     trips: list[Trip]
