@@ -17,7 +17,6 @@ from typing import Self
 import psutil
 
 from splitlap.errors import UserError
-from splitlap.lab.network.namespaces import inside
 from splitlap.operator.etcd_keys import self_signed
 from splitlap.storage.files import write_file
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
@@ -27,14 +26,9 @@ START_SECONDS = 60
 
 
 class LocalEtcd:
-    """One member for each IP address in `hosts`. As a context manager it starts and stops all.
+    """One member for each IP address in `hosts`. As a context manager it starts and stops all."""
 
-    `namespaces` has each member's network namespace, where the packet shaper gives it one.
-    """
-
-    def __init__(
-        self, folder: Path, hosts: Sequence[str], namespaces: Sequence[str | None] = ()
-    ) -> None:
+    def __init__(self, folder: Path, hosts: Sequence[str]) -> None:
         program = shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)
         if program is None:
             raise UserError(
@@ -45,7 +39,6 @@ class LocalEtcd:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self._program = program
         self._members = range(len(hosts))
-        self._namespaces = namespaces or [None] * len(hosts)
         certificate, key = self_signed(hosts)
         write_file(self.folder / "certificate.pem", certificate.encode())
         write_file(self.folder / "key.pem", key.encode())
@@ -131,7 +124,7 @@ class LocalEtcd:
         self._end_orphan(pid_file)
         environment = {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
         log_file = self.folder / f"member-{member}.log"
-        with log_file.open("ab") as log, inside(self._namespaces[member]):
+        with log_file.open("ab") as log:
             self.processes[member] = subprocess.Popen(
                 self.command(member),
                 stdin=subprocess.DEVNULL,
