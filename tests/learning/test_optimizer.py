@@ -120,6 +120,22 @@ def test_soaps_packed_state_is_about_as_small_as_adams_and_continues_closely():
     assert (second.change(latest, STEP) - expected).norm() < 0.1 * expected.norm()
 
 
+def test_soaps_state_opens_as_release_0_2_packed_it():
+    first, second = (optimizer(LORA, optimizer="soap", codec=x) for x in ("fp32", "compact"))
+    *past, latest = correlated(101)
+    for gradient in past:
+        first.change(gradient, STEP)
+    old = {"steps": torch.tensor(100)}
+    for key, tensor in first.state().items():
+        if key.endswith(("/variance", "/momentum")):
+            old[key] = tensor.bfloat16().view(torch.int16)
+        elif key.endswith(("/left", "/right")):
+            old[key] = (127 * tensor).round().char()
+    second.load(old)
+    expected = first.change(latest, STEP)
+    assert (second.change(latest, STEP) - expected).norm() < 0.1 * expected.norm()
+
+
 @pytest.mark.parametrize("name", ["soap", "adam"])
 @pytest.mark.parametrize("modes", [("sync", "async"), ("async", "sync")])
 def test_a_preconditioned_job_can_change_its_mode(name, modes):

@@ -2,8 +2,7 @@
 
 Tiles are narrow, since a basis is as large as its width squared: at a 1.3B model's whole width
 the state would be 14 GB. Every moment is kept in the bases' own coordinates, so a step rotates
-once each way, and the Gram matrices are nearly diagonal. A checkpoint can therefore leave those
-out: their diagonals are the sums of the variances.
+once each way, and the Gram matrices are nearly diagonal.
 
 A direction's curvature is about its gradient's variance. Where that is high Adam's step would
 overshoot, so `damping` times it is added to the divisor, which makes the step Newton's. A fresh
@@ -30,7 +29,7 @@ SHRINKAGE = 1
 MEAN_STEPS = 2  # before which a mean cannot be told from noise
 EPSILON = 1e-8
 SIDES = {"left": 2, "right": 1}  # with the axis of a tile that each one's Gram matrix sums over
-BASIS_LEVELS = 127
+LEVELS = 127  # of a fraction in 8 bits
 
 
 class Soap:
@@ -51,10 +50,9 @@ class Soap:
         high, wide = (max(n for n in range(1, widest + 1) if side % n == 0) for side in shape[-2:])
         self._grid = math.prod(shape[:-1]) // high, high, shape[-1] // wide, wide
         tiles = self._grid[0] * self._grid[2]
-        self._moments = ("variance", "momentum") if momentum else ("variance",)
-        self.state = {key: torch.zeros(tiles, high, wide, device=device) for key in self._moments}
-        if momentum:
-            self.state["mean"] = torch.zeros(tiles, high, wide, device=device)
+        self._means = ("momentum", "mean") if momentum else ()
+        moments = "variance", *self._means
+        self.state = {key: torch.zeros(tiles, high, wide, device=device) for key in moments}
         for side, size in zip(SIDES, (high, wide), strict=True):
             self.state[side] = torch.eye(size, device=device).repeat(tiles, 1, 1)
             self.state[f"{side}_gram"] = torch.zeros(tiles, size, size, device=device)
@@ -107,26 +105,51 @@ class Soap:
         return square.sqrt().add_(spread, alpha=damping).add_(EPSILON)
 
     def packed(self) -> dict[str, Tensor]:
-        """The state in no more bytes than Adam's. The mean starts anew."""
-        moments = {key: self.state[key].bfloat16().view(torch.int16) for key in self._moments}
-        bases = {side: (self.state[side] * BASIS_LEVELS).round_().char() for side in SIDES}
-        return moments | bases
+        """Rounds the whole state to no more bytes than Adam's. See journal/resuming.md.
+
+        Variances span many powers of ten, and get 16 bits. All else gets 8, in their units.
+        """
+        state = self.state
+        packed = {"variance": _in_16_bits(state["variance"])}
+        for key in self._means:
+            ratios = state[key] / _deviation(state["variance"])
+            unit = packed[f"{key}_unit"] = ratios.abs().amax((1, 2), keepdim=True) + EPSILON
+            packed[key] = _in_8_bits(ratios.div_(unit))
+        for side in SIDES:
+            gram = state[f"{side}_gram"]
+            diagonal, above = gram.diagonal(dim1=1, dim2=2), _above_diagonal(gram)
+            packed[side] = _in_8_bits(state[side])
+            packed[f"{side}_diagonal"] = _in_16_bits(diagonal)
+            correlations = _in_8_bits(gram / _products_of_deviations(diagonal))
+            packed[f"{side}_correlations"] = correlations.flatten(1)[:, above]
+        return packed
 
     def unpack(self, packed: dict[str, Tensor]) -> None:
-        for key in self._moments:
-            self.state[key].copy_(packed[key].view(torch.bfloat16))
+        """Release 0.2.0 packed the momentum in 16 bits, and no mean or Gram matrix."""
+        state = self.state
+        variance = state["variance"].copy_(packed["variance"].view(torch.bfloat16))
+        for key in self._means:
+            if (unit := packed.get(f"{key}_unit")) is not None:
+                state[key].copy_(packed[key] * (unit / LEVELS)).mul_(_deviation(variance))
+            elif key in packed:
+                state[key].copy_(packed[key].view(torch.bfloat16))
         for side, axis in SIDES.items():
-            basis = self.state[side].copy_(packed[side] / BASIS_LEVELS)
+            basis, gram = state[side].copy_(packed[side] / LEVELS), state[f"{side}_gram"].zero_()
             for _ in range(2):  # Newton-Schulz makes it orthogonal again
                 basis.baddbmm_(basis.clone(), basis.mT @ basis, beta=1.5, alpha=-0.5)
-            self.state[f"{side}_gram"] = self.state["variance"].sum(axis).diag_embed()
+            diagonal = variance.sum(axis)
+            if (correlations := packed.get(f"{side}_correlations")) is not None:
+                diagonal.copy_(packed[f"{side}_diagonal"].view(torch.bfloat16))
+                gram.flatten(1)[:, _above_diagonal(gram)] = correlations.to(gram) / LEVELS
+                gram.copy_((gram + gram.mT) * _products_of_deviations(diagonal))
+            gram.diagonal(dim1=1, dim2=2).copy_(diagonal)
 
     def _turn(self, steps: int) -> None:
         """Moves to the newest eigenbases, and takes every moment along."""
         state = self.state
         left, right = (self._turn_side(side, steps) for side in SIDES)
         state["variance"] = left.mT.square() @ state["variance"] @ right.square()
-        for key in ("mean", "momentum") if self._beta else ():
+        for key in self._means:
             state[key] = left.mT @ state[key] @ right
 
     def _turn_side(self, side: str, steps: int) -> Tensor:
@@ -140,3 +163,25 @@ class Soap:
         self.state[side] = self.state[side] @ turn
         self.state[f"{side}_gram"] = turn.mT @ gram @ turn
         return turn
+
+
+def _in_16_bits(values: Tensor) -> Tensor:
+    return values.bfloat16().contiguous().view(torch.int16)
+
+
+def _in_8_bits(fractions: Tensor) -> Tensor:
+    return (fractions * LEVELS).round_().clamp_(-LEVELS, LEVELS).char()
+
+
+def _deviation(variance: Tensor) -> Tensor:
+    return variance.clamp_min(0).sqrt_().add_(EPSILON)
+
+
+def _products_of_deviations(diagonal: Tensor) -> Tensor:
+    deviations = _deviation(diagonal)
+    return deviations[:, :, None] * deviations[:, None]
+
+
+def _above_diagonal(gram: Tensor) -> Tensor:
+    """Returns the flat positions above one Gram matrix's diagonal."""
+    return torch.ones_like(gram[0]).triu(1).flatten().nonzero()[:, 0]
