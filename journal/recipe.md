@@ -83,6 +83,7 @@ threads of each. Adam's checkpoint is 2 times the weights.
 
 Moments are kept in the bases' coordinates, so a checkpoint can drop the Gram matrices, whose diagonals are sums of the
 variances. It holds bases in 8 bits and moments in 16, and the next step differs by under a tenth. With `codec = "fp32"` it is exact.
+That also dropped the mean, which was a mistake: see [resuming.md](resuming.md).
 
 **Exact eigenvectors lost** (up to the commit "Turn SOAP's bases by orthogonal iteration"). They jump where two eigenvalues nearly meet, so
 real servers differed from one process by 2e-5 mostly, and at times by 2e-3. Turning before the first step was worse, 1 to 4%, since

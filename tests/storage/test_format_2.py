@@ -58,7 +58,10 @@ def test_both_optimizers_go_on_from_their_stored_state():
         optimizer = BlockOptimizer(layout, saved.job, shared)
         optimizer.load(state)
         loaded = optimizer.state()
-        assert loaded.keys() == {key for key in state if not key.startswith(WAITING)}
+        added = "/mean", "_unit", "_diagonal", "_correlations"
+        stored = {key for key in loaded if not key.endswith(added)}
+        assert stored == {key for key in state if not key.startswith(WAITING)}
+        assert all(loaded[key].equal(state[key]) for key in state if key.endswith("/variance"))
         assert loaded["steps"] == state["steps"] > 0
 
 
