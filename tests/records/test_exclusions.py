@@ -92,6 +92,8 @@ def test_an_ignore_file_is_read_as_editors_save_it(data, text):
         (lambda x: x.write_text("SEALED\xa0"), "padding"),
         (lambda x: x.write_text("SEALED\\"), "syntax"),
         (lambda x: x.write_text("SEALED [old"), "syntax"),
+        (lambda x: x.write_text("[[:upper:]]*"), "as a range"),
+        (lambda x: x.write_text("[_[:alpha:]].txt"), "as a range"),
         (lambda x: x.write_text(f"{x.parent}/b.txt"), "Leave out the path"),
         (lambda x: x.write_text("x\n" * 2**20), "at most"),
         (lambda x: x.symlink_to("unmounted"), "cannot be read"),

@@ -23,6 +23,7 @@ LONGEST_FILE = 2**20  # bytes
 MOST_LINKS = 40  # in one path, as in Linux
 # Git would take the first as an escape and the rest as part of a name, and so match nothing.
 MISTYPED = re.compile(r"""\\\w|^!?\s+\S|^["\u201c].*["\u201d]\s*$|\S\s*[^\S ]\s*$|\ufeff""")
+NAMED_CLASS = re.compile(r"\[.*\[:[a-z]+:\].*\]")  # git knows these, and the library misreads them
 
 
 class Exclusions:
@@ -136,6 +137,8 @@ def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> list[P
         where = f"{source} has the pattern `{printable(line)}`"
         if MISTYPED.search(line):
             raise UserError(f"{where}. Write it with / between folders, and no quotes or padding.")
+        if NAMED_CLASS.search(line):
+            raise UserError(f"{where}. Write a class such as [:digit:] as a range, such as 0-9.")
         if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in folders):
             raise UserError(f"{where}. Leave out the path of the folder in which it starts.")
         try:
