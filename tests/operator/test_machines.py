@@ -154,7 +154,7 @@ def test_an_operator_who_is_etcds_authority_issues_each_server_a_key(tmp_path, m
     shutil.copy("certificate.pem", "ca.pem")
     shutil.copy("key.pem", "ca-key.pem")
     Path("revoked.txt").touch()
-    openssl(f"{CA} -gencrl -out crl.pem")
+    list_revoked()
     command = [*etcd.command(0), "--client-crl-file=crl.pem"]
     monkeypatch.setattr(etcd, "command", lambda _: command)
     with etcd:
@@ -164,7 +164,7 @@ def test_an_operator_who_is_etcds_authority_issues_each_server_a_key(tmp_path, m
         assert main(["revoke", "cluster", "s1"]) == 2
         (issued,) = (CLUSTER / "issued/s1").iterdir()
         openssl(f"{CA} -revoke {issued}")
-        openssl(f"{CA} -gencrl -out crl.pem")
+        list_revoked()
         assert main(["revoke", "cluster", "s1"]) == 0
         assert start_server("s0").job == JOB == control.current_job(CLUSTER)
 
@@ -210,6 +210,13 @@ def openssl(words):
     subprocess.run(["openssl", *words.split()], check=True, capture_output=True)
 
 
+def list_revoked():
+    """Writes the list as the guide does. etcd 3.6 reads only version 2."""
+    openssl(f"{CA} -gencrl -out listed.pem")
+    openssl("crl -in listed.pem -outform DER -out crl.pem")
+    assert b"Version 2" in subprocess.check_output(["openssl", "crl", "-text", "-in", "listed.pem"])
+
+
 def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, capsys):
     """The certificates are made as in the guide."""
     (host,) = loopback_hosts(["etcd"]).values()
@@ -221,7 +228,7 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         address = f"-addext subjectAltName=IP:{host}"
         openssl(f"{signed} -subj /CN={name} -keyout {name}-key.pem -out {name}.pem {address}")
     Path("revoked.txt").touch()
-    openssl(f"{CA} -gencrl -out crl.pem")
+    list_revoked()
     files = ["--trusted-ca-file=ca.pem", "--cert-file=member.pem", "--key-file=member-key.pem"]
     command = [*etcd.command(0), *files, "--client-crl-file=crl.pem"]
     monkeypatch.setattr(etcd, "command", lambda _: command)
@@ -250,7 +257,7 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         assert list(cluster.roster.servers()) == ["s0", "s1", "s3"]
 
         openssl(f"{CA} -revoke own.pem")
-        openssl(f"{CA} -gencrl -out crl.pem")
+        list_revoked()
         assert main(["revoke", "cluster", "s2"]) == 0
         with monkeypatch.context() as patch:  # one that is down may lack the new list
             down, listed = EtcdMember([f"https://{reserved_address()}"]), EtcdRegistry.members
@@ -276,7 +283,7 @@ def test_revoking_a_server_fails_until_etcd_refuses_it(tmp_path, monkeypatch, ca
         assert main(again.format("later", "later-key").split()) == 2  # in an earlier invite
         assert "already used by 's2'" in capsys.readouterr().err
         openssl(f"{CA} -revoke last.pem")
-        openssl(f"{CA} -gencrl -out crl.pem")
+        list_revoked()
         assert main(["revoke", "cluster", "s3"]) == 2  # its first invite has the operator's key
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from cryptography import x509
 from ports import reserved_address
 from test_deployment import launcher, site  # noqa: F401
 
@@ -16,6 +17,7 @@ from splitlap.cli import init
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.lab.network.base import loopback_hosts
+from splitlap.operator.etcd_authority import EtcdAuthority
 from splitlap.wire.invite import read_invite
 
 # ruff: noqa: F811 (the fixtures are imported)
@@ -79,3 +81,12 @@ def test_new_certificates_need_members_with_tls(site, words):
     assert (
         main(["invite", "cluster", "s0", "--server", "127.0.0.1:1", "--etcd-member", "none"]) == 2
     )
+
+
+def test_the_revocation_list_is_in_the_only_encoding_that_every_etcd_reads(tmp_path):
+    authority = EtcdAuthority.create(tmp_path)
+    certificate, _ = authority.member_pair("localhost")
+    listed = authority.member_folder("localhost") / "crl.pem"
+    assert len(x509.load_der_x509_crl(listed.read_bytes())) == 0
+    authority.revoke([certificate])
+    assert len(x509.load_der_x509_crl(listed.read_bytes())) == 1

@@ -88,7 +88,7 @@ class EtcdAuthority:
 
     def _revoked(self) -> set[int]:
         try:
-            return {x.serial_number for x in x509.load_pem_x509_crl(self.revoked_file.read_bytes())}
+            return {x.serial_number for x in x509.load_der_x509_crl(self.revoked_file.read_bytes())}
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
 
@@ -98,6 +98,7 @@ def _serial(certificate: str) -> int:
 
 
 def _revocation_list(authority: RegistrySettings, serials: Iterable[int]) -> bytes:
+    """Signs the list, in DER: etcd 3.6 reads no other. Members' settings still name it .pem."""
     signer, now = x509.load_pem_x509_certificate(str(authority.ca).encode()), datetime.now(UTC)
     key = serialization.load_pem_private_key(str(authority.key).encode(), None)
     builder = x509.CertificateRevocationListBuilder().issuer_name(signer.subject)
@@ -106,7 +107,7 @@ def _revocation_list(authority: RegistrySettings, serials: Iterable[int]) -> byt
         entry = x509.RevokedCertificateBuilder().serial_number(serial).revocation_date(now)
         builder = builder.add_revoked_certificate(entry.build())
     signed = builder.sign(cast(EllipticCurvePrivateKey, key), hashes.SHA256())
-    return signed.public_bytes(serialization.Encoding.PEM)
+    return signed.public_bytes(serialization.Encoding.DER)
 
 
 def _damaged(path: Path, error: Exception) -> UserError:
