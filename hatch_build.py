@@ -9,6 +9,7 @@ import platform
 import re
 import runpy
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -32,12 +33,16 @@ class Wheel(BuildHookInterface):
         builds = runpy.run_path(f"{self.root}/src/{PACKAGE}/builds.py")
         self._folder = TemporaryDirectory()
         folder = Path(self._folder.name)
-        wanted = [
-            (name, variant, folder / builds["file_name"](name, variant))
-            for name, kernel in builds["KERNELS"].items()
-            for variant in kernel.variants
-        ]
+
+        def build(name: str, variant: tuple[str, ...]) -> None:
+            try:
+                builds["build"](name, variant, folder / builds["file_name"](name, variant))
+            except subprocess.CalledProcessError as error:  # training needs none of them
+                said = error.stderr.decode(errors="replace")
+                self.app.display_warning(f"A build of the {name} kernel is left out: {said}")
+
+        wanted = [(name, x) for name, kernel in builds["KERNELS"].items() for x in kernel.variants]
         with ThreadPoolExecutor() as threads:
-            list(threads.map(lambda each: builds["build"](*each), wanted))
+            list(threads.map(lambda each: build(*each), wanted))
         build_data["force_include"][str(folder)] = f"{PACKAGE}/built"
         build_data.update(tag="py3-none-linux_x86_64", pure_python=False)

@@ -7,7 +7,7 @@ import pytest
 import torch
 from tiny_models import relative_error
 
-from splitlap.learning.kernels import builds, causal, wide
+from splitlap.learning.kernels import builds, causal, loader, wide
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import compiled
 
@@ -212,6 +212,16 @@ def test_a_damaged_library_in_the_cache_is_built_again(damage, word, tmp_path, m
     healed = damaged.stat().st_ino
     compiled.__wrapped__(word)
     assert damaged.stat().st_ino == healed
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_wheels_library_that_this_machine_cannot_load_is_built_here(word, tmp_path, monkeypatch):
+    """It needs a symbol that is not here, as one built with a newer glibc does."""
+    (tmp_path / "newer.c").write_text("extern int absent; int *needed = &absent;")
+    builds.build(word, (str(tmp_path / "newer.c"),), tmp_path / builds.file_name(word, ()))
+    monkeypatch.setattr(loader, "FROM_WHEEL", tmp_path)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    assert compiled.__wrapped__(word).letter(1) == ord("h")
 
 
 def test_a_user_with_no_home_trains_without_the_kernels(word, monkeypatch):

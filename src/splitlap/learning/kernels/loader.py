@@ -4,6 +4,7 @@ import ctypes
 import logging
 import os
 import subprocess
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -19,10 +20,12 @@ log = logging.getLogger(__name__)
 def compiled(kernel: str, *variant: str) -> ctypes.CDLL | None:
     """The loaded library, or None on a machine that lacks it and cannot build it."""
     name = file_name(kernel, variant)
+    with suppress(OSError):  # the wheel may need a newer glibc than this machine's
+        if is_whole(FROM_WHEEL / name):
+            return ctypes.CDLL(str(FROM_WHEEL / name))
     built = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "splitlap", name)
     try:
-        # Expanding is a RuntimeError for a user with no home.
-        built = FROM_WHEEL / name if is_whole(FROM_WHEEL / name) else built.expanduser()
+        built = built.expanduser()  # a RuntimeError for a user with no home
         if not is_whole(built):
             built.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             build(kernel, variant, built)
