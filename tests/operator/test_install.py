@@ -30,6 +30,7 @@ def machine(site, monkeypatch):
     monkeypatch.setenv("SUDO_USER", "nobody")
     monkeypatch.setattr(installer, "ETC", site.folder / "etc")
     monkeypatch.setattr(installer, "HIDDEN", [site.folder / "bin"])
+    monkeypatch.setattr(installer, "HOMES", [site.folder / "home"])
     monkeypatch.setattr(installer, "PREFIX", site.folder)
     monkeypatch.setattr(installer, "SERVER_FOLDER", site.folder / "var")
     monkeypatch.setattr(installer, "require_systemd", lambda: None)
@@ -75,6 +76,8 @@ def test_a_mistake_installs_nothing(machine, capsys):
         ("a.invite --data notes --policy job.toml", "job.toml"),
         ("a.invite --data notes --reread", "at each start"),
         ("a.invite --data notes --upgrade-from lost", "neither a folder"),
+        ("a.invite --data notes --upgrade-from bin", "cannot see"),
+        ("a.invite --data notes --upgrade-from http://files.example.org", "https://"),
         ("s0.invite --dir elsewhere", "with no --dir"),
         ("s0.invite", "a cluster with etcd"),
         ("job.toml", "is not an invite"),
@@ -97,6 +100,14 @@ def test_a_server_gets_a_private_copy_of_its_invite_and_replaces_no_other(site, 
     assert kept.stat().st_mode & 0o777 == 0o600
     assert variables(machine / "etc/splitlap/server.env") == {"OPTIONS": "--cores=3"}
     assert "systemctl restart splitlap-server.service" in (machine / "calls").read_text()
+
+
+def test_a_server_is_not_installed_from_a_home_which_its_unit_hides(machine, monkeypatch, capsys):
+    path = machine / "s0.invite"
+    path.write_bytes(encode_invite(replace(read_invite(path), registry={})))
+    monkeypatch.setattr(installer, "PREFIX", machine / "home/anna/.venv")
+    assert main(["install", "s0.invite"]) == 2 and "cannot see" in capsys.readouterr().err
+    assert not (machine / "etc").exists()
 
 
 def test_a_reader_that_runs_out_of_memory_does_not_end_the_offices_service():

@@ -4,6 +4,7 @@ import argparse
 import os
 import pwd
 import subprocess
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -68,6 +69,16 @@ def _require_visible(values: Iterable[object], hidden: Sequence[str]) -> None:
             raise UserError(f"the service cannot see {path}. Move it, for example under /srv.")
 
 
+def _wheels(source: str | None) -> str | None:
+    """Checks that the timer's pip will look in this place. It passes over a page without TLS."""
+    if not source or source.startswith("https://"):
+        return source
+    if not os.path.isdir(source):
+        raise UserError(f"--upgrade-from {source} is neither a folder nor an https:// address.")
+    _require_visible([Path(source)], installer.HIDDEN)
+    return os.path.abspath(source)
+
+
 def _install_server(invite: Invite, given: argparse.Namespace, options: list[str]) -> str:
     folder, kept = installer.SERVER_FOLDER, installer.server_invite()
     if given.dir or (node_folder(given).exists() and not folder.exists()):
@@ -82,7 +93,8 @@ def _install_server(invite: Invite, given: argparse.Namespace, options: list[str
         )
     if given.model and not given.model.is_dir():
         raise UserError(f"--model {given.model} is not a folder. Give the base model's.")
-    _require_visible([given.model], (*installer.HIDDEN, "/home", "/root"))
+    program = installer.PREFIX, installer.FILES, Path(sys.executable).resolve()
+    _require_visible([given.model, *program], (*installer.HIDDEN, *installer.HOMES))
     if kept.exists() and ((old := read_invite(kept)).root, old.name) != (invite.root, invite.name):
         raise UserError(
             f"another server, {old.name!r}, is installed here, and {folder} may hold saved work. "
@@ -96,7 +108,7 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     if given.reread:
         raise UserError("a service would reread at each start. Give --reread to `splitlap client`.")
     user = pwd.getpwnam(os.environ.get("SUDO_USER") or pwd.getpwuid(os.geteuid()).pw_name)
-    state, source = node_folder(given).absolute(), given.upgrade_from
+    state, source = node_folder(given).absolute(), _wheels(given.upgrade_from)
     nearest = next(each for each in (state, *state.parents) if each.exists())
     read = filter(None, [given.invite, given.data, given.test_data])
     for test, path in *(("-r", each) for each in read), ("-w", nearest):
@@ -111,8 +123,6 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     load_policy(given.policy)
     use_proxy(given)
     text_options(given)
-    if source and "://" not in source and not os.path.isdir(source := os.path.abspath(source)):
-        raise UserError(f"--upgrade-from {source} is neither a folder nor a web address.")
     proxy = given.proxy if "://" in (given.proxy or "") else ""
     words = [str(given.invite), *options]
     return installer.install_office(user.pw_name, words, state, source, proxy)

@@ -15,6 +15,7 @@ FILES = Path(__file__).parent
 USUAL_PREFIX = "/opt/splitlap"  # as in the units
 SERVER_USER, SERVER_FOLDER = "splitlap", Path("/var/lib/splitlap/server")  # as in its unit
 HIDDEN: tuple[str, ...] = ("/tmp", "/var/tmp")  # from every unit
+HOMES: tuple[str, ...] = ("/home", "/root")  # hidden from the server's too
 ETC = Path("/etc")
 PREFIX = Path(re.sub("/releases/[^/]+$", "", sys.prefix))  # as the timer lays releases out
 
