@@ -4,7 +4,7 @@ INSTALL := $(BIN)/pip install --quiet --constraint constraints.txt
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 # pytest-xdist's "auto" counts the machine's cores, not those that this process may use.
-WORKERS ?= $(shell $(BIN)/python -c "import os; print(min(8, len(os.sched_getaffinity(0))))")
+WORKERS ?= $(shell $(BIN)/python -c "import os; print(min(12, len(os.sched_getaffinity(0))))")
 
 PROGRAMS := $(if $(shell command -v etcd),,$(BIN)/etcd)
 PROGRAMS += $(if $(shell command -v promtool),,$(BIN)/promtool)
