@@ -60,7 +60,7 @@ def test_a_move_keeps_a_step_back_and_a_stop_that_no_server_has_seen(cluster):  
 
 @pytest.mark.parametrize("known_to", ["the registry", "a waiting server"])
 def test_a_move_gives_up_no_saved_work_unasked(cluster, monkeypatch, known_to):  # noqa: F811
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1)), look(S0)
     commit(cluster, first, write(S1, 2)), look(S1)
     if known_to == "a waiting server":

@@ -108,7 +108,7 @@ def test_a_server_that_lost_its_disk_finds_etcd_after_its_members_have_changed(
 def test_a_server_that_was_away_with_its_disk_finds_etcd_too(tmp_path, monkeypatch, restarts):
     for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
         monkeypatch.setattr(peers, deadline, 60)
-    monkeypatch.setattr("splitlap.server.watch.LEARN_SECONDS", -1)
+    monkeypatch.setattr("splitlap.server.witness.LEARN_SECONDS", -1)
     with LocalEtcd(tmp_path / "etcd", list(loopback_hosts("a").values())) as etcd:
         new_cluster(etcd.settings)
         away, other = Watch(open_server(Path("s1")), Path("s1.state")), start_server("s0")

@@ -42,7 +42,7 @@ COMMANDS = {
 
 @pytest.fixture
 def site(cluster, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     return cluster
 
 
@@ -129,7 +129,7 @@ def test_mere_tries_on_an_outdated_registry_do_not_outrank_saved_work(site):
 def test_a_paused_server_keeps_a_copy_whose_commit_it_may_have_missed(
     site, monkeypatch, seconds, stays
 ):
-    monkeypatch.setattr("splitlap.server.watch.AWAY_SECONDS", seconds)
+    monkeypatch.setattr("splitlap.server.witness.AWAY_SECONDS", seconds)
     save(site, S1, 1)
     snapshot, watch = site.shared.get(HEAD_KEY).value, Watch(open_server(Path("s0.invite")), S0)
     asyncio.run(watch.settled_record())

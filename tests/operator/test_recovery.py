@@ -32,7 +32,8 @@ from splitlap.server import enrol
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server
 from splitlap.server.gathering import Gathering
-from splitlap.server.watch import GenerationOver, JobChanged, Watch
+from splitlap.server.watch import GenerationOver, Watch
+from splitlap.server.witness import JobChanged
 from splitlap.storage import rebuilding
 from splitlap.storage.checkpoints import CheckpointStore, copy_name, seal
 from splitlap.storage.commit import (
@@ -737,7 +738,7 @@ def test_going_back_lists_only_what_the_folders_know_of(cluster, monkeypatch, so
 def test_a_server_with_an_earlier_jobs_later_work_is_named_and_not_revoked(
     cluster, monkeypatch, gives_up
 ):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, newest := write(S0, 9), final=ENDED)
     look(S0)
     commit(cluster, older := write(S1, 1), final=ENDED)
@@ -760,7 +761,7 @@ def test_a_server_with_an_earlier_jobs_later_work_is_named_and_not_revoked(
 def test_a_recovery_from_a_backup_keeps_what_a_running_server_was_told_since(
     cluster, monkeypatch, number
 ):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, kept := write(S0, 2))
     back_up(monkeypatch, S0)
     control.resume(Path("cluster"), replace(JOB, clients=replace(JOB.clients, fetch="approved")))
@@ -870,7 +871,7 @@ def test_a_server_with_later_work_exits_once_its_invite_has_ended(cluster, endin
 
 
 def test_a_returning_servers_later_job_can_be_given_up(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1), final=ENDED), look(S0)
     next_job(cluster, 2)
     (later,) = save(cluster, S1, 1)
@@ -979,7 +980,7 @@ def test_a_recovery_lists_nothing_that_the_servers_have_pruned(cluster, monkeypa
 def test_giving_up_a_later_job_keeps_an_earlier_ones_hold_and_numbers(
     cluster, monkeypatch, caplog, is_current
 ):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1), final=ENDED)
     if not is_current:
         job = next_job(cluster, 2)
@@ -1063,7 +1064,7 @@ def set_back(cluster, snapshot):
 
 @pytest.mark.parametrize("is_empty", [True, False])
 def test_no_invite_is_refused_because_the_registry_has_forgotten_it(cluster, monkeypatch, is_empty):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     snapshot = {} if is_empty else cluster.shared.scan("")
     commit(cluster, write(S0, 1))
     cluster.revoke("office")
@@ -1083,7 +1084,7 @@ def test_no_invite_is_refused_because_the_registry_has_forgotten_it(cluster, mon
 
 
 def test_an_outdated_registry_does_not_make_a_name_free(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     snapshot, serial = cluster.shared.scan(""), cluster.roster.read().members["office"].serial
     cluster.roster.claim(Identity("invite", "office", serial), "key")
     commit(cluster, write(S0, 1)), look(S0)
@@ -1110,7 +1111,7 @@ def test_a_recovery_that_is_refused_leaves_an_empty_registry_empty(cluster, monk
 
 
 def test_so_is_one_beside_servers_that_wait_and_do_not_listen_yet(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 4))
     back_up(monkeypatch, S0)
     commit(cluster, write(S0, 27)), look(S0), look(S1)
@@ -1229,7 +1230,7 @@ def test_a_step_back_keeps_the_best_that_only_the_backup_has(cluster, monkeypatc
 def test_a_job_that_is_taken_back_to_before_its_start_gathers_its_offices_again(
     cluster, monkeypatch
 ):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, write(S0, 1), final=ENDED)
     job = next_job(cluster, 2)
     back_up(monkeypatch, S0)
@@ -1317,7 +1318,7 @@ def test_a_registry_that_is_lost_before_the_first_generation_is_recovered(cluste
 
 @pytest.mark.parametrize("is_empty", [True, False])
 def test_a_restore_does_not_undo_a_stop_that_saved_nothing_new(cluster, monkeypatch, is_empty):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     save(cluster, S0, 1)
     back_up(monkeypatch, S0)
     snapshot = {} if is_empty else cluster.shared.scan("")
@@ -1391,7 +1392,7 @@ def test_a_cluster_of_the_first_release_keeps_its_offices_on_an_empty_etcd(clust
 
 @pytest.mark.parametrize("number", [None, 1])
 def test_a_backup_of_an_ended_job_does_not_undo_its_resume(cluster, monkeypatch, number):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, kept := write(S0, 1), final=ENDED, endings=1)
     back_up(monkeypatch, S0)
     control.resume(Path("cluster"), longer := replace(JOB, train=replace(JOB.train, epochs=3)))
@@ -1403,7 +1404,7 @@ def test_a_backup_of_an_ended_job_does_not_undo_its_resume(cluster, monkeypatch,
 
 
 def test_a_restore_keeps_a_resume_that_no_generation_has_followed(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, write(S0, 1), final=ENDED, endings=1)
     back_up(monkeypatch, S0)
     longer = replace(JOB, train=replace(JOB.train, epochs=3))
@@ -1417,7 +1418,7 @@ def test_a_restore_keeps_a_resume_that_no_generation_has_followed(cluster, monke
 
 
 def test_an_earlier_recovery_does_not_pass_for_a_resume(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, write(S0, 1), final=ENDED, endings=1, orders=Orders(resume=5))
     back_up(monkeypatch, S0)
     lose(cluster)
@@ -1444,7 +1445,7 @@ def test_a_leader_carries_on_past_a_resume_and_keeps_its_serial(cluster):
 
 
 def test_a_job_that_was_stopped_again_after_its_backup_stays_stopped(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, kept := write(S0, 1), final=ENDED, endings=1)
     back_up(monkeypatch, S0)
     commit(cluster, kept, generation=2, final=ENDED, endings=2), look(S0)
@@ -1458,7 +1459,7 @@ def test_a_job_that_was_stopped_again_after_its_backup_stays_stopped(cluster, mo
 def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(
     cluster, monkeypatch, asks_again, skew
 ):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     control.request_stop(Path("cluster"))
     commit(cluster, kept := write(S0, 1), final=replace(ENDED, time=time.time() + skew), endings=1)
     back_up(monkeypatch, S0)
@@ -1476,7 +1477,7 @@ def test_only_a_new_stop_outlives_a_recovery_that_resumes_the_job(
 
 
 def test_a_stop_that_was_withdrawn_does_not_come_back_with_a_snapshot(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1))
     control.request_stop(Path("cluster"))
     snapshot = cluster.shared.scan("")
@@ -1504,7 +1505,7 @@ def test_a_generation_after_a_recovery_carries_its_mark(cluster, monkeypatch):
 
 
 def test_a_job_that_was_given_more_to_do_is_not_complete_at_its_backup(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     complete = replace(ENDED, ending="complete")
     commit(cluster, first := write(S0, 1), final=complete, endings=1)
     back_up(monkeypatch, S0)
@@ -1530,7 +1531,7 @@ def test_a_step_back_undoes_an_ending_but_not_a_stop(cluster, monkeypatch, endin
 
 @pytest.mark.parametrize("ending", ["stopped", "complete"])
 def test_nor_a_stop_of_which_only_a_running_server_knows(cluster, monkeypatch, ending):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1))
     back_up(monkeypatch, S0)
     commit(cluster, first, write(S0, 2), final=replace(ENDED, ending=ending), endings=1), look(S0)
@@ -1552,7 +1553,7 @@ def test_a_job_that_failed_has_not_obeyed_its_stop(cluster):
 def test_a_server_does_not_follow_a_snapshot_that_lacks_only_a_resume(
     cluster, monkeypatch, has_begun
 ):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     if has_begun:
         commit(cluster, write(S0, 1))
     look(S1)

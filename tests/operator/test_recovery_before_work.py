@@ -28,7 +28,8 @@ from test_recovery import (
 
 from splitlap.operator import control
 from splitlap.server.enrol import open_server
-from splitlap.server.watch import JobChanged, Watch
+from splitlap.server.watch import Watch
+from splitlap.server.witness import JobChanged
 from splitlap.storage.commit import read_job
 from splitlap.storage.profiles import store_resolved
 from splitlap.storage.registry import RegistryUnavailable
@@ -65,7 +66,7 @@ def test_a_server_starts_afresh_if_the_derived_settings_are_lost_while_it_loads(
 
 
 def test_a_generation_that_saved_nothing_does_not_outrank_a_stop(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, kept := write(S1, 1))
     back_up(monkeypatch, S1)
     commit(cluster, kept, final=replace(ENDED, ending="stopped"), endings=1), look(S1)
@@ -80,7 +81,7 @@ def test_a_generation_that_saved_nothing_does_not_outrank_a_stop(cluster, monkey
 
 
 def test_a_hold_that_is_set_while_the_first_job_gathers_outlives_the_registry(cluster, monkeypatch):
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     look(S0)
     shutil.copytree(S0, BACKUP)
     control.resume(Path("cluster"), HELD)

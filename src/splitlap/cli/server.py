@@ -13,7 +13,7 @@ from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_n
 from splitlap.learning.threads import share_one_heap
 from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.node import ServerOptions, run_server
-from splitlap.server.watch import JobChanged
+from splitlap.server.witness import JobChanged
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -13,7 +13,8 @@ from typing import NoReturn
 from splitlap.errors import RunError, UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
-from splitlap.server.watch import Watch, give_word
+from splitlap.server.watch import Watch
+from splitlap.server.witness import give_word
 from splitlap.storage.commit import JOB_KEY, OWNER_KEY, has_cluster
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import RegistryCopy, cluster_id, read_copy

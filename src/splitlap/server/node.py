@@ -44,7 +44,8 @@ from splitlap.server.reasons import Reasons
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
-from splitlap.server.watch import ALIVE_SECONDS, JobChanged, NameTaken, Watch
+from splitlap.server.watch import ALIVE_SECONDS, NameTaken, Watch
+from splitlap.server.witness import JobChanged
 from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore
 from splitlap.storage.commit import (
     ALIVE_LEASES,

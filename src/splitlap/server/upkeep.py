@@ -23,7 +23,8 @@ from splitlap.protocol.replication import next_holders
 from splitlap.server import peers
 from splitlap.server.copies import Copies
 from splitlap.server.poller import first_of
-from splitlap.server.watch import JobChanged, Watch
+from splitlap.server.watch import Watch
+from splitlap.server.witness import JobChanged
 from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.ownership import store_of

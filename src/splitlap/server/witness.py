@@ -1,0 +1,233 @@
+"""What a server remembers of the registry. `protocol/lifecycle/witness.py` has the rules."""
+
+import asyncio
+import logging
+import math
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import Job
+from splitlap.protocol.lifecycle.witness import have_changed, must_restart, word
+from splitlap.server.enrol import ServerIdentity
+from splitlap.storage import commit as keys
+from splitlap.storage.checkpoints import Reference
+from splitlap.storage.commit import (
+    AHEAD_LEASES,
+    RECOVER,
+    Ahead,
+    Commit,
+    RegistryLost,
+    read_job,
+)
+from splitlap.storage.jobs import (
+    JobRegistry,
+    KeptJob,
+    Outdated,
+    other_jobs,
+    read_followed,
+)
+from splitlap.storage.ownership import (
+    copy_names,
+    require_known,
+    require_unused,
+    server_strays,
+    strays_left,
+)
+from splitlap.storage.profiles import is_resolved
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.registry_copy import (
+    REGISTRY_FILE,
+    RegistryCopy,
+    cluster_id,
+    read_copy,
+    write_copy,
+)
+from splitlap.storage.rollout import require_level
+from splitlap.storage.roster import RosterView
+
+AHEAD_SECONDS = 6.0
+LEARN_SECONDS = 3.0
+AWAY_SECONDS = 4.0  # between two looks, in which the registry may have been restored
+
+_log = logging.getLogger(__name__)
+
+
+class JobChanged(Exception):
+    """The cluster has moved to another job, or taken this one back. A process serves only one."""
+
+
+class Witness:
+    """Remembers what the registry has said, and does not follow it back in time.
+
+    A registry that was restored from a snapshot would undo saved steps, have their copies pruned,
+    and let revoked members in. So the roster is merged with the remembered one, and an older commit
+    is treated as no answer at all, until `splitlap recover` has put it right.
+    """
+
+    def __init__(self, server: ServerIdentity, folder: Path, disk: Executor) -> None:
+        self._server, self._folder, self._disk = server, folder, disk
+        self._reader = keys.CommitReader(server.registry)
+        self._cluster = cluster_id(server.credentials.root)
+        self._invite = server.credentials.identity.serial
+        copy = _load(folder)
+        if copy and copy.cluster != self._cluster:
+            require_unused(folder)
+            copy = None
+        self._written = self._latest = copy
+        self.record: RegistryCopy | None = None  # the latest with its strays, written or not
+        self.newest = Commit()
+        self._kept_at = self._recorded_at = -math.inf  # of `_latest`, and of `record`
+        self._revision, self._noted_at = 0, -math.inf
+        self._endpoints: tuple[str, ...] = ()
+        if copy:
+            self.newest = copy.commit
+            self._endpoints = copy.endpoints if copy.invite == self._invite else ()
+            server.roster.remember(copy.members.values())
+        self._learnt_at = -LEARN_SECONDS
+        self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
+        self._noting = threading.Lock()
+        self.learn_endpoints()
+        if self._endpoints and not keys.has_cluster(server.registry):  # all may have been replaced
+            told = asyncio.run(server.ask_endpoints())
+            self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
+        require_level(server.registry)
+        commit = self._read_any_commit(copy.jobs if copy else ())[0]
+        if copy is None:
+            require_known(folder, commit)
+        self.registry = JobRegistry(server.registry, commit.job)
+        self._began, self._resumed_at = commit, commit.resumed_at
+        self._was_resolved = False
+        with unless_lost():
+            self.other_jobs = other_jobs(server.registry, self.registry.job)
+
+    def learn_endpoints(self) -> None:
+        if time.monotonic() > self._learnt_at + LEARN_SECONDS:
+            self._learnt_at = math.inf  # one look at a time
+            told, self.told_endpoints = self.told_endpoints, ()
+            self._endpoints = self._server.registry.learn_endpoints([*told, *self._endpoints])
+            self._learnt_at = time.monotonic()
+
+    def read_job(self) -> Job:
+        with unless_lost():
+            try:
+                return read_job(self.registry)
+            except RegistryLost:  # before the first generation, nothing else shows the loss
+                self._give_word(self.newest)
+                raise
+
+    def read_commit(self) -> tuple[Commit, int]:
+        asked_at, was_resolved = time.monotonic(), self._was_resolved
+        commit, revision = self._read_any_commit()
+        has_settings = commit.has_begun or is_resolved(self.registry)
+        if must_restart(self._began, commit, lost_settings=was_resolved and not has_settings):
+            raise JobChanged
+        if has_settings:
+            self._was_resolved = True
+        if commit.resumed_at != self._resumed_at:  # as after every recovery
+            if have_changed(self.other_jobs, other_jobs(self._server.registry, commit.job)):
+                raise JobChanged
+            self._resumed_at = commit.resumed_at
+        self.note_commit(commit, revision, asked_at)
+        return commit, revision
+
+    def _read_any_commit(self, jobs: Sequence[KeptJob] = ()) -> tuple[Commit, int]:
+        """Reads the commit. Raises `RegistryUnavailable` if this server has seen a newer one."""
+        registry = self._server.registry
+        if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
+            raise RegistryUnavailable("it now belongs to another cluster")
+        # It insists only on the orders that it has kept with their settings, and so can tell.
+        seen = replace(
+            self.newest, orders=(self._latest.commit if self._latest else Commit()).orders
+        )
+        try:
+            return read_followed(self._reader, seen, jobs)
+        except Outdated as outdated:
+            if ending := self._server.roster.ending(self._server.credentials.identity):
+                raise UserError(ending) from None  # its later work is given up
+            self._give_word(outdated.seen, outdated.is_earlier)
+            raise
+
+    def _give_word(self, seen: Commit, is_earlier: bool = False) -> None:
+        jobs = self._latest.jobs if self._latest else ()
+        give_word(self._server, self._folder, seen, jobs, is_earlier)
+
+    def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
+        """Keeps the newest. Revisions order only overlapping calls: a new registry has others."""
+        with self._noting:
+            is_overtaken = asked_at <= self._noted_at and revision < self._revision
+            if commit.position >= self.newest.position and not is_overtaken:
+                self.newest, self._revision, self._noted_at = commit, revision, time.monotonic()
+
+    def keep(self, commit: Commit, job: Job, roster: RosterView) -> None:
+        """Starts writing the folder's copy of the registry, and returns at once."""
+        self._kept_at = time.monotonic()
+        self._latest = RegistryCopy(
+            cluster=self._cluster,
+            commit=commit,
+            job=job,
+            members=roster.members,
+            other_jobs=self.other_jobs,
+            endpoints=self._endpoints,
+            invite=self._invite,
+        )
+        self._disk.submit(self._write)
+
+    def strays_left(self) -> list[Reference]:
+        with suppress(OSError):
+            return strays_left(self._folder, self.record)
+        return []
+
+    def _write(self) -> None:
+        old, new = self.record or self._written, self._latest
+        assert new is not None
+        kept_at = self._kept_at
+        was_away = kept_at > self._recorded_at + AWAY_SECONDS
+        with suppress(OSError):  # the next look tries again
+            strays = server_strays(self._folder, old, new, was_away)
+            self._recorded_at = kept_at
+            self.record = new = replace(new, strays=strays)
+            if new != self._written:
+                write_copy(self._folder, new)
+                self._written = new
+
+
+def give_word(
+    server: ServerIdentity,
+    folder: Path,
+    seen: Commit,
+    jobs: Sequence[KeptJob],
+    is_earlier: bool = False,
+) -> None:
+    """Publishes, under a short lease, the newest commit that a server has seen, and its copies."""
+    ahead = word(seen, jobs, copy_names(folder), is_earlier)
+    text = msgspec.json.encode(ahead, order="deterministic").decode()
+    key = AHEAD_LEASES + server.name
+    held = server.registry.hold(key, text, AHEAD_SECONDS)  # only the same text renews it
+    said = msgspec.json.decode(held, type=Ahead)
+    if said.copies != ahead.copies and replace(said, copies=ahead.copies) == ahead:
+        server.registry.release(key, held)
+        server.registry.hold(key, text, AHEAD_SECONDS)
+
+
+@contextmanager
+def unless_lost() -> Iterator[None]:
+    try:
+        yield
+    except RegistryLost as error:
+        raise RegistryUnavailable(f"it has lost its data. {RECOVER}") from error
+
+
+def _load(folder: Path) -> RegistryCopy | None:
+    try:
+        return read_copy(folder)
+    except (OSError, ValueError) as error:
+        _log.warning("%s is damaged (%s), and will be written anew.", folder / REGISTRY_FILE, error)
+        return None
