@@ -34,7 +34,7 @@ MUTATIONS = {
     "earlier jobs have no witness": (witness.lacking, "for x in seen", "for x in ()", 110),
     "a recovery keeps old settings": (recovery._with_orders, "if latest and", "if False and", 11),
     "a recovery lifts a hold": (recovery._with_orders, "holds or orders.is_holding", "False", 32),
-    "a recovery ignores words": (recovery._copies_of, "return said +", "return", 13),
+    "a recovery ignores reports": (recovery._copies_of, "return said +", "return", 13),
     "a try outranks saved work": (Progress.require_past, "if not any", "if False and any", 48),
     "a step back has no number": (
         Progress.go_back,

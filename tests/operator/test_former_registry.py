@@ -38,7 +38,7 @@ def test_a_move_plans_what_a_recovery_in_place_would_in_any_story(monkeypatch):
             return lack.commits
 
     def compared(evidence):
-        empty = replace(evidence, current=Commit(), stored=[], ended={}, pending=None, words={})
+        empty = replace(evidence, current=Commit(), stored=[], ended={}, pending=None, reports={})
         for new in empty, evidence:  # the second is the same etcd, by another way in
             assert outcome(replace(new, former=evidence)) == outcome(evidence)
         assert outcome(replace(evidence, former=empty)) == outcome(evidence)

@@ -14,7 +14,7 @@ from splitlap.errors import RunError, UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
 from splitlap.server.watch import Watch
-from splitlap.server.witness import give_word
+from splitlap.server.witness import publish_report
 from splitlap.storage.commit import JOB_KEY, OWNER_KEY, has_cluster
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import RegistryCopy, cluster_id, read_copy
@@ -65,7 +65,7 @@ async def _answers(server: ServerIdentity) -> bool:
     return await asyncio.to_thread(has_cluster, server.registry)
 
 
-async def keep_word(server: ServerIdentity, folder: Path) -> None:
+async def keep_reporting_commit(server: ServerIdentity, folder: Path) -> None:
     """Publishes this server's commit on an empty etcd, so that `recover` does not miss it."""
     copy, registry = None, server.registry
     with suppress(OSError, ValueError):
@@ -74,7 +74,7 @@ async def keep_word(server: ServerIdentity, folder: Path) -> None:
     def if_empty(copy: RegistryCopy) -> None:
         with suppress(RegistryUnavailable):
             if not (registry.get(OWNER_KEY) or registry.get(JOB_KEY)):
-                give_word(server, folder, copy.commit, copy.jobs)
+                publish_report(server, folder, copy.commit, copy.jobs)
 
     while copy and copy.cluster == cluster_id(server.credentials.root):
         await asyncio.to_thread(if_empty, copy)

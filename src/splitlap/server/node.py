@@ -28,7 +28,7 @@ from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
 from splitlap.selection import NOT_INCLUDED, includes
 from splitlap.server import peers
-from splitlap.server.absentees import keep_telling, keep_word, overhear
+from splitlap.server.absentees import keep_reporting_commit, keep_telling, overhear
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -186,7 +186,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
 
 
 async def _first_look(identity: ServerIdentity, folder: Path, listen: str | None = None) -> Watch:
-    reasons, warning = Reasons(), asyncio.create_task(keep_word(identity, folder))
+    reasons, warning = Reasons(), asyncio.create_task(keep_reporting_commit(identity, folder))
     try:
         while True:
             try:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.protocol.lifecycle.witness import have_changed, must_restart, word
+from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of
 from splitlap.server.enrol import ServerIdentity
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import Reference
@@ -120,7 +120,7 @@ class Witness:
             try:
                 return read_job(self.registry)
             except RegistryLost:  # before the first generation, nothing else shows the loss
-                self._give_word(self.newest)
+                self._publish_report(self.newest)
                 raise
 
     def read_commit(self) -> tuple[Commit, int]:
@@ -152,12 +152,12 @@ class Witness:
         except Outdated as outdated:
             if ending := self._server.roster.ending(self._server.credentials.identity):
                 raise UserError(ending) from None  # its later work is given up
-            self._give_word(outdated.seen, outdated.is_earlier)
+            self._publish_report(outdated.seen, outdated.is_earlier)
             raise
 
-    def _give_word(self, seen: Commit, is_earlier: bool = False) -> None:
+    def _publish_report(self, seen: Commit, is_earlier: bool = False) -> None:
         jobs = self._latest.jobs if self._latest else ()
-        give_word(self._server, self._folder, seen, jobs, is_earlier)
+        publish_report(self._server, self._folder, seen, jobs, is_earlier)
 
     def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
         """Keeps the newest. Revisions order only overlapping calls: a new registry has others."""
@@ -199,7 +199,7 @@ class Witness:
                 self._written = new
 
 
-def give_word(
+def publish_report(
     server: ServerIdentity,
     folder: Path,
     seen: Commit,
@@ -207,7 +207,7 @@ def give_word(
     is_earlier: bool = False,
 ) -> None:
     """Publishes, under a short lease, the newest commit that a server has seen, and its copies."""
-    ahead = word(seen, jobs, copy_names(folder), is_earlier)
+    ahead = report_of(seen, jobs, copy_names(folder), is_earlier)
     text = msgspec.json.encode(ahead, order="deterministic").decode()
     key = AHEAD_LEASES + server.name
     held = server.registry.hold(key, text, AHEAD_SECONDS)  # only the same text renews it

@@ -29,9 +29,11 @@ def read_state(registry: JobRegistry, roster: Callable[[], RosterView]) -> tuple
 
 
 def newest_serial(shared: Registry) -> int:
-    """Finds the highest serial number of any job's orders, in the registry or a server's word."""
+    """Finds the highest serial number of any job's orders, in the registry or a server's report."""
     orders = [each.orders for each in (read_commit(shared)[0], *keys.read_ended(shared).values())]
-    orders += [x.orders for word in keys.read_words(shared).values() for x in word.jobs.values()]
+    orders += [
+        x.orders for report in keys.read_reports(shared).values() for x in report.jobs.values()
+    ]
     return max(each.serial for each in orders)
 
 

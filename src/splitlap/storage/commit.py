@@ -93,7 +93,7 @@ def has_cluster(registry: Registry) -> bool:
         return False
 
 
-def read_words(registry: Registry) -> dict[str, Ahead]:
+def read_reports(registry: Registry) -> dict[str, Ahead]:
     """Reads the commit that each waiting server has published. Those may outlive a recovery."""
     return {
         key.removeprefix(AHEAD_LEASES): msgspec.json.decode(text, type=Ahead)
@@ -103,8 +103,8 @@ def read_words(registry: Registry) -> dict[str, Ahead]:
 
 def read_ahead(registry: Registry, commit: Commit) -> dict[str, Ahead]:
     """Reads what the servers that have seen more than `commit` have published."""
-    words = read_words(registry)
-    return still_ahead(words, commit, read_ended(registry)) if words else {}
+    reports = read_reports(registry)
+    return still_ahead(reports, commit, read_ended(registry)) if reports else {}
 
 
 def read_ended(registry: Registry) -> dict[str, Commit]:

@@ -33,7 +33,7 @@ from splitlap.storage.registry import Registry, RegistryUnavailable
 
 
 class Outdated(RegistryUnavailable):
-    """The registry lacks what this server has seen of a job, so the server must give its word."""
+    """The registry lacks what this server has seen of a job, so the server must report that."""
 
     def __init__(self, seen: Commit, is_earlier: bool) -> None:
         older, lacks = (

@@ -28,7 +28,7 @@ def read_evidence(shared: Registry, sources: Sources, number: int | None) -> tup
         stored=stored_jobs(shared, current),
         ended=keys.read_ended(shared),
         pending=msgspec.json.decode(pending.value, type=Job) if pending else None,
-        words=keys.read_words(shared),
+        reports=keys.read_reports(shared),
     )
     return evidence, revision
 

@@ -31,7 +31,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
     stored: Sequence[KeptJob]  # the registry's jobs, the current one last
     ended: Mapping[str, Commit]  # its last commit of each job that it has moved on from
     pending: Job | None  # the settings that a recovery which was cut short was about to store
-    words: Mapping[str, Ahead]  # of servers that wait
+    reports: Mapping[str, Ahead]  # of servers that wait
     former: "Evidence | None" = None  # of the registry that the cluster moves away from
     servers: Collection[str] = ()  # all in the roster
     census: Census = {}  # of those that answer
@@ -64,25 +64,25 @@ def plan_recovery(evidence: Evidence) -> Plan:
 
     Raises `UserError` or `NoServerHas` if the operator must bring more, or give something up.
     """
-    evidence = _with_former_words(evidence)
+    evidence = _with_former_reports(evidence)
     sources, number, registries = evidence.sources, evidence.number, evidence.registries
     known = sources.newest_commit(*(each.current for each in registries))
-    # Every source but a server's own word may be as old as the registry.
-    said = still_ahead(evidence.words, known, evidence.ended).values()
-    words = sorted(said, key=lambda x: (x.position, x.orders.resume))
-    further = [x for x in words if not x.is_earlier and x.position > known.position]
+    # Every source but a server's own report may be as old as the registry.
+    said = still_ahead(evidence.reports, known, evidence.ended).values()
+    reports = sorted(said, key=lambda x: (x.position, x.orders.resume))
+    further = [x for x in reports if not x.is_earlier and x.position > known.position]
     ahead = [each for each in further if each.job == known.job]
     others, rivals = _other_jobs([each.stored for each in registries], sources, known)
     told = [kept for each in ahead for kept in each.newest]
     based = sources.safe(known, told)
-    reached = [(x.job, x.position) for x in words]
-    reached += [(name, seen.position) for x in words for name, seen in x.jobs.items()]
+    reached = [(x.job, x.position) for x in reports]
+    reached += [(name, seen.position) for x in reports for name, seen in x.jobs.items()]
     progress = Progress(sources, evidence.census, based, others, reached)
     if number is None:
         _require_all_work(progress, known, further, rivals)
     else:
         progress.go_back(number, max(evidence.serial, known.orders.serial + 1))
-    taken_back = _check_copies(evidence, progress, known, is_waiting=bool(words))
+    taken_back = _check_copies(evidence, progress, known, is_waiting=bool(reports))
 
     current = _with_orders(evidence, progress.commit, _settings(evidence, known, progress.commit))
     commit = _reopened(
@@ -96,13 +96,13 @@ def plan_recovery(evidence: Evidence) -> Plan:
     return Plan(current, others, rivals, taken_back, sorted(given_up, key=job_number))
 
 
-def _with_former_words(evidence: Evidence) -> Evidence:
+def _with_former_reports(evidence: Evidence) -> Evidence:
     """Adds the servers that wait on the former registry, and the endings to set them against."""
     if not (former := evidence.former):
         return evidence
     ended = {job: furthest(x, former.ended.get(job, x)) for job, x in evidence.ended.items()}
-    words = {**former.words, **evidence.words}
-    return replace(evidence, words=words, ended={**former.ended, **ended})
+    reports = {**former.reports, **evidence.reports}
+    return replace(evidence, reports=reports, ended={**former.ended, **ended})
 
 
 def _require_all_work(
@@ -141,7 +141,7 @@ def _check_copies(
     servers, census = {*evidence.servers}, evidence.census
     if servers and census.keys() == servers:
         progress.leave_out_pruned()
-    heard = {name: x.copies for name, x in evidence.words.items() if x.copies is not None}
+    heard = {name: x.copies for name, x in evidence.reports.items() if x.copies is not None}
     heard.update(census)
     progress.mark_awaited(heard, gives_up=evidence.number is not None)
     taken_back = [each for each in progress.commits if each.recovered_at > known.recovered_at]
@@ -194,14 +194,14 @@ def _reopened(
 
 
 def _copies_of(evidence: Evidence, job: str) -> list[Seen]:
-    """Gathers every copy of a job: the servers' words first, then the registry's, then folders'."""
+    """Gathers every copy of a job: servers' reports first, then the registry's, then folders'."""
     stored: list[KeptJob] = []
     for registry in evidence.registries:
         stored += registry.stored
         if registry.pending and all(x.commit.job != registry.current.job for x in registry.stored):
             stored.append(KeptJob(registry.current, registry.pending))
     kept = itertools.chain(stored, *evidence.sources.records)
-    said = [each.jobs[job] for each in evidence.words.values() if job in each.jobs]
+    said = [each.jobs[job] for each in evidence.reports.values() if job in each.jobs]
     return said + [Seen.of(each) for each in kept if each.commit.job == job]
 
 

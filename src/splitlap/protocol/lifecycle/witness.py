@@ -1,4 +1,4 @@
-"""When a server must not follow the registry, and the word by which it says so.
+"""When a server must not follow the registry, and the report by which it says so.
 
 A registry that was restored from a snapshot would undo commands and saved steps.
 So a server that has seen more publishes that, and all wait until a recovery has put it right.
@@ -26,7 +26,7 @@ class Seen(Struct, frozen=True):
 
 
 class Ahead(Struct, frozen=True):
-    """A server's word that it has seen more than the registry has."""
+    """A server's report that it has seen more than the registry has."""
 
     position: Position
     newest: tuple[Kept, ...]  # its last checkpoint, if any
@@ -41,10 +41,10 @@ class Ahead(Struct, frozen=True):
         return self.jobs[self.job].orders if self.job in self.jobs else Orders()
 
 
-def word(
+def report_of(
     seen: Commit, jobs: Sequence[KeptJob], copies: frozenset[str], is_earlier: bool = False
 ) -> Ahead:
-    """Builds the word of a server that has seen this commit, and keeps these jobs and copies."""
+    """Builds the report of a server that has seen this commit, and keeps these jobs and copies."""
     known, newest = {each.commit.job: Seen.of(each) for each in jobs}, seen.checkpoints[-1:]
     return Ahead(seen.position, newest, seen.job, is_earlier, seen.is_stopped, known, copies)
 
@@ -78,12 +78,12 @@ def have_changed(then: Sequence[KeptJob], now: Sequence[KeptJob]) -> bool:
 
 
 def still_ahead(
-    words: Mapping[str, Ahead], commit: Commit, ended: Mapping[str, Commit]
+    reports: Mapping[str, Ahead], commit: Commit, ended: Mapping[str, Commit]
 ) -> dict[str, Ahead]:
-    """Keeps the words that still hold. A lease outlives the recovery that it asked for."""
+    """Keeps the reports that still hold. A lease outlives the recovery that it asked for."""
     stored = {**ended, commit.job: commit}
     return {
         name: ahead
-        for name, ahead in words.items()
+        for name, ahead in reports.items()
         if is_behind(stored.get(ahead.job, commit) if ahead.is_earlier else commit, ahead)
     }

@@ -125,7 +125,7 @@ class Operator:
         sources = MemorySources(folders, referee.written)
         evidence, revision = read_evidence(registry, sources, number)
         census = {each.name: each.folder.names for each in self._tier if each.is_listening}
-        heard = [*folders, *(each.folder for each in self._tier if each.name in evidence.words)]
+        heard = [*folders, *(each.folder for each in self._tier if each.name in evidence.reports)]
         evidence = replace(
             evidence, servers=SERVERS, census=census, now=self._now(), mark=self.tick
         )
@@ -139,7 +139,7 @@ class Operator:
             referee.check_kept(folder.jobs[-1].commit, commit)
         listed = {each.reference for each in commit.checkpoints}
         referee.saved |= listed
-        names = [x.copies or () for x in evidence.words.values()] + [
+        names = [x.copies or () for x in evidence.reports.values()] + [
             x.folder.names for x in self._tier
         ]
         missing = (x for x in listed if not any(copy_name(x) in each for each in names))

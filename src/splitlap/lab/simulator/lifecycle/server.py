@@ -22,7 +22,7 @@ from splitlap.protocol.lifecycle.commands import (
     Superseded,
 )
 from splitlap.protocol.lifecycle.state import JOB_FILE, TIMELINE_FILE, Commit, Kept, Reference
-from splitlap.protocol.lifecycle.witness import word
+from splitlap.protocol.lifecycle.witness import report_of
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending, Status
 from splitlap.storage.changes import change, read_state
@@ -116,7 +116,7 @@ class Server:
             self.own = None
 
     def _wait(self, seen: Commit, is_earlier: bool) -> bool:
-        said = msgspec.json.encode(word(seen, self.folder.jobs, self.folder.names, is_earlier))
+        said = msgspec.json.encode(report_of(seen, self.folder.jobs, self.folder.names, is_earlier))
         self._registry.hold(AHEAD_LEASES + self.name, said.decode(), 0)
         return False
 

@@ -72,7 +72,7 @@ class World:
             with suppress(UserError, NoServerHas):
                 self.operator.recover(folders, number)
                 if not self._all_follow():
-                    raise Broken("a recovery did not end the wait: servers still give their word")
+                    raise Broken("a recovery did not end the wait: servers still report more")
                 return
         self.referee.counts["nothing to recover from"] += 1
 
@@ -137,7 +137,7 @@ class World:
             self.operator.recover(folders, rng.choice(numbers) if goes_back else None)
 
     def _all_follow(self) -> bool:
-        for each in self.tier:  # so that every word is fresh
+        for each in self.tier:  # so that every report is fresh
             each.look()
         return all([each.look() for each in self.tier])
 
