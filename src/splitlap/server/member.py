@@ -252,9 +252,11 @@ class Member:
         return fields | {"max_lag": self.shard.pipeline.max_lag}
 
     def release_offices(self) -> list[Channel]:
-        """Their connections then outlive the generation."""
-        channels, self._channels = list(self._channels.values()), {}
-        return channels
+        """Hands over the admitted offices' connections, which then outlive the generation.
+
+        The others may have text that the ending lacks. They ask again, as after a regrouping.
+        """
+        return [self._channels.pop(x) for x in self.shard.sessions if x in self._channels]
 
     def close(self) -> None:
         self.poller.stop()
