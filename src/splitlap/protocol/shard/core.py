@@ -113,6 +113,8 @@ class Shard(Core):
                 self._claims[link] = message
                 self.emit(Send(t.Claim(client, link, message, refusal)))
             return
+        if isinstance(message, m.HeldOutActivation | m.Score):
+            session.silent_rounds = 0
         match message:
             case m.Activation(seq, payload):
                 self._take_activation(session, seq, payload)

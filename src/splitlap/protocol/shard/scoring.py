@@ -20,6 +20,7 @@ from splitlap.protocol.shard.session import Session
 
 MOST_HELD_OUT_BATCHES = 1024
 LEAST_SECONDS_AWAITED = 10
+MOST_SILENT_ROUNDS = 3  # an office answers in order, so the next would wait in vain too
 TURNAROUNDS_AWAITED = 8  # held-out tensors have up to four times the bits
 BUDGET_SHARE = 0.25  # the rest stays with training
 
@@ -49,7 +50,7 @@ class Scoring:
 
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
-        able = [session for session in sessions if session.held_out]
+        able = [x for x in sessions if x.held_out and x.silent_rounds < MOST_SILENT_ROUNDS]
         if order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
         self._order = order
@@ -82,6 +83,7 @@ class Scoring:
         since = now - max(LEAST_SECONDS_AWAITED, TURNAROUNDS_AWAITED * usual)
         late = [each for each, at in self._under_way.items() if each.owes_held_out and at < since]
         for session in late:
+            session.silent_rounds += 1
             self.leave_out(session)
         return late
 

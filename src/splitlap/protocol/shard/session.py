@@ -94,6 +94,7 @@ class Session:
     granted_at_held_out: int = 0
     evaluated: int = 0
     evaluations_missed: int = 0
+    silent_rounds: int = 0  # of scoring, in a row, with not even a late answer
     moving_to: str | None = None
     load: ClientLoad = field(default_factory=ClientLoad)
     anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
