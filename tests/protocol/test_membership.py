@@ -119,6 +119,17 @@ def test_one_crash_or_one_long_pause_of_the_whole_tier_puts_nobody_out():
     assert (len(members(run(world, 110))), notice(world)) == (4, "")
 
 
+@pytest.mark.parametrize("rank", [0, 1])
+def test_no_leader_resigns_while_the_survivors_are_busy_for_a_few_seconds(rank):
+    world = run(world_of(8), 20)
+    survivors = members(world)
+    world.tier.crash(survivors.pop(rank), 100)
+    for turn, server in enumerate(survivors[1:]):
+        world.tier.pause(server, 1.5 * (1 + turn // 2))
+    assert (times(run(world, 40), "resign"), world.tier.generation.number) == ([], 2)
+    assert len(members(world)) == 7
+
+
 def test_at_most_half_of_the_servers_sit_out():
     world = world_of(5)
     followers = members(world)[1:]

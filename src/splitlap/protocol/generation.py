@@ -61,7 +61,8 @@ SHORT_SECONDS, FIRST_YIELD_GAP_SECONDS, LONGEST_YIELD_GAP_SECONDS = 8.0, 120.0, 
 STUCK_DRAIN_SECONDS = 30.0
 LEAVE_SECONDS = 80.0  # systemd kills a service 90 s after it has asked it to stop
 STUCK_LEAVE_SECONDS = 10.0  # for a server that is restarting to show itself
-SCORES_AWAITED_SECONDS = 5.0  # by a regrouping that a member must not outstay
+SCORES_AWAITED_SECONDS = 5.0  # by a server that leaves or joins
+LONGEST_UNSCORED_SECONDS = 300.0  # then a join waits, or joins could cut every scoring short
 AWAY_SECONDS = 30.0  # after it has left, for its revocation to arrive
 REGROUP_SECONDS = 5.0  # about what one costs the whole tier
 LONGEST_JOIN_GAP_SECONDS = 30.0
@@ -108,11 +109,15 @@ class Failover(Core):
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
         self._probing = self._draining = False
         self._has_failed = False  # its last generation
+        self._most_are_late = False  # for this gathering
+        self._reached_at = -inf  # when its leader, or most of its members, last got through to it
         self._offers: dict[str, f.Offer | f.Veto | None] = {}
         self._able: list[str] = []  # the members, or those who are to be
         self._preparing_since = self._salvage_until = 0.0
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
+        self._joining_since = inf
+        self._unscored = (-inf, now)  # the last checkpoint scored, and when a later one began to be
         self._unreached_by: set[str] = set()
         self._short_since, self._yields_from, self._yield_gap = inf, now, FIRST_YIELD_GAP_SECONDS
 
@@ -159,6 +164,8 @@ class Failover(Core):
         self._note_save()
         gone = [self._followed, *self.lineup.leaving]
         gone += self.lineup.note_silence(self._heard_at | {self.name: now}, now)
+        if self._heard_at:
+            self._reached_at = median_low((self._heard_at | {self.name: now}).values())
         if self.view.ended:
             self.probation.forget_processes()
         for server in list(self.lineup.linked):
@@ -174,8 +181,8 @@ class Failover(Core):
             elif now < self._yields_from:  # those that have not tried come first
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
-        self._is_member = self._probing = self._draining = False
-        self._offers, self._able = {}, []
+        self._is_member = self._probing = self._draining = self._most_are_late = False
+        self._offers, self._able, self._joining_since = {}, [], inf
         self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
@@ -209,6 +216,7 @@ class Failover(Core):
 
     def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
         self.probation.merge(heartbeat.health, now)
+        self._reached_at = now
         if heartbeat.is_leaving:
             self._departure_at = now
         if heartbeat.rides_outage:
@@ -435,6 +443,9 @@ class Failover(Core):
         missing = (awaited | {*self._gone} & {*self.view.servers}) - self._together
         if self._has_failed and len(missing) == 1 and not outnumbered:
             until = min(until, self._warm_until - WARM_GATHER_SECONDS + LAST_GATHER_SECONDS)
+        self._most_are_late |= outnumbered and self.now >= until
+        if self._most_are_late and len(missing) > 1:  # they may be letting thousands of offices go
+            until = max(until, self._reached_at + f.SILENCE_SECONDS)
         if (awaited or outnumbered) and self.now < until:
             return
         if outnumbered:
@@ -461,6 +472,7 @@ class Failover(Core):
             self.replication.begin(offer.reference.number, self.now)
             self.emit(f.Salvage(offer))
         elif self.leader is not None and len(able) > len(self._members):
+            self._joining_since = min(self._joining_since, self.now)
             self._regroup(self.leader)
 
     def _open(self, holders: tuple[str, ...] = ()) -> None:
@@ -511,6 +523,10 @@ class Failover(Core):
         if is_left or is_sick or lineup.must_go(now).keys() & self._members:
             self._parting_since = min(self._parting_since, now)
             self._regroup(leader)
+        if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
+            self._unscored = leader.history.latest_checkpoint, now
+        if self._draining and self._join_is_urgent(leader):
+            leader.request("regroup", urgent=True)
         newcomers = set(lineup.eligible(view.servers, now)) - set(self._members)
         if self._is_worth_regrouping(len(newcomers)) and not (self._probing or self._draining):
             self._probe()
@@ -531,6 +547,12 @@ class Failover(Core):
             self.end("a server is leaving, and too few are up to save the tier's work", now)
         elif self._draining and stuck and not view.stop_requested:
             self.end("the checkpoint before a regrouping cannot be saved", now)
+
+    def _join_is_urgent(self, leader: Leader) -> bool:
+        """Whether to leave a scoring under way to the next generation, which has the newcomer."""
+        has_waited = self.now - self._joining_since > SCORES_AWAITED_SECONDS
+        is_overdue = self.now - self._unscored[1] > LONGEST_UNSCORED_SECONDS
+        return has_waited and not (is_overdue or leader.evaluator.holds_up_cut(self.now))
 
     def _is_worth_regrouping(self, newcomers: int) -> bool:
         """Tells whether they could have repaid a regrouping since the last planned stop."""
