@@ -2,7 +2,6 @@
 
 from dataclasses import replace
 
-import pytest
 from test_failover import JOB, members, run, times
 
 from splitlap.job import Train
