@@ -93,3 +93,47 @@ The others follow a change of design, and are as strict:
 - The readers now read Windows encodings, which their tests refused; encodings that they would misread are still refused. A control token in a note is now named and skipped. The held-out share keeps its bounds, but is measured on the text before pseudonyms.
 - The graphs' random faults run 40 more seeds, to keep their count of reserved trips. An office that has lost all its files and its snapshot must now add nothing.
 - The test of a poor link allows 40 s between saves, not 20: a cut may wait 30 s, and the worst gap is 36 s. It asks of each poor office only a server half. The one on 0.2 Mbit/s has no client half merged in 200 s. That is [a chosen trade](failover.md#a-poor-link-again).
+
+# The third reading, for 0.3.0
+
+Searches covered all the source at 3685781: repeated lines, expressions and constants, unused names, and optional arguments that no caller gives.
+The life cycle with its shells, the top level of `records/` and about half of its readers were also read. The leader, the shard, the kernels, the PDF reader and the pseudonyms were only searched.
+
+| found | changed |
+|---|---|
+| A server could give out a model that was held for approval. | [Fixed](bugs/held-model-fetched-from-a-stale-server.md). |
+| `client/node.py`, `records/snapshot.py`, `server/watch.py` and `operator/folders.py` each had two jobs. | `client/session.py`, `records/batches.py`, `server/witness.py`, `protocol/lifecycle/choice.py` |
+| These stood twice: the codec's default bits, the test of an approval, an office's pace, a point of the loss curve, and two studies' job and sweep. | Each stands once. The studies print what they did. |
+| `read_with_places`, the local etcd's namespaces and one offset in a frame had no use. | Deleted. vulture finds only hooks and names that are looked up. |
+| Over 200 docstrings in `protocol/`, `server/` and `storage/` opened with a reason, an argument or a fragment. | They open with what the thing does. A knock is now a probe, and a server's word its report. |
+
+**Left as it is.**
+
+- `operator/control.py` has status, commands and the reading of checkpoints. `look` (poll) and `news` (delta) keep their names. All were in use by other work.
+- `lane_pace.py` and `leak.py` share only the shape of an argument parser.
+- `records/` stays at about 13,900 lines, against a target of 10,700. About ten lines were redundant. What was read of the rest decides how some file is read, or opens a stored snapshot.
+- Every branch for an earlier release reads stored data, but one: the status 426, without which an office of 0.1.0 would give up and not wait for its upgrade.
+
+## Is any rule of the life cycle left in a shell?
+
+Yes, a few. Apart from `init`, only `apply` and `plan_recovery` decide what the commit record becomes, and only `may_delete` lets a good copy go. No modules import each other in a circle, and `operator/` imports nothing of `lab/`.
+But these decisions are still the shells', so no simulated seed runs them. The leak above was in the first.
+
+| rule | where |
+|---|---|
+| Whether an office may fetch the model, and whether its hello is from before a recovery | `server/node.py` |
+| Whether a stop came during a `resume`, and which settings that may change | `operator/control.py` |
+| Whether `revoke` would strand a last copy | `operator/holdings.py` |
+| That every server copies an ended job's checkpoints | `server/upkeep.py` |
+| Which checkpoints a salvage pins | `server/committer.py` |
+| Whether a server was away, and whether its settings are as new as its orders | `server/witness.py`, `server/watch.py` |
+
+## Tests that had been changed
+
+| test | verdict |
+|---|---|
+| `test_cut.py`, the servers' links | Weaker. Once merges were charged, it got one layer with links of any speed. The bound of 6 layers is back. A second case makes merges free: it gets 7 layers, and 23 with no limit on links. |
+| `test_cut.py`, full size and odd reports | Weaker. The largest office again needs over one layer, from 3,072 MiB on. At 2,048 all now get one, which is pinned. Reports again vary in every field. |
+| `test_replica.py`, with a lag | Weaker, at 0.99. It is 0.9 again, over four times the steps, since a lag now shortens them. |
+| `test_kernels.py` | Accepted. Only the new builds without VNNI have 0.019, and they need 0.0168. The old builds keep 0.015, and the removed test is in `test_fusion.py`. |
+| `test_recipe.py`, `test_plan.py`, `test_lanes.py`, `test_checkpoint_store.py` | As strict. They pin the new values. `plan`'s lockstep window is only bounded, but `test_recipe.py` pins the rule. |

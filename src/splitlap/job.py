@@ -248,6 +248,9 @@ class Clients(Section, frozen=True):
     gather_seconds: NonNegative = 60
     patience_seconds: Positive = 30
     grace_seconds: Positive = 7 * 24 * 3600
+    # "approved" lets the operator evaluate a model before any office has it. It is off because each
+    # job then waits for `approve`. Turn it on where a bad model must not get out:
+    # journal/life-cycle.md.
     fetch: Literal["ended", "approved"] = "ended"
     memory_mib: Positive = 4096
     only: Patterns | msgspec.UnsetType = msgspec.UNSET  # see selection.py
@@ -279,6 +282,8 @@ class Local(Section, frozen=True):
     rtt_ms: NonNegative | Annotated[tuple[NonNegative, ...], RANGE] = (80, 300)
     loss_percent: Percent | Annotated[tuple[Percent, ...], RANGE] = (0, 1)
     link: tuple[Link, ...] = ()
+    # "packet" gains real loss, without which a full link looks 4% or more too quick. It is off
+    # because it needs root. Turn it on for figures that depend on the links: journal/shapers.md.
     shaper: Literal["stream", "packet", "none"] = "stream"
     tier_mbps: Positive = 1000
     tier_rtt_ms: NonNegative = 1

@@ -16,6 +16,8 @@ LONGEST_NAME = 200  # characters
 
 @dataclass(frozen=True)
 class Privacy:
+    # Skips the slow search for names. It is off because the model may then recite real ones. Turn
+    # it on for public text, or where the names are what must be learnt: journal/pseudonyms.md.
     keep_names: bool = False
     names: Path | None = None  # the office's own list of parties, one a line
     detector: Path | None = None  # the detector's folder, for a box that cannot reach the hub
