@@ -105,7 +105,7 @@ The life cycle with its shells, the top level of `records/` and about half of it
 | `client/node.py`, `records/snapshot.py`, `server/watch.py` and `operator/folders.py` each had two jobs. | `client/session.py`, `records/batches.py`, `server/witness.py`, `protocol/lifecycle/choice.py` |
 | These stood twice: the codec's default bits, the test of an approval, an office's pace, a point of the loss curve, and two studies' job and sweep. | Each stands once. The studies print what they did. |
 | `read_with_places`, the local etcd's namespaces and one offset in a frame had no use. | Deleted. vulture finds only hooks and names that are looked up. |
-| Over 200 docstrings in `protocol/`, `server/` and `storage/` opened with a reason, an argument or a fragment. | They open with what the thing does. A knock is now a probe, and a server's word its report. |
+| About 200 docstrings in `protocol/`, `server/` and `storage/` opened with a reason, an argument or a fragment. | They open with what the thing does. A knock is now a probe, and a server's word its report. |
 
 **Left as it is.**
 

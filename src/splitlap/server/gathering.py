@@ -79,7 +79,10 @@ class Gathering:
                 )
 
     async def _note_speed(self, base: Base, cores: int, device: str) -> None:
-        """A GPU counts as taking no time, which leaves the offices one layer."""
+        """Measures this server's speed, and stores it in the registry.
+
+        A GPU counts as taking no time, which leaves the offices one layer.
+        """
         speed, job = Speed(), self.watch.job
         if device == "cpu" and has_choice(job, base.width, len(base.layers)):
             values = job.train.micro_batch * job.train.length * base.width
@@ -133,7 +136,7 @@ class Gathering:
         return True
 
     def _store_again(self, offices: Container[str], servers: Container[str]) -> bool:
-        """Whether the registry lacked any."""
+        """Stores the profiles that the registry has lost, and tells whether there were any."""
         name, lost = self.watch.server.name, [x for x in self._offices if x not in offices]
         for office in lost:
             profiles.note_office(self.registry, office, self._offices[office])
@@ -171,7 +174,10 @@ def gathered_facts(
     servers: int,
     delicate: bool | None = None,
 ) -> Facts:
-    """Those that have not come yet are taken to be like an even sample of those that have."""
+    """Builds the facts from which a job's unset keys are derived.
+
+    Offices that have not come yet are taken to be like an even sample of those that have.
+    """
     by_size, missing = sorted(offices, key=lambda each: each.per_epoch), invited - len(offices)
     likes = (by_size[(2 * each + 1) * len(offices) // (2 * missing)] for each in range(missing))
     learnt = Learnt(base.layouts()[0], job).layout.size // job.model.cut
