@@ -17,6 +17,7 @@ from benchmarks.runs import events
 from splitlap.errors import RunError
 
 Event = dict[str, Any]
+FEWEST_TIMED_TRIPS = 50  # that an office is due in a slice, or its pace is mostly chance
 
 
 class Slice:
@@ -32,7 +33,14 @@ class Slice:
             raise RunError(f"{folder} has no trip after its first scoring. Let it run longer.")
 
     def figures(self) -> dict[str, Any]:
-        begin, end, middle = self.begin, self.end, (self.begin + self.end) / 2
+        """Those under `steady` are from when the whole tier had stepped once."""
+        steps = [x for x in self._logged["step"] if x["time"] < self.end]
+        first = max(steps, key=lambda step: step["servers"], default={"time": self.begin})
+        steady = self._figures_from(max(self.begin, first["time"]))
+        return self._figures_from(self.begin) | {"steady": steady}
+
+    def _figures_from(self, begin: float) -> dict[str, Any]:
+        end, middle = self.end, (begin + self.end) / 2
         trips, loads = (self._within(kind, begin, end) for kind in ("apply", "load"))
         ages = [trip["applied_at"] - trip["computed_at"] for trip in trips]
         undone = self._undone(trips)
@@ -67,12 +75,25 @@ def _mean(values: list[Any]) -> float | None:
     return fmean(values) if values else None
 
 
+def last_office_pace(offices: list[tuple[int, int]], seconds: float) -> float:
+    """Returns the job's trips a second, if all offices went through their text as the slowest did.
+
+    Each office is its size, and its trips in those seconds.
+    """
+    sizes, trips = zip(*offices, strict=True)
+    least = min(max(sizes), FEWEST_TIMED_TRIPS * sum(sizes) / max(1, sum(trips)))
+    return min(made * sum(sizes) / size / seconds for size, made in offices if size >= least)
+
+
 def slice_measures(arm: str, run: Figures) -> Iterator[Measure]:
     yield Measure(f"{arm}: audit's violations", run["violations"], most=0)
     yield Measure(f"{arm}: first update", run["start_up_seconds"], "s")
     yield Measure(f"{arm}: a server's memory", run["peak_server_rss_mib"], "MiB")
     yield Measure(f"{arm}: slice", run["slice_seconds"], "s")
     yield Measure(f"{arm}: pace", run["trips_a_second"], "trips/s")
+    if steady := run.get("steady"):
+        yield Measure(f"{arm}: with the whole tier", steady["slice_seconds"], "s")
+        yield Measure(f"{arm}: pace with the whole tier", steady["trips_a_second"], "trips/s")
     yield Measure(f"{arm}: lanes busy", run["lanes_busy"], "%")
     yield Measure(f"{arm}: trips of age 0", run["fresh_share"], "%")
     yield Measure(f"{arm}: mean age", run["mean_age"], "versions")

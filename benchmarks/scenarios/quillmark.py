@@ -12,14 +12,13 @@ from benchmarks.corpora import equal_data
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import endure, train
 from benchmarks.scenarios.full_size import DAY, TOKENS
-from benchmarks.slices import slice_measures
+from benchmarks.slices import last_office_pace, slice_measures
 from benchmarks.stages import batch_tokens
 from splitlap.errors import UserError
 from splitlap.lab.faults.plan import Fault, FaultPlan
 
 SEEDS = (1,)
 TURNS, TURN_SECONDS = 10, 30
-FEWEST_TIMED_TRIPS = 50  # that an office is due in the slice, or its pace is mostly chance
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
@@ -43,7 +42,11 @@ def measure(bench: Bench) -> Iterator[Measure]:
             yield from slice_measures(name, run)
             yield Measure(f"{name}: stop", run["stop_seconds"], "s")
         if run and name != "death":  # no job loses a server in every slice
-            for by, pace in ("tier", run["trips_a_second"]), ("last office", _last_pace(run)):
+            paces = {"tier": run["trips_a_second"], "last office": _last_pace(run, run)}
+            if steady := run.get("steady"):
+                paces["whole tier"] = steady["trips_a_second"]
+                paces["whole tier's last office"] = _last_pace(run, steady)
+            for by, pace in paces.items():
                 days = ratio(days_at_one_a_second, pace)
                 yield Measure(f"{name}: a billion tokens, by the {by}", days, "days")
     if run := runs["death"]:
@@ -55,15 +58,10 @@ def measure(bench: Bench) -> Iterator[Measure]:
     yield Measure("pace over lockstep", lead, "x", 4)
 
 
-def _last_pace(run: Figures) -> float:
-    """The job's trips a second, if all offices moved through their text as the slowest one does."""
-    trips, paces = run["office_trips"], []
-    sizes = {name: office["micro_batches"] for name, office in run["offices"].items()}
-    total, largest = sum(sizes.values()), max(sizes.values())
-    for name, size in sizes.items():
-        if size == largest or size / total * sum(trips.values()) >= FEWEST_TIMED_TRIPS:
-            paces.append(trips.get(name, 0) * total / size / run["slice_seconds"])
-    return min(paces)
+def _last_pace(run: Figures, stretch: Figures) -> float:
+    trips = stretch["office_trips"]
+    offices = [(x["micro_batches"], trips.get(name, 0)) for name, x in run["offices"].items()]
+    return last_office_pace(offices, stretch["slice_seconds"])
 
 
 def _naps(offices: int) -> FaultPlan:

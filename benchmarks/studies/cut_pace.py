@@ -1,17 +1,19 @@
 """The cuts that "auto" gives Quillmark, and their pace in `plan`'s model with phi-1_5's sizes.
 
-python -m benchmarks.studies.cut_pace 'skew=0.7' 'skew=1 cut=1'
+python -m benchmarks.studies.cut_pace 'skew=0.7' 'skew=1 cut=1' 'epoch=40000'
 
-Each argument sets fields of `Case`. Days are for a billion tokens, by the office that ends last.
+Each argument sets fields of `Case`, whose times are those measured in journal/real-size.md. Days
+are for a billion tokens.
 """
 
 import sys
 from dataclasses import dataclass, replace
-from statistics import fmean
+from itertools import pairwise
+from random import Random
+from statistics import fmean, harmonic_mean
 
-from benchmarks.scenarios.quillmark import FEWEST_TIMED_TRIPS
-from splitlap.choices import choices, describe_choices
-from splitlap.cut import choose_cut
+from benchmarks.slices import last_office_pace
+from splitlap.cut import MERGING_SECONDS, choose_cut
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import draw_links
 from splitlap.lab.plan import model as plan
@@ -21,7 +23,13 @@ from splitlap.recipe import resolve
 
 MIB, LAYERS, LEARNT_A_RANK, TRIPS = 2**20, 24, 18432, 10**9 // 512
 TENSOR_BYTES, SERVER_GRAPH_BYTES = MIB // 2, 24 * MIB
-WARM_UP_SECONDS, LARGEST = 100, 5
+# Each real server's hundredths of a second for a trip with one layer at its office, in two runs.
+PACES = {
+    "real": (135, 303, 148, 128, 107, 139, 133, 141, 90, 120, 119, 103, 97, 106, 116, 160),
+    "release": (167, 306, 201, 167, 167, 184, 183, 165, 155, 166, 161, 165, 142, 159, 163, 213),
+    "equal": (1,),
+}
+RANKS = (0, 1, 2, 3, 10, 20, 50, 100, 200, 400)  # between the groups of offices that are shown
 
 
 @dataclass(frozen=True)
@@ -33,81 +41,124 @@ class Case:
     lanes: int = 4
     server_layer: float = 0.05  # seconds for a trip from a kept graph, on all its cores
     server_head: float = 0.06
-    server_merging: float = 0.006  # for each layer of a trip's contribution
+    paces: str = "real"  # how the servers differ
+    graphs: int = 1  # whether they keep any
+    step: float = 1.3  # on an idle tier, for all layers
+    crowded: float = plan.CROWDED
     office_layer: float = 0.09  # in int8
     office_head: float = 0.15
+    own_boxes: int = 20  # the other offices share theirs, and take three times as long
+    scatter: float = 1.3  # the most by which an office's time differs from its timing
     server_error: float = 1.0  # the real times, over those from which the cuts are chosen
     office_error: float = 1.0
-    seconds: int = 150
+    warm_up: int = 60
+    seconds: int = 240
     epoch: int = 0  # trips of a whole job in miniature, to run in place of a slice
+    seed: int = 0
     keys: str = "train.batch=128"  # of the job, between commas
 
 
 def measure(case: Case) -> str:
-    keys = [f"model.client_layers={case.cut}", f"local.servers={case.servers}"]
-    job = with_settings(Job(Model("")), keys + case.keys.split(","))
+    job, machines, shares = set_up(case)
+    cuts = [job.cut_of(each.name) for each in shares]
+    mean = fmean([each.layers for each in cuts], [each.trips for each in shares])
+    shown = [(cuts[n].layers, cuts[n].window) for n in RANKS if n < len(cuts)]
+    figures = (_epoch if case.epoch else _slice)(case, job, machines, shares)
+    return f"mean cut {mean:.1f}, lag {job.train.max_lag}, cuts and windows {shown}\n  {figures}"
+
+
+def set_up(case: Case) -> tuple[Job, plan.Machines, list[plan.Share]]:
+    keys = [f"model.client_layers={case.cut}", f"local.servers={case.servers}", "seed=1"]
+    job, draws = with_settings(Job(Model("")), keys + case.keys.split(",")), Random(case.seed)
     weights = {f"client-{n}": (n + 1) ** -case.skew for n in range(case.offices)}
     sizes = {name: round(TRIPS * x / sum(weights.values())) for name, x in weights.items()}
+    slowness = {name: 1 if n < case.own_boxes else 3 for n, name in enumerate(sizes)}
     links = draw_links(job, list(sizes))
-    int8 = Layer(case.office_layer, 48 * MIB, 14.2 * MIB)
-    office = Speed(1.5 * int8.seconds, case.office_head, 96 * MIB, 18.2 * MIB, 850 * MIB, int8=int8)
     profiles = tuple(
-        OfficeProfile(sizes[name], office, link.mbps * 1.2e5, link.rtt_ms / 1000, name)
-        for name, link in links.items()
+        OfficeProfile(sizes[x], _speed(case, slowness[x]), link.mbps * 1.2e5, link.rtt_ms / 1000, x)
+        for x, link in links.items()
     )
-    server = Speed(case.server_layer, case.server_head, lanes=case.lanes, int8=int8)
+    server = Speed(case.server_layer, case.server_head, lanes=case.lanes, int8=Layer())
     facts = Facts(2048, LAYERS, LEARNT_A_RANK, profiles, (server,) * case.servers)
     job = resolve(choose_cut(job, facts), facts)
-    cuts = {name: job.cut_of(name) for name in sizes}
-    mean = fmean([each.layers for each in cuts.values()], list(sizes.values()))
 
-    def serving(cut: float) -> float:
-        own = case.server_head + (LAYERS - cut) * case.server_layer + cut * case.server_merging
-        return case.server_error * case.lanes * own
+    def serving(cut: int) -> float:
+        return case.server_error * (case.server_head + (LAYERS - cut) * case.server_layer)
 
-    def depth(cut: int) -> plan.Depth:
-        own = case.office_error * (case.office_head + cut * case.office_layer)
-        return plan.Depth(own, serving(cut) / serving(mean), cut / mean)
+    def share(number: int, name: str) -> plan.Share:
+        cut, error = job.cut_of(name).layers, case.scatter ** draws.uniform(-1, 1)
+        own = error * slowness[name] * (case.office_head + cut * case.office_layer)
+        deepest = job.model.cut
+        depth = plan.Depth(case.office_error * own, serving(cut) / serving(mean), cut / deepest)
+        home = "" if case.epoch else f"server-{number % case.servers}"
+        return plan.Share(name, sizes[name], links[name], depth, home)
 
-    shares = [plan.Share(x, sizes[x], links[x], depth(cuts[x].layers)) for x in sizes]
-    machines = _machines(job, case, mean, serving(mean))
-    if case.epoch:
-        small = [replace(x, trips=round(x.trips * case.epoch / TRIPS)) for x in shares]
-        (model := plan.Model(job, machines, small)).run()
-        return f"{model.seconds * TRIPS / sum(x.trips for x in small) / 86400:.2f} days"
+    mean = round(fmean([job.cut_of(name).layers for name in sizes], list(sizes.values())))
+    machines = _machines(job, case, mean, case.lanes * serving(mean))
+    return job, machines, [share(number, name) for number, name in enumerate(sizes)]
+
+
+def _speed(case: Case, slowness: float) -> Speed:
+    int8 = Layer(slowness * case.office_layer, 48 * MIB, 14.2 * MIB)
+    sizes = 96 * MIB, 18.2 * MIB, 1060 * MIB
+    return Speed(1.5 * int8.seconds, slowness * case.office_head, *sizes, int8=int8)
+
+
+def _machines(job: Job, case: Case, cut: int, trip: float) -> plan.Machines:
+    news = round(job.model.cut * LEARNT_A_RANK * job.model.rank / 2)
+    factors, shared = 2 if job.model.learns_a else 1, job.model.cut / LAYERS
+    return plan.Machines(
+        tuple(TENSOR_BYTES * bits // 4 for bits in job.wire.bits or (4, 4, 4, 2)),
+        Costs(3 * TENSOR_BYTES, 4 * TENSOR_BYTES, TENSOR_BYTES, factors * news, 1, case.lanes),
+        (0.45, 0.05, 0.5),
+        plan.PassTime(0, 0.42 * trip),
+        plan.PassTime(0, trip),
+        case.graphs * (LAYERS - cut) * SERVER_GRAPH_BYTES,
+        (0.45 * trip, 0.55 * trip),
+        step=case.step * max(0.5, 1 - shared),
+        tier_delay=5e-4,
+        merge=case.step * max(0.25, shared),
+        news_share=1 / factors,
+        alone=min(2.5, case.lanes),
+        crowded=case.crowded,
+        merging=MERGING_SECONDS,
+        office_merging=MERGING_SECONDS * 3,
+        slowness=tuple(each / harmonic_mean(PACES[case.paces]) for each in PACES[case.paces]),
+    )
+
+
+def _epoch(case: Case, job: Job, machines: plan.Machines, shares: list[plan.Share]) -> str:
+    small = [replace(x, trips=round(x.trips * case.epoch / TRIPS)) for x in shares]
+    (model := plan.Model(job, machines, small)).run()
+    pace = sum(x.trips for x in small) / model.seconds
+    return f"{pace:.1f} trips/s, {_days(pace)} days, {_lanes(model)}"
+
+
+def _slice(case: Case, job: Job, machines: plan.Machines, shares: list[plan.Share]) -> str:
     model, counts = plan.Model(job, machines, shares), []
-    for until in WARM_UP_SECONDS, WARM_UP_SECONDS + case.seconds:
+    for until in case.warm_up, case.warm_up + case.seconds:
         while model.clock.now < until:
             model.clock.step()
-        counts.append([model.lane_seconds, model.leader.merges, *(x.done for x in model.offices)])
-    busy, merges, *rates = ((b - a) / case.seconds for a, b in zip(*counts, strict=True))
-    timed = [x for x in shares if x.trips / TRIPS * sum(rates) * case.seconds >= FEWEST_TIMED_TRIPS]
-    last = max(
-        x.trips / max(1e-9, rate) for x, rate in zip(timed or shares[:1], rates, strict=False)
-    )
-    shards = [server.shard for server in model.servers.values()]
-    age = fmean(age for shard in shards for age in shard.trips.ages.elements())
-    late = fmean(age for shard in shards for age in shard.collection.ages.elements())
+        counts.append([x.done for x in model.offices])
+    trips, sizes = [b - a for a, b in zip(*counts, strict=True)], [x.trips for x in shares]
+    last = last_office_pace(list(zip(sizes, trips, strict=True)), case.seconds)
+    groups = ((a, b) for a, b in pairwise(RANKS) if a < len(shares))
+    got = [round(sum(trips[a:b]) / sum(trips) * TRIPS / sum(sizes[a:b]), 2) for a, b in groups]
+    pace = sum(trips) / case.seconds
     return (
-        f"{describe_choices(choices(job))}, mean cut {mean:.1f}, the largest offices' cuts and "
-        f"windows {[(x.layers, x.window) for x in cuts.values()][:LARGEST]}\n"
-        f"  {sum(rates):.1f} trips/s, {busy / case.servers / case.lanes:.0%} busy, a merge every "
-        f"{1 / merges:.1f} s, {TRIPS / sum(rates) / 86400:.2f} days by the tier and "
-        f"{last / 86400:.2f} by the last large office\n"
-        f"  mean age {age:.1f}, max_lag {job.train.max_lag}, contributions {late:.1f} merges late"
+        f"{pace:.1f} trips/s, {_days(pace)} days by the tier and {_days(last)} by the last office, "
+        f"{_lanes(model)}\n  of their shares {got}"
     )
 
 
-def _machines(job: Job, case: Case, cut: float, trip: float) -> plan.Machines:
-    news = round(cut * LEARNT_A_RANK * job.model.rank / 2)
-    factors = 2 if job.model.learns_a else 1
-    costs = Costs(3 * TENSOR_BYTES, 4 * TENSOR_BYTES, TENSOR_BYTES, factors * news, 1, case.lanes)
-    sizes = tuple(TENSOR_BYTES * bits // 4 for bits in job.wire.bits or (4, 4, 4, 2))
-    passes = plan.PassTime(0, 0.42 * trip), plan.PassTime(0, trip)
-    graph = round((LAYERS - cut) * SERVER_GRAPH_BYTES), (0.45 * trip, 0.55 * trip)
-    step, merge = (0.6 * share for share in (1 - job.model.cut / LAYERS, job.model.cut / LAYERS))
-    machines = plan.Machines(sizes, costs, (0.4, 0.1, 0.5), *passes, *graph, step, 0, 5e-4, merge)
-    return replace(machines, news_share=1 / factors)
+def _lanes(model: plan.Model) -> str:
+    lasted, lanes = model.clock.now, len(model.servers) * model.machines.costs.lanes
+    waits = (f"{wait} {x / lasted:.0%}" for wait, x in model.waits.items() if x > lasted / 100)
+    return f"{model.lane_seconds / lanes / lasted:.0%} busy ({', '.join(waits)})"
+
+
+def _days(pace: float) -> str:
+    return f"{TRIPS / max(1e-9, pace) / 86400:.2f}"
 
 
 if __name__ == "__main__":

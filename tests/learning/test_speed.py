@@ -1,8 +1,11 @@
+import time
+
 import pytest
 import torch
 from tiny_models import job_for, write_model
 
 from splitlap.learning import precision
+from splitlap.learning import speed as speed_module
 from splitlap.learning.base import Base
 from splitlap.learning.kernels import wide
 from splitlap.learning.speed import measure_server, measure_speed
@@ -11,6 +14,16 @@ from splitlap.learning.speed import measure_server, measure_speed
 def test_a_model_with_few_tokens_can_be_timed(tmp_path):
     write_model(tmp_path, "llama", vocab_size=32)
     assert measure_speed(tmp_path, job_for(tmp_path)).layer_bytes > 0
+
+
+def test_lanes_that_only_take_turns_are_timed_as_no_quicker_than_one(tmp_path, monkeypatch):
+    write_model(tmp_path, "llama")
+    trips = []
+    monkeypatch.setattr(speed_module, "_layer_trip", lambda *_: lambda: trips.append(1) or 0)
+    monkeypatch.setattr(time, "perf_counter", lambda: len(trips) + 1e-6 * time.monotonic())
+    monkeypatch.setattr(speed_module, "use_cores", lambda _: None)
+    speed = measure_server(tmp_path, job_for(tmp_path), cores=4, lanes=4)
+    assert speed.layer_seconds == pytest.approx(1, rel=0.01)
 
 
 @pytest.fixture

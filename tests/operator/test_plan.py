@@ -127,6 +127,16 @@ def test_offices_that_run_more_layers_cost_the_servers_less():
     assert share == pytest.approx(0.75, rel=0.08)
 
 
+def test_servers_pay_for_the_contributions_and_the_news_that_they_handle():
+    costs = replace(INSTANT.costs, contribution_bytes=1000)
+    machines = replace(INSTANT, costs=costs, backward=PassTime(0, 0.2), news_a_block=1)
+    keys, work = ("train.batch=16", "train.merge_every=1", "train.window=1"), (10,) * 100
+    free, dear = (
+        expect(*keys, machines=replace(machines, merging=each), work=work) for each in (0, 1e-4)
+    )
+    assert 1.5 * free.seconds < dear.seconds < 2.1 * free.seconds
+
+
 def test_the_command_plans_from_a_size_alone(tmp_path, capsys, monkeypatch):
     write_builtin_model(small_model := tmp_path / "model", layers=2, width=32)
     monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 1000)
@@ -199,6 +209,14 @@ def test_the_named_bottleneck_is_one_whose_cure_helps(settings, step, stage, cur
     before, after = expect(*keys, **inputs), expect(*keys, cure, **inputs)
     assert before.bottleneck == stage
     assert after.seconds < 0.85 * before.seconds
+
+
+def test_a_step_that_full_lanes_slow_down_can_be_the_bottleneck():
+    keys, work = ("local.servers=4", "train.batch=32", "train.max_lag=2"), (25,) * 24
+    idle, crowded = (
+        expect(*keys, machines=replace(LARGE, step=5, crowded=each), work=work) for each in (1, 3.5)
+    )
+    assert (idle.bottleneck, crowded.bottleneck) == ("servers", "exchange between servers")
 
 
 def test_steps_that_run_beside_the_passes_do_not_make_the_servers_look_full():

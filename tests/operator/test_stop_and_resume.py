@@ -22,7 +22,7 @@ from splitlap.operator import control, delivery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.operator.serials import last_serial
-from splitlap.profiles import OfficeProfile, Speed
+from splitlap.profiles import Box, Layer, OfficeProfile, Speed
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import Close, End, Open, Save, Score
@@ -180,6 +180,20 @@ def test_the_gathering_does_not_wait_for_a_dismissed_office(leader, tmp_path):
         control.dismiss(CLUSTER, dismissed)
         asyncio.run(leader.look())
         assert gathering._resolve_if_gathered(base) == bool(dismissed)
+
+
+def test_the_server_that_resolves_a_job_logs_each_timing_and_cut(leader, tmp_path):
+    write_builtin_model(tmp_path / "base", layers=2, width=32)
+    speed, logged = Speed(0.5, box=Box("a", (0, 1), 2), int8=Layer(0.25)), []
+    note_office(leader.registry, "office", OfficeProfile(100, speed))
+    note_server(leader.registry, "s0", Speed(0.125))
+    gathering = Gathering(leader, lambda _, **fields: logged.append(fields))
+    for _ in range(2):
+        gathering._resolve_if_gathered(Base(tmp_path / "base", JOB))
+    server, office = logged
+    assert (server["source"], server["layer_seconds"]) == ("s0", 0.125)
+    assert (office["client"], office["int8_seconds"], office["layers"]) == ("office", 0.25, 1)
+    assert all(isinstance(each, str | int | float) for each in office.values())  # for the audit
 
 
 def test_a_gathering_outlasts_the_loss_of_its_profiles(leader, tmp_path):

@@ -73,7 +73,8 @@ def run(arguments: argparse.Namespace) -> int:
         if wanted > timed:
             console.print(
                 f"{node}'s times are scaled from {timed} to {wanted} cores, as if its pace "
-                "followed its cores. That is the best case."
+                "followed its cores. That is the best case: rented machines have taken twice as "
+                "long. Plan on such a machine for a closer figure."
             )
     return 0
 
@@ -100,7 +101,8 @@ def _modes(plan: Plan) -> Table:
 def _figures(plan: Plan, forecast: Forecast) -> dict[str, str]:
     office = f" at {printable(forecast.slowest_office)}" * (forecast.bottleneck in AT_AN_OFFICE)
     traffic = sum(each.bytes_up + each.bytes_down for each in forecast.offices)
-    figures = {"Training time": duration(forecast.seconds)}
+    is_scaled = plan.server_cores > plan.timed_server_cores
+    figures = {"Training time" + ", at best" * is_scaled: duration(forecast.seconds)}
     if forecast.calendar_seconds:
         figures["In those hours, begun now"] = duration(forecast.calendar_seconds)
     if plan.pseudonym_seconds:

@@ -5,11 +5,11 @@ import hashlib
 import os
 import time
 from collections.abc import Callable
+from operator import call
 from pathlib import Path
 
 import psutil
 import torch
-from msgspec.structs import replace
 from torch import Tensor, nn
 
 from splitlap.job import Job
@@ -17,7 +17,7 @@ from splitlap.learning.base import Base, projections
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.precision import allows_integers, int8_spares_office
 from splitlap.learning.stack import Stack, Stem
-from splitlap.learning.threads import trim_heap, use_cores
+from splitlap.learning.threads import executor, trim_heap, use_cores
 from splitlap.profiles import Box, Layer, Speed
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -48,32 +48,49 @@ def measure_speed(folder: Path, job: Job) -> Speed:
     return Speed(layer.seconds, fixed, *sizes, box=box, int8=int8)
 
 
-def measure_server(folder: Path, job: Job, cores: int) -> Speed:
-    """Measures a server on the calling thread's cores, in int8 if every cut may use that.
+def measure_server(
+    folder: Path, job: Job, cores: int, lanes: int = 1, at_once: bool = True
+) -> Speed:
+    """Measures a server, in int8 if every cut may use that. The thread keeps all its `cores`.
 
-    It finds that out on all its `cores`, which the thread then keeps.
+    Lanes are timed `at_once` if they are threads. One process stands for the others.
     """
-    speed, base = measure_speed(folder, job), Base(folder, job)
+    use_cores(cores // lanes)
+    one, base = measure_speed(folder, job), Base(folder, job)
     use_cores(cores)
-    if speed.int8 and int8_spares_office(base, len(base.layers) - 1, fewest=2):
-        return replace(speed, layer_seconds=speed.int8.seconds)
-    return replace(speed, int8=None)
+    int8 = one.int8 if one.int8 and int8_spares_office(base, len(base.layers) - 1, 2) else None
+    alone = together = (int8 or one.layer).seconds
+    if lanes > 1 and at_once:  # two virtual cores are often one real one
+        stem, block = Stem(base), ClientBlock(folder, job)
+        inputs, dtype = stem.embed(made_up_tokens(job, block)), torch.int8 if int8 else block.dtype
+        trips = [_layer_trip(base, stem, inputs, dtype) for _ in range(lanes)]
+        with executor("timing", cores // lanes, lanes) as threads:
+            together, _ = _timed(lambda: list(threads.map(call, trips)))
+    fixed = one.fixed_seconds * together / alone
+    return Speed(together / lanes, fixed / lanes, lanes=lanes, box=one.box, int8=int8)
+
+
+def _layer_trip(base: Base, stem: Stem, inputs: Tensor, dtype: torch.dtype) -> Callable[[], int]:
+    """Returns a run of the first layer with its inputs' gradient, which gives its graph's bytes."""
+    layout = base.layer_layout(0)
+    stack = Stack(base, stem, range(1), layout, dtype, CPU, learns_a=False)
+    weights = torch.full((layout.size,), 1e-3)
+
+    def trip() -> int:
+        graph = stack.trace(weights, inputs.detach().requires_grad_(), kept=True)
+        graph_bytes = graph.nbytes - inputs.nbytes  # those are the output of the one below
+        graph.backward(inputs, need_weights=True)
+        return graph_bytes
+
+    return trip
 
 
 def _measure_layer(
     base: Base, stem: Stem, inputs: Tensor, dtype: torch.dtype
 ) -> tuple[Layer, float]:
-    """Runs the first layer as the others run, with its inputs' gradient. Also counts its cores."""
-    layout = base.layer_layout(0)
-    stack = Stack(base, stem, range(1), layout, dtype, CPU, learns_a=False)
-    weights, graph_bytes = torch.full((layout.size,), 1e-3), []
-
-    def trip() -> None:
-        graph = stack.trace(weights, inputs.detach().requires_grad_(), kept=True)
-        graph_bytes.append(graph.nbytes - inputs.nbytes)  # those are the output of the one below
-        graph.backward(inputs, need_weights=True)
-
-    seconds, used = _timed(trip)
+    """Times and sizes a layer. Also counts the cores that it keeps busy."""
+    trip, graph_bytes = _layer_trip(base, stem, inputs, dtype), list[int]()
+    seconds, used = _timed(lambda: graph_bytes.append(trip()))
     largest = max(_weight_bytes(layer, dtype) for layer in base.layers)
     return Layer(seconds, largest, max(graph_bytes)), used
 

@@ -6,11 +6,11 @@ once a step is saved. So they are filled in once, and no server loads its layers
 
 import asyncio
 import time
-from collections.abc import Container
+from collections.abc import Callable, Container
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
@@ -39,8 +39,8 @@ WEEK, HOURS_STEP = 7 * 24 * 60, 30  # minutes
 
 
 class Gathering:
-    def __init__(self, watch: Watch) -> None:
-        self.watch, self.registry = watch, watch.registry
+    def __init__(self, watch: Watch, log: Callable[..., None] = lambda *_, **__: None) -> None:
+        self.watch, self.registry, self._log = watch, watch.registry, log
         self.over = asyncio.Event()
         if watch.commit.has_begun:
             self.over.set()
@@ -82,14 +82,8 @@ class Gathering:
         """A GPU counts as taking no time, which leaves the offices one layer."""
         speed, job = Speed(), self.watch.job
         if device == "cpu" and has_choice(job, base.width, len(base.layers)):
-            values = job.train.micro_batch * job.train.length * base.width
-            lanes = count_lanes(base.folder, values, cores)
-            with executor("timing", cores // lanes) as threads:
-                measuring = threads.submit(measure_server, base.folder, job, cores)
-                one = await asyncio.wrap_future(measuring)
-            passes = COST_WITHOUT_GRAPHS if values <= NARROW_VALUES else 1  # those keep none
-            seconds = passes * one.layer_seconds / lanes, one.fixed_seconds / lanes
-            speed = Speed(*seconds, lanes=lanes, box=one.box, int8=one.int8)
+            with executor("timing", cores) as threads:
+                speed = await asyncio.wrap_future(threads.submit(server_speed, base, cores))
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
         self._is_delicate = await asyncio.to_thread(_needs_fine_bits, base, job)
         self._speed = speed
@@ -129,8 +123,29 @@ class Gathering:
         seen = read_sightings(self.registry)
         facts = replace(facts, in_shifts=work_in_shifts(known, seen, len(awaited)))
         resolved = resolve(choose_cut(job, facts), facts)
-        profiles.store_resolved(self.registry, job, resolved)
+        if profiles.store_resolved(self.registry, job, resolved):
+            self._log_profiles(resolved, known, servers)
         return True
+
+    def _log_profiles(
+        self, job: Job, offices: list[OfficeProfile], servers: dict[str, Speed]
+    ) -> None:
+        """Logs what the job was resolved from, and the cut that each office got."""
+        for name, speed in servers.items():
+            self._log("profile", source=name, lanes=speed.lanes, **_figures(speed))
+        for office in offices:
+            cut = job.cut_of(office.name)
+            self._log(
+                "profile",
+                client=office.name,
+                per_epoch=office.per_epoch,
+                upload_bytes_a_second=office.upload_bytes_a_second,
+                rtt_seconds=office.rtt_seconds,
+                **_figures(office.speed),
+                layers=cut.layers,
+                window=cut.window,
+                cost=cut.cost,
+            )
 
     def _store_again(self, offices: Container[str], servers: Container[str]) -> bool:
         """Whether the registry lacked any."""
@@ -141,6 +156,25 @@ class Gathering:
             profiles.note_server(self.registry, name, self._speed)
             return True
         return bool(lost)
+
+
+def server_speed(base: Base, cores: int) -> Speed:
+    """Times this machine as a server with that many cores."""
+    values = trip_tokens(base.job) * base.width
+    lanes, is_wide = count_lanes(base.folder, values, cores), values > NARROW_VALUES
+    speed = measure_server(base.folder, base.job, cores, lanes, at_once=is_wide)
+    passes = 1 if is_wide else COST_WITHOUT_GRAPHS
+    return replace(speed, layer_seconds=passes * speed.layer_seconds)
+
+
+def _figures(speed: Speed) -> dict[str, float]:
+    """Flattens a machine's timings, since the audit allows an event no nested field."""
+    figures = {name: x for name, x in asdict(speed).items() if name.endswith(("seconds", "bytes"))}
+    if speed.int8:
+        figures |= {f"int8_{name}": each for name, each in asdict(speed.int8).items()}
+    if box := speed.box:
+        figures |= {"cores": len(box.cores), "cores_used": box.cores_used}
+    return figures
 
 
 def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting], awaited: int) -> bool:

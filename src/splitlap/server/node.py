@@ -234,7 +234,7 @@ class Node:
         self.watch, self.log, self.model, self._lanes = watch, log, supplies.model, lanes
         self._supplies = supplies
         self._lanes_memory = 0
-        self.gathering = Gathering(watch)
+        self.gathering = Gathering(watch, self._write_event)
         store = CheckpointStore(watch.folder / CHECKPOINTS_FOLDER)
         self.copies = Copies(watch.server.credentials, store, self._write_event)
         self.upkeep = Upkeep(watch, self.copies, folder)

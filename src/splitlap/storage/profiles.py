@@ -38,10 +38,12 @@ def is_resolved(registry: Registry) -> bool:
     return registry.get(_RESOLVED) is not None or read_commit(registry)[0].has_begun
 
 
-def store_resolved(registry: Registry, job: Job, resolved: Job) -> None:
-    """Stores the resolved job, unless the job has changed. Any server may try, and try again."""
+def store_resolved(registry: Registry, job: Job, resolved: Job) -> bool:
+    """Stores the resolved job unless the job has changed, and tells whether it did."""
     entry = registry.get(JOB_KEY)
     if entry is None or msgspec.json.decode(entry.value, type=Job) != job:
-        return
-    if registry.swap(JOB_KEY, entry.revision, msgspec.json.encode(resolved)) is not None:
-        registry.put(_RESOLVED, b"")
+        return False
+    if registry.swap(JOB_KEY, entry.revision, msgspec.json.encode(resolved)) is None:
+        return False
+    registry.put(_RESOLVED, b"")
+    return True

@@ -26,7 +26,7 @@ from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
-from splitlap.profiles import ChatCounts, OfficeProfile, Speed
+from splitlap.profiles import ChatCounts, Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
     GAP_FOR_EACH_SECOND_TAKEN,
@@ -142,7 +142,7 @@ def plan_job(
     jobs = [resolve(choose_cut(each, facts), facts) for each in _both_modes(job)]
     forecasts = []
     for each in jobs:
-        timed, depths = _depths(each, holdings, office)
+        timed, depths = _depths(each, holdings, facts)
         timing = bench.time(model, timed, of_office)
         forecasts.append(forecast(each, timing, holdings, links, depths))
     if hours:
@@ -263,7 +263,7 @@ def _both_modes(job: Job) -> list[Job]:
     ]
 
 
-def _depths(job: Job, holdings: dict[str, Holding], speed: Speed) -> tuple[Job, dict[str, Depth]]:
+def _depths(job: Job, holdings: dict[str, Holding], facts: Facts) -> tuple[Job, dict[str, Depth]]:
     """Where each office has its own cut: the job to time, at their mean, and what each costs."""
     if not job.model.cuts:
         return job, {}
@@ -271,13 +271,16 @@ def _depths(job: Job, holdings: dict[str, Holding], speed: Speed) -> tuple[Job, 
     trips = [each.micro_batches for each in holdings.values()]
     mean = round(fmean([each.layers for each in cuts.values()], trips))
 
-    def seconds(layers: int) -> float:
+    def seconds(speed: Speed, layers: int) -> float:
         return speed.fixed_seconds + layers * speed.layer_seconds or layers
 
-    return replace(job, model=replace(job.model, client_layers=mean, cuts=None)), {
-        name: Depth(seconds(own.layers) / seconds(mean), own.cost, own.layers / mean)
-        for name, own in cuts.items()
-    }
+    def depth(cut: int) -> Depth:
+        office, server = facts.offices[0].speed, facts.servers[0]
+        served = seconds(server, facts.layers - cut) / seconds(server, facts.layers - mean)
+        return Depth(seconds(office, cut) / seconds(office, mean), served, cut / mean)
+
+    timed = replace(job, model=replace(job.model, client_layers=mean, cuts=None))
+    return timed, {name: depth(own.layers) for name, own in cuts.items()}
 
 
 def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> OfficeProfile:

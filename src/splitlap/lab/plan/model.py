@@ -1,11 +1,12 @@
 """A job on a virtual clock: the protocol's own rules, with measured times in place of tensors.
 
-It has no faults, checkpoints or held-out scoring, and each office stays with its first server.
+It has no faults, checkpoints or held-out scoring.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import count
 from statistics import fmean
 
 from msgspec.structs import replace
@@ -27,7 +28,7 @@ from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Outcome, Pass
-from splitlap.protocol.status import ServerLoad
+from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.waits import Wait
 from splitlap.server.poller import TICK_SECONDS
 
@@ -35,6 +36,10 @@ NEVER = 10**9
 PAYLOAD = b"tensor"
 SMALL_BYTES = 50
 TURN_SECONDS = 5e-4  # for a server's event loop to wake and act
+LOAD_SECONDS = 2  # between an office's reports
+ROUND_TRIPS_A_MOVE = 4  # before its Hello
+PACE_FADE = 0.1  # with each trip
+CROWDED = 3.5  # `Machines.crowded`, where lanes are threads. See journal/plan.md
 TENSORS = (m.Activation, m.Output, m.Gradient, m.Result)
 
 
@@ -69,6 +74,10 @@ class Machines:
     predicted_sizes: tuple[int, ...] = ()  # for the offices of `wire.predicted`
     coding: tuple[float, ...] = (0, 0, 0)  # what that adds to `client`
     alone: float = 1  # how many times as quick a pass is while the other lanes are idle
+    crowded: float = 1  # how many times as long a step and a merge take beside full lanes
+    merging: float = 0  # that a server's passes lose for each byte of contributions and news
+    office_merging: float = 0  # and an office
+    slowness: tuple[float, ...] = ()  # of each server's passes, if they differ
 
     @property
     def pace(self) -> float:
@@ -93,6 +102,7 @@ class Share:
     trips: int
     link: LinkSettings
     depth: Depth
+    home: str = ""  # its first server. By default the loads begin even
 
 
 class Model(Process):
@@ -106,11 +116,14 @@ class Model(Process):
         names = [f"server-{number}" for number in range(job.local.servers)]
         self.leader = Leader(job, 1, Record(), 1, names, "", 0)
         self.poller = Poller(self, TURN_SECONDS, self._poll)
+        self.links = count()
+        self.slowness = defaultdict(lambda: 1.0, zip(names, machines.slowness, strict=False))
         self.servers = {name: Server(self, name, names) for name in names}
         loads, homes = dict.fromkeys(names, 0.0), {}
         for each in sorted(offices, key=lambda each: -each.trips * each.depth.server):
-            homes[each.name] = home = min(loads, key=loads.__getitem__)
-            loads[home] += each.depth.server * (1 if job.train.has_limit else each.trips)
+            homes[each.name] = home = each.home or min(loads, key=loads.__getitem__)
+            trips = 1 if job.train.has_limit else each.trips
+            loads[home] += self.slowness[home] * each.depth.server * trips
         self.offices = [
             Office(self, number, each, self.servers[homes[each.name]])
             for number, each in enumerate(offices)
@@ -143,16 +156,19 @@ class Model(Process):
         self._stepping[server.name], merge = step, step.close.merge
         if len(self._stepping) == len(self.servers):
             steps, self._stepping = self._stepping, {}
+            crowding = fmean(server.crowding for server in self.servers.values())
+            stepped = crowding * self.machines.step
+            merged = stepped + merge * crowding * self.machines.merge
             for name, server in self.servers.items():
                 if step.close.settles:
                     server.shard.lending.settled({x: steps[x].settlements[name] for x in steps})
-                self.after(self.machines.step, server.stepped)
                 if merge:
-                    self.after(self.machines.step + self.machines.merge, server.merged)
+                    self.after(merged, server.merged)
+                self.after(merged if self.job.model.cut > 1 else stepped, server.stepped)
 
     def _poll(self) -> float:
         for effect in self.leader.poll(self.clock.now):
-            if isinstance(effect, ToShard) and not isinstance(effect.message, t.Move):
+            if isinstance(effect, ToShard):
                 server = self.servers[effect.server]
                 self.after(server.delay, server.from_leader, effect.message)
         return self.next_tick
@@ -165,19 +181,28 @@ class Server:
         addresses = {each: each for each in names}
         self._whole = PAYLOAD * self.machines.news_a_block
         self.shard = Shard(model.job, self.machines.costs, 1, Record(), self._whole, addresses)
-        self.shard.set_pace(self.machines.pace)
+        self._pace = model.slowness[name] * self.machines.pace  # for the mean trip
+        self.shard.set_pace(self._pace)
+        self._offices: dict[int, Office] = {}  # by link
         self.poller = Poller(model, TURN_SECONDS, self._poll)
         self._ends: dict[int, float] = {}  # of the passes under way
         self._passes: dict[int, tuple[Pass | GuestPass, list[Outcome]]] = {}
         self._graph_bytes = 0  # of the last, by which a worker judges whether the next has room
         self._speed = 1.0  # of each, with the idle lanes' cores
         self.lent: dict[int, Pass] = {}  # by the loan's number
+        self._other_work = 0.0, 0.0, 1.0  # seconds left, since when, and the lanes' idle share
         self._sending_until = 0.0  # to the other servers
         self._lane_seconds = 0.0  # that it has yet to report
         model.after(1, self._report, 1)
 
-    def from_client(self, office: "Office", message: m.Message) -> None:
-        self.shard.from_client(office.number, office.core.name, message, self.model.clock.now)
+    @property
+    def crowding(self) -> float:
+        return 1 + (self.machines.crowded - 1) * len(self._ends) / self.machines.costs.lanes
+
+    def from_client(self, office: "Office", link: int, message: m.Message) -> None:
+        self._offices[link] = office
+        self._lose(self.machines.merging * office.merge_bytes(message))
+        self.shard.from_client(link, office.core.name, message, self.model.clock.now)
         self.poller.soon()
 
     def from_leader(self, message: t.ToShardMessage) -> None:
@@ -205,12 +230,17 @@ class Server:
         for effect in self.shard.poll(model.clock.now):
             match effect:
                 case s.ToClient(link, message, report_flush):
-                    office = model.offices[link]
+                    office = self._offices[link]
+                    self._lose(self.machines.merging * office.merge_bytes(message))
                     model.at(office.arrival(office.down, message), office.receive, message)
                     office.done += isinstance(message, m.Result)
                     model.done += isinstance(message, m.Result)
                     if report_flush:
                         self.shard.flushed(link)
+                case s.HangUp(link, _, last_words):
+                    office = self._offices[link]
+                    to = last_words.address if isinstance(last_words, m.Redirect) else self.name
+                    model.at(office.arrival(office.down, m.Busy()), office.move, model.servers[to])
                 case Send(message):
                     model.after(self.delay, model.from_shard, self.name, message)
                 case Pass() | GuestPass():
@@ -224,17 +254,31 @@ class Server:
                     arrival = self._carry(len(answer.outcomes) * self.machines.sizes[0])
                     model.at(arrival, model.servers[home].answered, answer)
                 case s.Step():
-                    if len(self._ends) == self.machines.costs.lanes:  # no core is free for it
-                        self._ends = {k: v + self.machines.step_work for k, v in self._ends.items()}
-                        self._await_first_end()
+                    self._lose(self.machines.step_work)
                     model.step(self, effect)
         return self.shard.wake_at or model.next_tick
+
+    def _lose(self, seconds: float) -> None:
+        """Delays the passes by other work, unless idle lanes' cores do it first."""
+        lanes, now = self.machines.costs.lanes, self.model.clock.now
+        left, since, idle = self._other_work
+        left = seconds + max(0, left - (now - since) * idle)
+        if left and len(self._ends) == lanes:
+            self._ends = {k: v + left for k, v in self._ends.items()}
+            self._count(lanes * left)
+            self._await_first_end()
+            left = 0
+        self._other_work = left, now, 1 - len(self._ends) / lanes
+
+    def _count(self, lane_seconds: float) -> None:
+        self.model.lane_seconds += lane_seconds
+        self._lane_seconds += lane_seconds
 
     def _report(self, seconds: float) -> None:
         lanes, gap = self.machines.costs.lanes, max(1, self.model.next_tick - self.model.clock.now)
         busy = min(1, self._lane_seconds / lanes / seconds)
         self._lane_seconds -= busy * lanes * seconds
-        load = ServerLoad(busy_share=busy, seconds_per_micro_batch=self.model.machines.pace)
+        load = ServerLoad(busy_share=busy, seconds_per_micro_batch=self._pace)
         report = self.shard.report(load)
         for wait, share in report.waits.items():
             self.model.waits[wait] += share * seconds / len(self.model.servers)
@@ -264,14 +308,21 @@ class Server:
             seconds = machines.graph_trip[1]
         else:
             seconds = machines.backward.of(count)
-        self.model.lane_seconds += depth * seconds
-        self._lane_seconds += depth * seconds
-        self._ends[id(task)] = self.model.clock.now + depth * seconds / self._speed
+        slowness = self.model.slowness[self.name]
+        if work.kind == "backward":
+            pace = (
+                machines.pace if graph is None else sum(machines.graph_trip) / machines.costs.lanes
+            )
+            self._pace += PACE_FADE * (slowness * pace - self._pace)
+            self.shard.set_pace(self._pace)
+        self._count(seconds := slowness * depth * seconds)
+        self._ends[id(task)] = self.model.clock.now + seconds / self._speed
         self._passes[id(task)] = task, [outcome] * count
         self._share_cores()
 
     def _share_cores(self) -> None:
         """Moves the end of each pass under way, since one more or one fewer now has the cores."""
+        self._lose(0)
         if self._ends:
             now, before, machines = self.model.clock.now, self._speed, self.machines
             self._speed = min(machines.alone, machines.costs.lanes / len(self._ends))
@@ -298,7 +349,7 @@ class Server:
 
 class Office:
     def __init__(self, model: Model, number: int, share: Share, server: Server) -> None:
-        self.model, self.number, self.server = model, number, server
+        self.model, self.server = model, server
         self.link, self.depth = share.link, share.depth
         self.up, self.down = Line(self.link, f"up {number}"), Line(self.link, f"down {number}")
         train = model.job.for_client(share.name).train
@@ -308,44 +359,67 @@ class Office:
         stages = zip(machines.client, machines.coding, strict=True)
         self.seconds = [share.depth.client * own + predicts * coding for own, coding in stages]
         self.done = 0
-        self._computed_at = 0.0
+        self._computed_at = self._reported_at = 0.0
         self._arrivals = {self.up: 0.0, self.down: 0.0}
         tokens = model.job.train.micro_batch * model.job.train.length
         self._mask = (2**tokens - 1).to_bytes(-(-tokens // 8))
-        self._send(self.core.hello())
+        self._connect()
+
+    def move(self, server: Server) -> None:
+        self.core.disconnected()
+        self.server = server
+        self.model.after(ROUND_TRIPS_A_MOVE * self.link.rtt_ms / 1000, self._connect)
+
+    def merge_bytes(self, message: m.Message) -> int:
+        if not isinstance(message, m.Block | m.Contribution):
+            return 0
+        machines = self.model.machines
+        share = machines.news_share if isinstance(message, m.Block) else 1
+        one = self.depth.block * share * machines.costs.contribution_bytes
+        return round(one * len(message.payload) / len(PAYLOAD))
 
     def arrival(self, line: Line, message: m.Message) -> float:
         """A stream keeps its order, so everything waits behind a lost segment."""
         kind = type(message)
         size = self.sizes[TENSORS.index(kind)] if kind in TENSORS else SMALL_BYTES
-        if isinstance(message, m.Block | m.Contribution):
-            machines = self.model.machines
-            one = machines.costs.contribution_bytes * (
-                machines.news_share if kind is m.Block else 1
-            )
-            size += round(one * self.depth.block * len(message.payload) / len(PAYLOAD))
+        size += self.merge_bytes(message)
         self._arrivals[line] = max(self._arrivals[line], line.send(self.model.clock.now, size))
         return self._arrivals[line]
 
     def receive(self, message: m.Message) -> None:
+        (forward, loss, backward), merging = self.seconds, self.model.machines.office_merging
         for effect in self.core.receive(message):
             match effect:
                 case Send(answer):
                     self._send(answer)
                 case c.Forward(seq):
-                    self._compute(0, m.Activation(seq, PAYLOAD))
+                    self._compute(forward, m.Activation(seq, PAYLOAD))
                 case c.Loss(seq):
-                    self._compute(1, m.Gradient(seq, self._mask, PAYLOAD))
+                    self._compute(loss, m.Gradient(seq, self._mask, PAYLOAD))
                 case c.Contribute(offer):
-                    self.model.at(self._computed_at, self._send, replace(offer, payload=PAYLOAD))
+                    offer = replace(offer, payload=PAYLOAD)
+                    self._compute(merging * self.merge_bytes(offer), offer)
+                case c.Adopt(block):
+                    self._compute(merging * self.merge_bytes(block), None)
                 case c.Backward():
-                    self._compute(2, None)
+                    self._compute(backward, self._report())
 
-    def _compute(self, stage: int, then_send: m.Message | None) -> None:
-        begins = max(self.model.clock.now, self._computed_at)
-        self._computed_at = begins + self.seconds[stage]
+    def _report(self) -> m.Load | None:
+        if self.model.clock.now < self._reported_at + LOAD_SECONDS:
+            return None
+        self._reported_at, sizes = self.model.clock.now, self.sizes
+        up, down = (8 * (sizes[n] + sizes[n + 2]) / self.link.mbps / 1e6 for n in (0, 1))
+        return m.Load(ClientLoad(sum(self.seconds), up, down, self.link.rtt_ms / 1000))
+
+    def _connect(self) -> None:
+        self._route = self.server, next(self.model.links)
+        self._send(self.core.hello())
+
+    def _compute(self, seconds: float, then_send: m.Message | None) -> None:
+        self._computed_at = max(self.model.clock.now, self._computed_at) + seconds
         if then_send is not None:
-            self.model.at(self._computed_at, self._send, then_send)
+            self.model.at(self._computed_at, self._send, then_send, self._route)
 
-    def _send(self, message: m.Message) -> None:
-        self.model.at(self.arrival(self.up, message), self.server.from_client, self, message)
+    def _send(self, message: m.Message, route: tuple[Server, int] | None = None) -> None:
+        server, link = route or self._route
+        self.model.at(self.arrival(self.up, message), server.from_client, self, link, message)

@@ -16,18 +16,21 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.client.trial import try_block, usual_seconds
+from splitlap.cut import MERGING_SECONDS
 from splitlap.job import Job
-from splitlap.lab.plan.model import Machines, PassTime
+from splitlap.lab.plan.model import CROWDED, Machines, PassTime
 from splitlap.lab.plan.scaling import Cores, scaled_server, scaled_speed
+from splitlap.learning.base import Base
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
-from splitlap.learning.speed import made_up_tokens, measure_server, measure_speed
+from splitlap.learning.speed import made_up_tokens, measure_speed
 from splitlap.learning.threads import trim_heap, use_cores
 from splitlap.profiles import Speed
 from splitlap.recipe import trip_tokens
 from splitlap.server.collective import Collective
+from splitlap.server.gathering import server_speed
 from splitlap.server.lanes import NARROW_VALUES, Lanes, count_lanes
 from splitlap.server.replica import Replica, exchanged_dtype
 from splitlap.server.worker import Item, Sizes, Task
@@ -39,6 +42,7 @@ LARGEST_TIMED_PASS = 16
 HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each tensor in and out
 HANDLING_SECONDS_A_BYTE = 3e-9
 OFFICE_HANDLING_SECONDS = 0.0013  # for each pass: the same, and caches that have gone cold
+MERGING_CORES = 8  # of the servers that `MERGING_SECONDS` is from
 YOUNG_STEPS = 7  # SOAP turns its bases oftener in these
 TIER_TRIPS_A_STEP = 1.5  # three exchanges, as in a step that is clipped
 
@@ -66,10 +70,8 @@ class Bench:
         if self._device != "cpu":
             return office, Speed()
         with _pinned(self._cores):
-            use_cores(len(self._cores))
-            values = trip_tokens(job) * describe(model, job).width
-            lanes = count_lanes(model, values, self._server.wanted)
-            server = measure_server(model, job, len(self._cores))
+            server = server_speed(base := Base(model, job), len(self._cores))
+            lanes = count_lanes(model, trip_tokens(job) * base.width, self._server.wanted)
             return office, replace(scaled_speed(server, self._server.gain), lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: Cores) -> Timing:
@@ -103,6 +105,7 @@ class Bench:
         costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
         news_share = Learnt(block.layout, job, with_a=False).layout.size / learnt.size
+        shares_process = self._device == "cpu" and sizes.values > NARROW_VALUES  # with the lanes
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
             costs,
@@ -117,6 +120,9 @@ class Bench:
             round(block_bytes / costs.contribution_bytes / news_share),
             news_share,
             alone=alone,
+            crowded=CROWDED if shares_process and job.local.servers > 1 else 1,
+            merging=(self._device == "cpu") * MERGING_SECONDS * MERGING_CORES / self._server.wanted,
+            office_merging=MERGING_SECONDS * MERGING_CORES / office_cores.wanted,
         )
         if job.wire.predicted:
             machines = _with_predicted(machines, job, block, draft, office)
