@@ -6,6 +6,7 @@ It has no faults, checkpoints or held-out scoring.
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cache
 from itertools import count
 from statistics import fmean
 
@@ -38,7 +39,7 @@ SMALL_BYTES = 50
 TURN_SECONDS = 5e-4  # for a server's event loop to wake and act
 LOAD_SECONDS = 2  # between an office's reports
 ROUND_TRIPS_A_MOVE = 4  # before its Hello
-PACE_FADE = 0.1  # with each trip
+PACE_TRIPS = 12  # over which a server averages its pace
 CROWDED = 3.5  # `Machines.crowded`, where lanes are threads. See journal/plan.md
 TENSORS = (m.Activation, m.Output, m.Gradient, m.Result)
 
@@ -116,7 +117,7 @@ class Model(Process):
         names = [f"server-{number}" for number in range(job.local.servers)]
         self.leader = Leader(job, 1, Record(), 1, names, "", 0)
         self.poller = Poller(self, TURN_SECONDS, self._poll)
-        self.links = count()
+        self.links, self.cut_of = count(), cache(job.cut_of)
         self.slowness = defaultdict(lambda: 1.0, zip(names, machines.slowness, strict=False))
         self.servers = {name: Server(self, name, names) for name in names}
         loads, homes = dict.fromkeys(names, 0.0), {}
@@ -181,7 +182,9 @@ class Server:
         addresses = {each: each for each in names}
         self._whole = PAYLOAD * self.machines.news_a_block
         self.shard = Shard(model.job, self.machines.costs, 1, Record(), self._whole, addresses)
-        self._pace = model.slowness[name] * self.machines.pace  # for the mean trip
+        self._slowness = model.slowness[name]
+        self._pace = self._slowness * self.machines.pace  # for the mean trip
+        self._unpaced = 0.0  # lane seconds that it does not count yet
         self.shard.set_pace(self._pace)
         self._offices: dict[int, Office] = {}  # by link
         self.poller = Poller(model, TURN_SECONDS, self._poll)
@@ -262,7 +265,7 @@ class Server:
         """Delays the passes by other work, unless idle lanes' cores do it first."""
         lanes, now = self.machines.costs.lanes, self.model.clock.now
         left, since, idle = self._other_work
-        left = seconds + max(0, left - (now - since) * idle)
+        left = self._slowness * seconds + max(0, left - (now - since) * idle)
         if left and len(self._ends) == lanes:
             self._ends = {k: v + left for k, v in self._ends.items()}
             self._count(lanes * left)
@@ -273,6 +276,12 @@ class Server:
     def _count(self, lane_seconds: float) -> None:
         self.model.lane_seconds += lane_seconds
         self._lane_seconds += lane_seconds
+        self._unpaced += lane_seconds
+
+    def _note_pace(self, mean_trips: float) -> None:
+        seconds, self._unpaced = self._unpaced / self.machines.costs.lanes, 0
+        self._pace = (PACE_TRIPS * self._pace + seconds) / (PACE_TRIPS + mean_trips)
+        self.shard.set_pace(self._pace)
 
     def _report(self, seconds: float) -> None:
         lanes, gap = self.machines.costs.lanes, max(1, self.model.next_tick - self.model.clock.now)
@@ -308,14 +317,9 @@ class Server:
             seconds = machines.graph_trip[1]
         else:
             seconds = machines.backward.of(count)
-        slowness = self.model.slowness[self.name]
         if work.kind == "backward":
-            pace = (
-                machines.pace if graph is None else sum(machines.graph_trip) / machines.costs.lanes
-            )
-            self._pace += PACE_FADE * (slowness * pace - self._pace)
-            self.shard.set_pace(self._pace)
-        self._count(seconds := slowness * depth * seconds)
+            self._note_pace(sum(self.model.cut_of(x.session.client).cost for x in work.trips))
+        self._count(seconds := self._slowness * depth * seconds)
         self._ends[id(task)] = self.model.clock.now + seconds / self._speed
         self._passes[id(task)] = task, [outcome] * count
         self._share_cores()
