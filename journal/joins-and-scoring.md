@@ -1,6 +1,6 @@
 # What a scoring may hold up
 
-All figures but the first paragraph's are the simulator's, in single runs.
+Figures are the simulator's, in single runs, unless they are said to be of the real size.
 
 ## A join
 
@@ -22,6 +22,13 @@ Not built:
 
 Servers that came one by one could now cut every scoring short, and a ruined model would go unseen. So once scores have been owed for five minutes, a join waits as before.
 It also waits where the scores hold up any checkpoint, since a drain would then stop training for nothing.
+
+## Servers that missed the start
+
+In one run at the real size the job began with 12 servers of 16, and the last two had loaded 80 s after the first. Their joining cost the tier 35 s.
+The first idea was to wait longer for them. But their memory stayed at 1.1 to 1.2 GB, as during a probe of the model, for about 70 s after the job had been resolved. On the quickest server that stage took 15 s.
+Two of the three sets of probes serve only to resolve the job, so a server now gives them up at the next layer once another has done that. By [their processor times](stop-and-start.md#loading) those two are 13 of 27 s.
+The run was not repeated, and why those machines were so much slower is unknown.
 
 ## A stop
 

@@ -1,6 +1,7 @@
 """What `model.precision` comes to for one block of one model on one device."""
 
 import logging
+from collections.abc import Callable
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
@@ -23,6 +24,8 @@ LARGEST_LAYER_ERROR = 0.03
 # which it costs 3% of its gain. No single layer's error tells the two kinds apart.
 LARGEST_DIVERGENCE = 0.003
 PROBE_TOKENS, COMMON_TOKENS = 32, 2000
+
+Interrupt = Callable[[], None] | None  # is called before each layer of a probe, and may raise
 
 _log = logging.getLogger(__name__)
 
@@ -77,30 +80,35 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
     return torch.bfloat16 if bf16 else torch.float32
 
 
-def int8_spares_office(base: Base, layers: int, fewest: int | None = None) -> bool:
+def int8_spares_office(
+    base: Base, layers: int, fewest: int | None = None, interrupt: Interrupt = None
+) -> bool:
     """Runs the int8 probe for an office with that many layers. No, if this machine cannot.
 
     With `fewest`, it must pass at every cut from that one up.
     """
     if layers == 1 or base.width < NARROWEST_FOR_16_BITS or not _has_kernel(base, torch.int8):
         return False
-    probe = _Probe(base, Stem(base), range(layers), torch.device("cpu"))
+    probe = _Probe(base, Stem(base), range(layers), torch.device("cpu"), interrupt)
     return probe.spares_predictions(torch.int8, fewest)
 
 
-def is_delicate(folder: Path, job: Job) -> bool:
+def is_delicate(folder: Path, job: Job, interrupt: Interrupt = None) -> bool:
     """Whether some layer's attention is so sharp that noise in tensor 1 biases its gradient."""
     base = Base(folder, job)
     if base.width < NARROWEST_FOR_16_BITS:
         return False
-    probe = _Probe(base, Stem(base), range(len(base.layers)), torch.device("cpu"))
+    probe = _Probe(base, Stem(base), range(len(base.layers)), torch.device("cpu"), interrupt)
     return not probe.spares_layers(torch.bfloat16)
 
 
 class _Probe:
     """Runs a few tokens through the base model, one layer at a time, and rounds those in `span`."""
 
-    def __init__(self, base: Base, stem: Stem, span: range, device: torch.device) -> None:
+    def __init__(
+        self, base: Base, stem: Stem, span: range, device: torch.device, interrupt: Interrupt = None
+    ) -> None:
+        self._interrupt = interrupt
         self._base, self._stem, self._span, self._device = base, stem, span, device
         size = (1, min(PROBE_TOKENS, base.job.train.length))
         vocabulary = min(COMMON_TOKENS, base.head.out_features)
@@ -154,5 +162,7 @@ class _Probe:
     def _run(
         self, span: range, dtype: torch.dtype, hidden: Tensor, final_norm: bool = False
     ) -> Tensor:
+        if self._interrupt:
+            self._interrupt()
         stack = Stack(self._base, self._stem, span, Layout((), ()), dtype, self._device, final_norm)
         return stack.run(torch.empty(0), hidden)

@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from splitlap.job import Job
 from splitlap.learning.base import Base, projections
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.precision import allows_integers, int8_spares_office
+from splitlap.learning.precision import Interrupt, allows_integers, int8_spares_office
 from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.threads import executor, trim_heap, use_cores
 from splitlap.profiles import Box, Layer, Speed
@@ -49,7 +49,12 @@ def measure_speed(folder: Path, job: Job) -> Speed:
 
 
 def measure_server(
-    folder: Path, job: Job, cores: int, lanes: int = 1, at_once: bool = True
+    folder: Path,
+    job: Job,
+    cores: int,
+    lanes: int = 1,
+    at_once: bool = True,
+    interrupt: Interrupt = None,
 ) -> Speed:
     """Measures a server, in int8 if every cut may use that. The thread keeps all its `cores`.
 
@@ -58,7 +63,8 @@ def measure_server(
     use_cores(cores // lanes)
     one, base = measure_speed(folder, job), Base(folder, job)
     use_cores(cores)
-    int8 = one.int8 if one.int8 and int8_spares_office(base, len(base.layers) - 1, 2) else None
+    is_spared = one.int8 and int8_spares_office(base, len(base.layers) - 1, 2, interrupt)
+    int8 = one.int8 if is_spared else None
     alone = together = (int8 or one.layer).seconds
     if lanes > 1 and at_once:  # two virtual cores are often one real one
         stem, block = Stem(base), ClientBlock(folder, job)

@@ -17,7 +17,7 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.layout import Learnt
 from splitlap.learning.positions import longest_input
-from splitlap.learning.precision import is_delicate
+from splitlap.learning.precision import Interrupt, is_delicate
 from splitlap.learning.speed import measure_server
 from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
@@ -83,10 +83,19 @@ class Gathering:
         speed, job = Speed(), self.watch.job
         if device == "cpu" and has_choice(job, base.width, len(base.layers)):
             with executor("timing", cores) as threads:
-                speed = await asyncio.wrap_future(threads.submit(server_speed, base, cores))
+                timing = threads.submit(server_speed, base, cores, self._require_unresolved)
+                speed = await asyncio.wrap_future(timing)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
-        self._is_delicate = await asyncio.to_thread(_needs_fine_bits, base, job)
+        self._is_delicate = await asyncio.to_thread(
+            _needs_fine_bits, base, job, self._require_unresolved
+        )
         self._speed = speed
+
+    def _require_unresolved(self) -> None:
+        """Ends a probe that can change nothing, or a slow server would miss the job's start."""
+        with suppress(RegistryUnavailable):
+            if not self.watch.obstacle and profiles.is_resolved(self.registry):
+                raise GenerationOver("another server has resolved the job")
 
     async def _stop(self) -> None:
         commit = await self.watch.take_commit()
@@ -158,11 +167,13 @@ class Gathering:
         return bool(lost)
 
 
-def server_speed(base: Base, cores: int) -> Speed:
+def server_speed(base: Base, cores: int, interrupt: Interrupt = None) -> Speed:
     """Times this machine as a server with that many cores."""
     values = trip_tokens(base.job) * base.width
     lanes, is_wide = count_lanes(base.folder, values, cores), values > NARROW_VALUES
-    speed = measure_server(base.folder, base.job, cores, lanes, at_once=is_wide)
+    speed = measure_server(
+        base.folder, base.job, cores, lanes, at_once=is_wide, interrupt=interrupt
+    )
     passes = 1 if is_wide else COST_WITHOUT_GRAPHS
     return replace(speed, layer_seconds=passes * speed.layer_seconds)
 
@@ -192,8 +203,8 @@ def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting], awai
     return least + unknown >= LEAST_ANCHORED * (total - least)
 
 
-def _needs_fine_bits(base: Base, job: Job) -> bool:
-    return job.wire.codec == "compact" and is_delicate(base.folder, job)
+def _needs_fine_bits(base: Base, job: Job, interrupt: Interrupt = None) -> bool:
+    return job.wire.codec == "compact" and is_delicate(base.folder, job, interrupt)
 
 
 def gathered_facts(
