@@ -118,3 +118,9 @@ The demo with these defaults, on four shared cores: 5.08x to quality, 13.5x the 
 The same `compare` gave 4.1x and then 2.8x, so a study repeats it over seeds. Seeds are the outer loop, so that a slow hour does not fall on one value.
 The values of a key share each seed's sync run, which is most of the time. A seed that never reaches the quality blanks the median:
 leaving it out would show only the runs that went well.
+
+## Folders of release 0.2.0
+
+The same `compare` command, on a folder that the release's own code had finished, exited 2 and said to remove `sync`. The release recorded
+512 tokens and 4,096 MiB for two keys that are now left unset. Two places compared a recorded job with today's, and each allowed for only one
+of the keys. The second would have deleted `async-extended`. Both now use one function, and that folder's gains come out again to within 2e-6 nats.

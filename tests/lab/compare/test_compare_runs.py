@@ -6,6 +6,7 @@ import subprocess
 import sys
 from unittest.mock import patch
 
+import msgspec
 import pytest
 import torch
 from msgspec.structs import replace
@@ -15,8 +16,10 @@ from transformers import AutoModelForCausalLM
 import splitlap
 from splitlap.cli.demo import write_demo
 from splitlap.cli.main import main
-from splitlap.lab.compare.runs import starts
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab.compare.runs import clear_unless_same_job, require_same_job, starts
 from splitlap.lab.compare.scoring import fair_sample
+from splitlap.operator.runs import RECORD, Record
 from splitlap.records.snapshot import Snapshot
 
 SMALL = {
@@ -43,6 +46,22 @@ def test_the_sample_follows_each_offices_size():
 def test_importing_the_package_does_not_import_the_api():
     code = "import splitlap, sys; assert 'splitlap.api' not in sys.modules; splitlap.run"
     subprocess.run([sys.executable, "-c", f"{code}; assert 'torch' not in sys.modules"], check=True)
+
+
+@pytest.mark.parametrize("given", [[], ["train.sequence_length=64"], ["server.memory_mib=512"]])
+def test_a_run_that_recorded_the_former_defaults_is_kept(tmp_path, given):
+    unset = Job(Model("base"))
+    released = with_settings(unset, ["train.sequence_length=512", "server.memory_mib=4096", *given])
+    (run := tmp_path / "run").mkdir()
+    (run / RECORD).write_bytes(msgspec.json.encode(Record(released, [], [1.0])))
+
+    job = with_settings(unset, given)
+    clear_unless_same_job(job, run)
+    assert starts(run) == [1.0]
+    require_same_job(job, run, {"model.lora_rank": 16})
+    for change in "train.sequence_length=256", "server.memory_mib=2048":
+        with pytest.raises(splitlap.UserError, match="other settings"):
+            require_same_job(with_settings(job, [change]), run, {})
 
 
 def test_a_comparison_from_start_to_export(tmp_path, capsys):

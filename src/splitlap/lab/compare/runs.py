@@ -36,7 +36,7 @@ def offices(run: Path) -> list[str]:
 def require_same_job(job: Job, run: Path, shared: Choices) -> None:
     """A run may resume with new settings, but its curve would then mix two jobs."""
     record = _record(run)
-    if record and filled(record.job, shared) != filled(keeping_budget(record.job, job), shared):
+    if record and not _is_same(filled(record.job, shared), filled(job, shared)):
         raise UserError(
             f"{run} holds a run with other settings. Remove it to run that mode again, "
             "or give --out a new folder."
@@ -90,9 +90,14 @@ def finish(job: Job, run: Path, *, progress: bool) -> Summary:
 
 
 def clear_unless_same_job(job: Job, run: Path) -> None:
-    as_once_recorded = filled(job, {"train.sequence_length": SEQUENCE_LENGTH})  # by release 0.2.0
-    if (record := _record(run)) and record.job not in (job, as_once_recorded):
+    if (record := _record(run)) and not _is_same(record.job, job):
         shutil.rmtree(run)
+
+
+def _is_same(recorded: Job, job: Job) -> bool:
+    """Compares two jobs. Release 0.2.0 recorded its defaults for keys that are now left unset."""
+    job = keeping_budget(recorded, job)
+    return recorded in (job, filled(job, {"train.sequence_length": SEQUENCE_LENGTH}))
 
 
 def _record(run: Path) -> Record | None:
