@@ -1,5 +1,7 @@
 """A server on a GPU computes what one on a processor does. Skipped without a GPU."""
 
+import sys
+
 import pytest
 import torch
 from peft import AutoPeftModelForCausalLM
@@ -13,7 +15,8 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.control import load_checkpoint
 from splitlap.wire.codec import Codec
 
-pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
+HAS_GPU = torch.cuda.is_available() or "mock_gpu" in sys.modules
+pytestmark = pytest.mark.skipif(not HAS_GPU, reason="needs a GPU")
 
 
 @pytest.mark.parametrize("bits", [2, 4, 7])
