@@ -19,8 +19,8 @@ from splitlap.learning.optimizer import BlockOptimizer
 from splitlap.operator import control
 from splitlap.operator.audit.checks import audit_events
 from splitlap.operator.audit.handed_in import read_ledger
-from splitlap.records.snapshot import ACCEPTED, Snapshot
-from splitlap.records.snapshot_file import Manifest
+from splitlap.records.snapshot import Snapshot
+from splitlap.records.snapshot_file import ACCEPTED, Manifest
 from splitlap.server.replica import WAITING
 from splitlap.storage import profiles
 from splitlap.storage.commit import read_commit, read_job
@@ -58,7 +58,10 @@ def test_both_optimizers_go_on_from_their_stored_state():
         optimizer = BlockOptimizer(layout, saved.job, shared)
         optimizer.load(state)
         loaded = optimizer.state()
-        assert loaded.keys() == {key for key in state if not key.startswith(WAITING)}
+        added = "/mean", "_unit", "_diagonal", "_correlations"
+        stored = {key for key in loaded if not key.endswith(added)}
+        assert stored == {key for key in state if not key.startswith(WAITING)}
+        assert all(loaded[key].equal(state[key]) for key in state if key.endswith("/variance"))
         assert loaded["steps"] == state["steps"] > 0
 
 

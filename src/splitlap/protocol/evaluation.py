@@ -172,7 +172,7 @@ class History(Ranking, frozen=True):
             return self
         loss = _pooled(scores)
         if both := (self.first.keys() & scores.keys()) - differing(self.first, scores):
-            loss = self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+            loss = self._from_first(scores, both)
         return replace(self.with_first(scores), points=(LossPoint(0, 0, 0, loss), *self.points))
 
     def with_scores(self, scored: Candidate, voters: int, is_open: bool = False) -> "History":
@@ -212,6 +212,10 @@ class History(Ranking, frozen=True):
         ratios = _ratios(self.best, points[-1].loss) if points else {}
         return replace(history._undoubted(), points=points, ratios=ratios)._pruned()
 
+    def _from_first(self, scores: Scores, both: set[str]) -> float:
+        """Scales the curve's first point by how these offices' loss has changed since."""
+        return self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+
     def _on_curve(self, scores: Scores) -> float | None:
         """Turns scores into a point of the loss curve.
 
@@ -221,7 +225,7 @@ class History(Ranking, frozen=True):
             return _pooled(scores)
         known, both = scores.keys() & self.ratios.keys(), scores.keys() & self.first.keys()
         if both and (not known or scores.keys() == self.first.keys()):
-            return self.points[0].loss * _ratio(_pooled(scores, both), _pooled(self.first, both))
+            return self._from_first(scores, both)
         if not known:
             return None
         ratios = {x: Sums(self.ratios[x] * scores[x].tokens, scores[x].tokens) for x in known}
@@ -265,7 +269,7 @@ class History(Ranking, frozen=True):
         return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()
 
     def is_in_doubt(self, checkpoint: int) -> bool:
-        """Whether that model must wait for the operator's approval."""
+        """Tells whether that model must wait for the operator's approval."""
         return bool(checkpoint and (self.unbalanced or self.doubters(checkpoint)))
 
     @property
@@ -277,7 +281,7 @@ class History(Ranking, frozen=True):
         return self.rise > max(DIVERGED_NATS, 2 * self.chance)
 
     def ends_badly(self, checkpoint: int) -> bool:
-        """Whether the job would end well above its best loss.
+        """Tells whether the job would end well above its best loss.
 
         A falling rate can hide most of a blow-up, and still leave a model far from the best.
         """
@@ -285,7 +289,7 @@ class History(Ranking, frozen=True):
         return is_worse or self.has_no_model(checkpoint)
 
     def has_no_model(self, checkpoint: int) -> bool:
-        """Whether the few who scored it find it ruined, and none has beaten the base."""
+        """Tells whether the few who scored it find it ruined, and none has beaten the base."""
         return self.better_than(checkpoint) == 0 and self.doubt > DIVERGED_NATS and self.heeds_doubt
 
     def better_than(self, checkpoint: int) -> int | None:

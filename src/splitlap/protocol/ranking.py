@@ -36,7 +36,10 @@ MOST_HELD = 3
 
 
 class Ranking(Struct, frozen=True):
-    """Only the table has scores. All else names a checkpoint by number, and 0 is the base."""
+    """Which checkpoints are best, by the table of scores.
+
+    Only the table has scores. All else names a checkpoint by number, and 0 is the base.
+    """
 
     table: dict[int, Candidate] = {}
     best_checkpoint: int = 0
@@ -195,7 +198,10 @@ def _unscored(rows: list[Candidate], scored: Candidate) -> dict[int, set[str]]:
 
 
 def _may_go_back(best: Candidate, after: Candidate, voters: int) -> bool:
-    """On the word of a few. Their own best may only be from before the others' turn."""
+    """Tells whether a few offices' scores are enough to go back to the best.
+
+    Their own best may only be from before the others' turn.
+    """
     few = after.worse_for(best, FINAL_NATS)
     if best.speaks_for(voters):
         return after.has_kept_up(best, few)

@@ -29,6 +29,10 @@ class ClientLoad(Struct, frozen=True):
     rtt_seconds: Seconds = 0
     trip_seconds: Seconds = 0  # from one finished trip to the next
 
+    @property
+    def slowest_stage_seconds(self) -> float:
+        return max(self.compute_seconds, self.upload_seconds, self.download_seconds)
+
 
 class ServerLoad(Struct, frozen=True):
     """Counts are since the generation began."""
@@ -165,7 +169,10 @@ class Status(Struct, kw_only=True):
 
     @property
     def loss_span(self) -> tuple[float | None, float | None]:
-        """The curve is chained from samples, so an ended job's whole scores take its place."""
+        """The loss before and after.
+
+        The curve is chained from samples, so an ended job's whole scores take its place.
+        """
         if self.ending or not self.losses:
             return self.loss_before, self.loss_after
         is_outdated = self.checkpoint and not self.losses[-1].checkpoint

@@ -3,7 +3,7 @@
 import io
 import os
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
@@ -49,7 +49,7 @@ def read_documents(
     columns: Sequence[str] = (),
     cores: int | None = None,
     exclude: Sequence[str] = (),
-) -> Iterator[T]:
+) -> Generator[T, None, None]:
     """Yields `prepare(document)` for each document in a file or folder, and fills the report.
 
     `prepare` may raise `Unusable` to skip a document. The folder `ignore` is not entered.
@@ -62,18 +62,6 @@ def read_documents(
     )
 
 
-def read_with_places(
-    data: Path,
-    report: Report,
-    ignore: Path | None = None,
-    columns: Sequence[str] = (),
-    cores: int | None = None,
-    exclude: Sequence[str] = (),
-) -> Iterator[tuple[str, str | None, Document]]:
-    """Like `read_documents`, but yields each document after its file's name and its place there."""
-    return _read(data, report, lambda *placed: placed, ignore, columns, cores, exclude)
-
-
 def read_with_skipped_rows(
     data: Path,
     report: Report,
@@ -82,7 +70,7 @@ def read_with_skipped_rows(
     cores: int,
     exclude: Sequence[str] = (),
 ) -> Iterator[Placed]:
-    """Like `read_with_places`, but also yields why rows were skipped, with their cells."""
+    """Yields each document, and each skipped row's reason, after its file's name and its place."""
 
     def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
         return name, place, found
@@ -99,7 +87,7 @@ def _read(
     cores: int | None,
     exclude: Sequence[str],
     skipped: Callable[[str, str | None, Unusable], T] | None = None,
-) -> Iterator[T]:
+) -> Generator[T, None, None]:
     threads = Threads()
     names: dict[str, None] = {}
     quoting = set()

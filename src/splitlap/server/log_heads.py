@@ -12,14 +12,14 @@ from splitlap.storage.migration import read_record
 
 
 class LogHeads:
-    """For one generation, whose first checkpoint is always logged."""
+    """Logs the ledger in each part of the log, and always for a generation's first checkpoint."""
 
     def __init__(self, log: EventLog, begin: Begin) -> None:
         self._log, self._begin = log, begin
         self._part_at_cut, self._part_with_ledger = 0, -1
 
     def before_cut(self) -> None:
-        """A ledger is of use only if all the lines after its cut are in the same part."""
+        """Notes the log's part, since a ledger is of use only in the part that has its cut."""
         self._part_at_cut = self._log.rotations
 
     def sealed(self, files: Mapping[str, bytes]) -> None:

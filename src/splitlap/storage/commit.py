@@ -41,7 +41,7 @@ STATUS_FILE = "status.json"
 
 
 class RegistryLost(UserError):
-    """It answers, but has nothing of this cluster."""
+    """The registry answers, but has nothing of this cluster."""
 
 
 class JobRegistry:
@@ -152,7 +152,7 @@ def is_approved(registry: JobRegistry, reference: Reference) -> bool:
     commit = read_commit(registry)[0]
     if commit.job != registry.job:
         commit = read_commit(JobRegistry(registry.shared, registry.job, current=False))[0]
-    return commit.orders.approval[1] == reference.digest
+    return commit.orders.approves(reference.digest)
 
 
 def read_job(registry: Registry) -> Job:
