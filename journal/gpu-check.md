@@ -48,3 +48,15 @@ We expected refusals on those two real models too, and saw none.
 | Widen blocks of the bf16 rows, and take that product in fp32 | Chosen, since it can be tested without a GPU. It moves 107 GFLOP a sweep of phi-1_5's trip off the bf16 units. The time is not measured |
 | `torch.mm` with `out_dtype=torch.float32` | It should cost nothing, and its arithmetic gave 0.5% and 0.7% on the real models. It is a CUDA operation, so try it first on a GPU |
 | The whole head in fp32 | Twice the memory, and the second product is slow too |
+
+## A mock of CUDA
+
+Lent passes, anchors and predicted uploads came after that reading. `tests/mock_gpu` marks a tensor as being on a GPU, computes on the processor,
+and refuses what torch refuses between devices. It runs in every node's process, so whole jobs can use it.
+
+It found no tensor on the wrong device. It passed the 13 tests of `test_system_cuda.py`, nine system tests of loans, own cuts, rogues, shifts,
+predicted uploads, long chats and lags, and 70 of blocks, workers and `evaluate`. It cannot run mixtures of experts, which ask for the GPU's properties.
+It shows nothing of streams, memory or CUDA's own rounding. The whole jobs take nine minutes of one core, so they are not in the usual suite.
+
+Its first version put lockstep 25% off unsplit training. We blamed the test's window, wrongly. The fault was the mock's: its wrapped factories
+escaped `with torch.device()`, and the reference's result changed even on the processor.

@@ -154,3 +154,35 @@ rehearsal, a rollback and tensor 1. The new jobs pass with the device changed to
 - By reading: etcd's members are learnt without comparing cluster ids. Over plain loopback, a member's advertised address could be another etcd's.
 - By reading: a GPU rounds the head's logits to bf16, which also blurs the screen's nearest row. Whether that declines honest trips is not known.
 - `systemd-analyze verify` finds nothing in the units. They were not started for this reading.
+
+# The third reading, for 0.3.0
+
+What is new since 0.2.0 (85adabe) and touches other software was read up to 3685781f. The GPU's part is in [gpu-check.md](gpu-check.md).
+
+## Faults
+
+Each has a test that failed before its fix.
+
+| assumption | what happened | fix |
+|---|---|---|
+| pathspec reads a pattern as git does | It takes `[[:digit:]]` for other characters, so a file that the pattern named was read. Of 1,500 random ignore files, the 27 that differed from `git check-ignore` all had such a class. | The pattern is refused, as others that cannot be obeyed are. Translating the classes would need a parser of brackets. |
+| Any `cc` builds every kernel | gcc 9 lacks `-mavx512bf16`, which one build needs, and so `pip wheel .` failed. 0.2.0 compiled nothing at that stage. | That build is left out. |
+| A wheel's library loads on any x86 Linux | Built on Debian 12, two kernels ask for glibc 2.34. A library that does not load was given up, even with a compiler at hand. Shown with a missing symbol, and not on an older system. | It is then compiled. |
+| etcd reads a revocation list in PEM | Its source since the end of 2023, which 3.6 comes from, calls Go's `ParseRevocationList` at each handshake, and drops the connection on an error. That function refused our PEM. It also refused the guide's list in DER, since openssl made it version 1. | Version 2 in DER, which both of Go's parsers take. The name stays `crl.pem`, since running members' settings have it. |
+| pip looks wherever `--upgrade-from` says | It ignores a page without TLS, and the timer's unit hides `/tmp`. The fault would have shown only at the next release. | `install` refuses both. |
+| The server's unit can see its program | By reading: `ProtectHome` hides an environment in a clone under `/home`, and `install` said that the service had started. | `install` refuses it. |
+
+## What held
+
+- etcd 3.5.16 passes the 55 tests of the registry, new certificates and revoking. No 3.6 was at hand, so none was run.
+- By reading, no transaction puts a key that it also deletes.
+- A range of the hub's gives the file's own bytes. A redirect to another origin keeps the range, and drops the token.
+- `systemd-analyze verify` of systemd 252 finds nothing in the four units. They were not started.
+- Tesseract 5.3 takes the largest and the smallest sheet that a scan can give it.
+- By reading, each kernel's build is chosen by a check for its instructions, and torch's libgomp has the name that the kernels link to.
+
+## Left as it is
+
+- git's `?` matches a byte, and ours a letter. Git also lets `***/` and `a**/` cross folders, which its manual denies. We follow the manual.
+- etcd allows 128 conditions in a transaction, so a value can have 127 parts: 31 MiB when compressed.
+- Tesseract gets no `TESSDATA_PREFIX`, so it must find its data by itself, as Debian's does.
