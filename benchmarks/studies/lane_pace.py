@@ -98,7 +98,8 @@ async def measure(lanes: Lanes, folder: Path, job: Job, given: argparse.Namespac
     )
 
 
-def main() -> None:
+def begin() -> argparse.Namespace:
+    """Reads the arguments, and sets this process up as a server does."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("model")
     parser.add_argument("corpus", type=Path)
@@ -111,6 +112,10 @@ def main() -> None:
     restart_with_allocator_settings()
     share_one_heap()
     use_cores(1)
+    return given
+
+
+def prepare(given: argparse.Namespace) -> tuple[Lanes, Path, Job]:
     if given.neighbour:
         share = (given.neighbour,)
         multiprocessing.Process(target=take_part_of_a_core, args=share, daemon=True).start()
@@ -122,8 +127,9 @@ def main() -> None:
         given.model = str(made(folder, lambda out: write_random_phi(given.corpus, out)))
     train = Train(sequence_length=TOKENS, batch=32, optimizer="soap", schedule="linear")
     job = Job(model=Model(name=given.model, client_layers=given.cut), train=train)
-    asyncio.run(measure(lanes, resolve_model(given.model), job, given))
+    return lanes, resolve_model(given.model), job
 
 
 if __name__ == "__main__":
-    main()
+    arguments = begin()
+    asyncio.run(measure(*prepare(arguments), arguments))
