@@ -25,8 +25,8 @@ def a_ledger_is_taken_before_its_step(self, merged, real=Unsaved.told):
     real(self, merged)
 
 
-def weights_are_taken_before_their_ledger(self, tensors, real=Unsaved.stepped):
-    real(self, tensors)
+def weights_are_taken_before_their_ledger(self, tensors, missed, real=Unsaved.stepped):
+    real(self, tensors, missed)
     self.tensors = tensors
 
 
@@ -59,6 +59,8 @@ MUTATIONS = {
     "a late release": (MergeLedger, "note", a_release_counts_after_the_close, "is wrong about"),
     "no release": (MergeLedger, "close", a_release_is_overlooked, "is wrong about"),
     "one copy": (Failover, "_salvage", one_copy_will_do, "copies"),
+    "any moments": (salvage, "_may_miss", lambda *_: True, "moments miss"),
+    "no gathering": (salvage, "FEW_WEIGHTS", 0, "rolled back"),
 }
 
 
@@ -110,8 +112,12 @@ def test_the_newest_merge_that_two_agree_on_is_kept_unless_any_has_a_doubt(offer
 @pytest.mark.parametrize("rank", [0, 1])
 def test_too_few_survivors_for_three_copies_roll_back_at_once(servers, rollbacks, rank):
     world = run(world_of(servers), 20)
+    tier = world.tier.generation.members.values()
+    while any(each.unsaved.merged.is_cut for each in tier):  # or there is nothing to salvage
+        world.clock.step()
+    died_at = world.clock.now
     world.tier.crash(members(world)[rank], 100)
-    assert times(run(world, 30), "resume", generation=2)[-1] < 22
+    assert times(run(world, died_at + 10), "resume", generation=2)[-1] < died_at + 2
     assert world.tier.rollbacks == rollbacks
 
 

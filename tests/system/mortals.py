@@ -13,7 +13,6 @@ from splitlap.cli.main import main
 from splitlap.client.learner import Learner
 from splitlap.job import Job
 from splitlap.protocol.lifecycle.commands import Open
-from splitlap.server import salvaging
 from splitlap.server.collective import Collective
 from splitlap.server.copies import Copies
 from splitlap.server.member import Member
@@ -96,7 +95,6 @@ def start(words, then=main):
     Member.__init__, Member.close, Member._merged = begin, close, merged
     Replica._gather, Collective._transfer = gather, transfer
     Copies.keep, Watch.apply, Learner._forward = keep, apply, forward
-    salvaging.IS_ON = True
     return then(words)
 
 

@@ -9,7 +9,6 @@ from altered_nodes import folder_of, with_known_gradients
 from test_system_faults import COUNTABLE, times_counted
 
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.server import salvaging
 from splitlap.server.committer import Committer
 
 
@@ -24,7 +23,7 @@ def with_a_death_before_a_commits_line(words):
             crashed.write_text(str(reference.number))
             os.kill(os.getpid(), signal.SIGKILL)
 
-    Committer._commit, salvaging.IS_ON = commit, True
+    Committer._commit = commit
     return with_known_gradients(words)
 
 

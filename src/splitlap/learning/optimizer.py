@@ -317,6 +317,10 @@ class BlockOptimizer:
             list(map(direct, self._rules, self._rules.values()))
         return change.mul_(-step.rate * min(1.0, self.steps / self._warm_up))
 
+    @property
+    def steps_a_rarely(self) -> bool:
+        return self._rare is not None
+
     def gathered(self) -> dict[str, Tensor]:
         """Returns the part of the state that holds A's gradients until its next step."""
         return self._rare.state() if self._rare else {}
@@ -346,7 +350,7 @@ class BlockOptimizer:
             self._rare.load(state)
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
-        self.steps = int(state.get("steps", 0))  # a salvage has none before the first checkpoint
+        self.steps = int(state.get("steps", 0))
         for names, rule in self._rules.items():
             own = saved[names[0]]
             if isinstance(rule, Soap):

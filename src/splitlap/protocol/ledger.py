@@ -133,6 +133,7 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
     history: History = field(default_factory=History)
     shifts: Shifts = field(default_factory=Shifts)
     balance: Balance = field(default_factory=Balance)
+    missed_versions: int = 0  # by the optimizers' moments, in all salvages so far
 
     @property
     def block(self) -> BlockId:

@@ -9,27 +9,72 @@
    if two differ on one merge, or if any has seen the weights blow up or differ.
 4. A salvage needs the copies of any checkpoint, and the swap that opens the generation commits it.
    If those cannot be had soon, the generation starts from the last checkpoint instead.
+5. The optimizers' moments are sharded, so a salvage has those that were last gathered. Over the
+   whole job, they may miss only one version in `VERSIONS_FOR_EACH_MISSED`.
 
 See journal/server-loss.md.
 """
 
 from collections import Counter, deque
 from collections.abc import Iterable
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from splitlap.job import Train
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.leader.checkpointing import newly_merged
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.shifts import Shifts
-from splitlap.protocol.tier_messages import Merged
+from splitlap.protocol.tier_messages import Close, Merged
 
 WITNESSES = 2
 MOST_LINE_BYTES = 2**24  # compressed: about 200,000 trips since the last commit
+VERSIONS_FOR_EACH_MISSED = 8
+MOMENTUM_VERSIONS, SOAP_MOMENTUM_VERSIONS = 9, 2  # of steps that go with a lost momentum
+FEW_WEIGHTS = 2**18  # whose optimizers' state is 2 MiB
+WARY_CHECKPOINTS = 20  # after a failure. Rarer rollbacks undo under 2.5% of the work
 
 T = TypeVar("T")
 Origin = tuple[int, ...]  # a generation's number, and whatever tells it from others of that number
+
+
+class Keeping(NamedTuple):
+    """How the servers keep one merge."""
+
+    gathers: bool  # the optimizers' whole state
+    may_exchange: bool  # the sums that wait for a step
+    missed_versions: int  # by the moments, over the whole job, if this merge is salvaged
+
+
+class Gatherings:
+    """Decides, alike on every server, at which merges they gather the optimizers' state.
+
+    A cut always does. Other merges do as rule 5 demands: each one at first, and then ever fewer.
+    A large job pays for that only up to the checkpoint `wary_until`, which follows a failure.
+    """
+
+    def __init__(
+        self, train: Train, start: Record, servers: int, weights: int, wary_until: int
+    ) -> None:
+        self._version = self._gathered_at = start.version
+        self._missed, self._checkpoint = start.missed_versions, start.number
+        self._momentum = SOAP_MOMENTUM_VERSIONS if train.optimizer == "soap" else MOMENTUM_VERSIONS
+        self._may_survive, self._is_small = servers > WITNESSES, weights <= FEW_WEIGHTS
+        self._wary_until = wary_until
+
+    def close(self, close: Close) -> Keeping | None:
+        """Counts a version. Returns how to keep it, if it is a merge."""
+        self._version += 1
+        if not close.merge:
+            return None
+        self._checkpoint = close.cut or self._checkpoint
+        may_exchange = self._may_survive and (self._is_small or self._checkpoint < self._wary_until)
+        missed = self._missed + self._version - self._gathered_at + self._momentum
+        if close.cut is None and (_may_miss(missed, self._version) or not may_exchange):
+            return Keeping(False, may_exchange, missed)
+        self._gathered_at = self._version
+        return Keeping(True, may_exchange, self._missed)
 
 
 class Unsaved(Generic[T]):
@@ -40,10 +85,11 @@ class Unsaved(Generic[T]):
         self.merged: Merged | None = None
         self.tensors: T | None = None
         self.is_doubted = False
+        self._missed_versions = 0
         self._accounts: dict[str, Account] = {}  # those that this generation has changed
         self._shifts = Shifts(), Shifts()
         self._told: deque[Merged] = deque()
-        self._stepped: deque[T] = deque()
+        self._stepped: deque[tuple[T | None, int]] = deque()
         self._lines: list[dict[str, bytes] | None] = []  # by merge. None: there were too many
         self._line_bytes = self._lines_at_cut = 0
 
@@ -51,8 +97,8 @@ class Unsaved(Generic[T]):
         self._told.append(merged)
         self._pair()
 
-    def stepped(self, tensors: T) -> None:
-        self._stepped.append(tensors)
+    def stepped(self, tensors: T | None, missed_versions: int = 0) -> None:
+        self._stepped.append((tensors, missed_versions))
         self._pair()
 
     def committed(self) -> None:
@@ -73,6 +119,8 @@ class Unsaved(Generic[T]):
         merged, accounts = self.merged, base.accounts | self._accounts
         if not (merged and merged.may_save and origin == self.origin) or None in self._lines:
             return None
+        if not _may_miss(self._missed_versions, merged.version):
+            return None
         new, (shifts, seen) = newly_merged(base.accounts, accounts), self._shifts
         taught = {client for client, each in accounts.items() if each.client_set.edges}
         record = Record(
@@ -88,6 +136,7 @@ class Unsaved(Generic[T]):
             history=replace(base.history, unbalanced=seen.apart(taught)),
             shifts=shifts,
             balance=base.balance,
+            missed_versions=self._missed_versions,
         )
         return record if record.version > base.version and record.work != base.work else None
 
@@ -95,7 +144,8 @@ class Unsaved(Generic[T]):
         if not (self._told and self._stepped):
             return
         merged = self.merged = self._told.popleft()
-        self.tensors, self._shifts = self._stepped.popleft(), merged.shifts or self._shifts
+        self.tensors, self._missed_versions = self._stepped.popleft()
+        self._shifts = merged.shifts or self._shifts
         self._accounts.update(merged.accounts)
         self._lines.append(merged.lines)
         self._line_bytes += _size(merged.lines)
@@ -114,6 +164,10 @@ def choose(answers: Iterable[f.Offer | f.Veto | None]) -> f.Offer | None:
         return None
     agreed = [x for x in offers if votes[x.version, x.digest] >= min(WITNESSES, x.servers)]
     return max(agreed, key=lambda each: each.version, default=None)
+
+
+def _may_miss(missed: int, version: int) -> bool:
+    return VERSIONS_FOR_EACH_MISSED * missed <= version
 
 
 def _size(lines: dict[str, bytes]) -> int:

@@ -141,6 +141,7 @@ class Status(Struct, kw_only=True):
     leader: str = ""
     generation: int = 0
     rollbacks: int = 0
+    salvages: int = 0
     version: int = 0
     checkpoint: int = 0
     saved: int = 0

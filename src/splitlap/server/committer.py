@@ -48,6 +48,7 @@ def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
         notice=notice,
         generation=commit.generation,
         rollbacks=commit.rollbacks,
+        salvages=commit.salvages,
         checkpoint=commit.start.number if commit.start else 0,
     )
 
@@ -113,7 +114,8 @@ async def open_generation(
     await watch.apply(step)
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
-    return Begin(commit.generation, job, addresses, commit.start, rollback, commit.marks, restore)
+    past = rollback, commit.marks, restore, commit.wary_until
+    return Begin(commit.generation, job, addresses, commit.start, *past)
 
 
 def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterable[int]) -> Save:
@@ -192,6 +194,7 @@ class Committer:
         seconds, tokens, progress = (a - b for a, b in zip(now, self._samples[0], strict=True))
         status = overview(leader, tokens / (seconds or 1), progress / (seconds or 1))
         status.time, status.rollbacks = time.time(), self.watch.own_commit.rollbacks
+        status.salvages = self.watch.own_commit.salvages
         status.began_at = self.watch.own_commit.began_at
         status.data = Path(self.job.local.data or "").name
         status.notice = f"{status.notice} {_losses(self.watch.own_commit)}".strip()

@@ -25,7 +25,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import BlockId, chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
-from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
@@ -44,7 +44,7 @@ from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
-from splitlap.server.salvaging import AtMerge, origin_of, packed_lines, weights_digest
+from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
 from splitlap.server.shared_block import PartialMerge, SharedBlock
 from splitlap.server.turns import BEGAN, Turns
 from splitlap.server.worker import Done, Item, Sizes, Task
@@ -108,6 +108,9 @@ class Member:
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
+        tier = len(begin.members), saved, begin.wary_until
+        self._gatherings = Gatherings(begin.job.train, start.record, *tier)
+        self._gathered: States = start.optimizer, start.client_optimizer
         self._lines = log.copy = deque[bytes]()  # of the log, since the last merge
         self._done: Done | None = None  # the last pass
         firsts = {"server": start.record.version, "client": start.record.merges + 1}
@@ -444,8 +447,9 @@ class Member:
             self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
         if waits:
             self._run(self._tier, self._stepped, self._next_for_passes, before, close)
-        if close.merge:
-            self._run(self._tier, self.unsaved.stepped, self._at_merge)
+        if keeping := self._gatherings.close(close):
+            keep = partial(self.unsaved.stepped, missed_versions=keeping.missed_versions)
+            self._run(self._tier, keep, self._at_merge, keeping)
         if close.cut is not None:
             self.at_cut = self._run(self._tier, None, self._copy_state)
             self.poller.spawn(self._report_copied(self.at_cut))
@@ -649,19 +653,25 @@ class Member:
             self._tier.submit(lambda: self._shared.result().replica.has_only_waited)
         )
 
-    def _at_merge(self) -> AtMerge:
-        """Takes both blocks as they are now. Steps replace tensors, so nothing is copied."""
-        shared = self._shared.result()
-        above = self.replica.unstepped_state() | self._turns.state
-        below = shared.replica.unstepped_state() | shared.turns.state
-        blocks = self.replica.weights, shared.held, shared.replica.weights
-        return AtMerge(self.job, *blocks, above, below)
+    def _at_merge(self, keeping: Keeping) -> AtMerge | None:
+        """Takes both blocks as they are now. Steps replace them, so they are not copied."""
+        server, shared, unstepped = self.replica, self._shared.result(), None
+        if keeping.gathers:
+            above = self._state(server, self._turns)
+            self._gathered = above, self._state(shared.replica, shared.turns)
+        elif shared.replica.holds_sums and not keeping.may_exchange:
+            return None
+        else:
+            above = server.unstepped_state() | self._turns.state
+            unstepped = above, shared.replica.unstepped_state() | shared.turns.state
+        blocks = server.weights, shared.held, shared.replica.weights
+        return AtMerge(self.job, *blocks, self._gathered, unstepped)
 
     def _copy_state(self) -> AtCut:
         server, shared = self.replica, self._shared.result()
         digest = weights_digest(server.weights, shared.replica.weights)
         blocks = self._in_room({"client": shared.held, "server": server.weights})
-        above, below = self._state(server, self._turns), self._state(shared.replica, shared.turns)
+        above, below = self._gathered  # by this merge
         return AtCut(blocks["server"], above, blocks["client"], below, digest)
 
     def _state(self, replica: Replica, turns: Turns) -> dict[str, Tensor]:

@@ -44,6 +44,7 @@ class Begin(Message, frozen=True):
     rollback: bool
     marks: tuple[int, ...] = ()
     restore: int = 0  # the mark of the last one
+    wary_until: int = 0  # see `Gatherings`
     # Seeds the audit's projections of gradients. It is never stored or logged.
     secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
 

@@ -132,6 +132,11 @@ class Replica:
         """Whether it has been given text, but never enough for a step."""
         return bool(self._waiting and self._waiting.tokens and not self.has_stepped)
 
+    @property
+    def holds_sums(self) -> bool:
+        """Whether gradients that the ledger counts may still wait, in shards, for a step."""
+        return bool(self._waiting) or self._optimizer.steps_a_rarely
+
     def accumulate(
         self,
         gradient_sum: Tensor,
@@ -205,11 +210,10 @@ class Replica:
 
         All servers must call it together. Unless such a sum waits, nothing is exchanged.
         """
-        gathered = self._optimizer.gathered()
-        state = gathered | self._own_state()
+        state = self._optimizer.gathered() | self._own_state()
         if self.has_stepped:
             state[STEPPED] = torch.tensor(1)
-        return self._gather_state(state, None) if gathered or self._waiting else state
+        return self._gather_state(state, None) if self.holds_sums else state
 
     def _own_state(self) -> dict[str, Tensor]:
         state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}

@@ -1,7 +1,7 @@
 """Turns a server's last whole merge into a checkpoint. `protocol/salvage.py` has the rules.
 
 The weights are those of the merge, and so is every sum of gradients that waits for a step. The
-optimizers' moments are sharded, and a dead server's are gone, so all come from the last checkpoint.
+optimizers' moments are sharded, and a dead server's are gone, so all are as last gathered.
 """
 
 import hashlib
@@ -25,22 +25,19 @@ from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import event_line
 from splitlap.storage.room import Room
 
-# Salvage raises goodput from 0.21 to 0.85 with a death every 30 s. It is off because young moments
-# on trained weights cost a short job up to a third of its gain. Turn it on once it demands mature
-# moments and the system tests pass with that. See journal/server-loss.md.
-IS_ON = False
+States = tuple[dict[str, Tensor], dict[str, Tensor]]  # of the server block, and of the shared one
 
 
 @dataclass(frozen=True)
 class AtMerge:
-    """Both blocks after a merge, and the state of each that cannot be taken from a checkpoint."""
+    """Both blocks after a merge, and their optimizers' state."""
 
     job: Job
     server: Tensor
     client: Tensor  # as the offices hold it
     unrounded_client: Tensor  # which is the same on any processor
-    server_state: dict[str, Tensor]
-    client_state: dict[str, Tensor]
+    gathered: States
+    unstepped: States | None  # the sums that wait, if those were gathered at an earlier merge
 
 
 def origin_of(begin: Begin) -> Origin:
@@ -60,7 +57,7 @@ def weights_digest(*blocks: Tensor) -> str:
 
 
 def earlier_moments(state: dict[str, Tensor]) -> dict[str, Tensor]:
-    """Takes from a checkpoint's optimizer state what stays true once the weights have moved on.
+    """Takes from an earlier optimizer state what stays true once the weights have moved on.
 
     Its momentum and its waiting sums have since reached the weights, and must not do so again.
     """
@@ -79,12 +76,14 @@ def make_offer(
     history = before.history.among((x.number for x in commit.checkpoints), before.candidate)
     number = commit.next_checkpoint
     record = unsaved.record(last_origin(commit), replace(before, history=history), number)
-    # Nothing tells which of another package's tensors hold gradients.
-    is_foreign = any(f"/{FromTorch.PREFIX}" in key for key in base.optimizer)
-    if not (IS_ON and record and at and merged) or is_foreign:
+    if not (record and at and merged):
         return None
-    above = in_room(earlier_moments(base.optimizer) | at.server_state, room)
-    below = in_room(earlier_moments(base.client_optimizer) | at.client_state, room)
+    above, below = at.gathered
+    if at.unstepped:
+        if any(f"/{FromTorch.PREFIX}" in key for key in above):
+            return None  # nothing tells which of another package's tensors hold gradients
+        above = in_room(earlier_moments(above) | at.unstepped[0], room)
+        below = in_room(earlier_moments(below) | at.unstepped[1], room)
     blocks = in_room({"client": at.client, "server": at.server}, room)
     saved = Contents(record, at.job, blocks["client"], blocks["server"], above, base.layouts, below)
     reference, files = saved.sealed(commit.timeline, room)

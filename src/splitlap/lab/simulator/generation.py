@@ -28,6 +28,7 @@ class Surroundings(Protocol):
     network: Network
     machines: dict[str, Machine]
     rollbacks: int
+    wary_until: int
 
     def reached(self, generation: "Generation", step: str) -> None: ...
 
@@ -77,6 +78,7 @@ class Generation:
         self._base = self.referee.committed[self.start[0] if self.start else 0]
         require(self._base is self.referee.newest, "saved", "a generation undid a commit")
         self.replicas = Replicas(servers, self._base, self.referee, self.tier.network)
+        self.replicas.wary_until = self.tier.wary_until
         self.members: dict[str, Member] = {}
         self.process = host.term
         self.saving_since: float | None = None
@@ -180,7 +182,9 @@ class Generation:
 
     def _seal(self, persist: Persist) -> None:
         server, shared = self.replicas.at_cut
-        self._new = Checkpoint(persist.record, server, shared.keys, shared.merges)
+        self._new = Checkpoint(
+            persist.record, server, shared.keys, shared.merges, self._base.missed
+        )
         self.reference = (persist.record.number, self.number)
         for name in self.servers:
             self.host.send(name, self.reference)

@@ -1,6 +1,6 @@
 """One server's part in one generation: the real shard, with the server block as symbols."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -29,7 +29,7 @@ from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.loans import Settlement
-from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
@@ -63,6 +63,9 @@ class Replicas:
             list
         )
         self._done_at = 0.0
+        self.wary_until = 0
+        self._gathered_at = start.record.version
+        self._missed: dict[int, int] = {}  # by the moments that were last gathered, for each merge
 
     def accumulate(self, gradient: list[Term], version: int) -> None:
         for term in gradient:
@@ -73,12 +76,14 @@ class Replicas:
     def at_merge(self, record: Record, merge: int) -> Checkpoint:
         """Joins a record with both blocks as they were after that merge."""
         server = frozenset(self._weights[: self._lengths[merge]])
-        return Checkpoint(record, server, self.shared[merge].keys, merge)
+        return Checkpoint(record, server, self.shared[merge].keys, merge, self._missed[merge])
 
     def fold(self, terms: tuple[Term, ...], merge: int) -> None:
         self._folded[merge] += terms
 
-    def step(self, version: int, close: Close, process: Process, then: Callable[[], None]) -> None:
+    def step(
+        self, version: int, close: Close, gathers: bool, process: Process, then: Callable[[], None]
+    ) -> None:
         self._arrived[version].append((process, then))
         if len(self._arrived[version]) < len(self.servers):
             return
@@ -99,11 +104,14 @@ class Replicas:
             base = self.shared[next(reversed(self.shared))]
             merged = self.referee.merges(base, self._folded.pop(base.merges + 1, []))
             self.shared[merged.merges], self._lengths[merged.merges] = merged, len(self._weights)
+            self._gathered_at = version if gathers else self._gathered_at
+            self._missed[merged.merges] = self.start.missed + version - self._gathered_at
             if close.cut is not None:
+                require(gathers, "saved", "a cut lacks the optimizers' state")
                 self.at_cut = frozenset(self._weights), merged
-        # Gradients and changes cross in 16 bits, and at a cut both moments in 32.
+        # Gradients and changes cross in 16 bits, and both moments, if they are gathered, in 32.
         scenario, others = self.referee.scenario, 1 - 1 / len(self.servers)
-        sent = scenario.block_bytes * others * (1 if close.cut is None else 3)
+        sent = scenario.block_bytes * others * (3 if gathers else 1)
         began = max(self._done_at, process.clock.now + cut) + sent / scenario.tier_rate
         for each, action in self._arrived.pop(version):
             done_at = began + scenario.tier_delay * self.network.rng.uniform(2, 10)
@@ -134,6 +142,9 @@ class Member:
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.slowdown = 1.0
         self.unsaved = Unsaved[int]((generation,), len(replicas.servers))
+        sizes = len(replicas.servers), self.scenario.block_bytes // 4
+        self._gatherings = Gatherings(job.train, start.record, *sizes, replicas.wary_until)
+        self._keepings: deque[Keeping] = deque()  # of the merges under way
         self.links: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
         self._numbers = count()
@@ -272,9 +283,11 @@ class Member:
             case s.Step(close):
                 self._open_version, self._max_lag = self._open_version + 1, close.max_lag
                 self._open_merge += close.merge
-                stepped = partial(self._stepped, close)
+                if keeping := self._gatherings.close(close):
+                    self._keepings.append(keeping)
+                stepped, gathers = partial(self._stepped, close), bool(keeping and keeping.gathers)
                 self.replicas.settlements[self._open_version, self.name] = effect.settlements
-                self.replicas.step(self._open_version, close, self.process, stepped)
+                self.replicas.step(self._open_version, close, gathers, self.process, stepped)
             case s.HeldOutPass(requests):
                 merges = {read(payload).shared.merges for _, payload in requests}
                 require(
@@ -373,7 +386,7 @@ class Member:
     def _merged(self) -> None:
         before = self.replicas.shared[self._newest_merge]
         self._newest_merge += 1
-        self.unsaved.stepped(self._newest_merge)
+        self.unsaved.stepped(self._newest_merge, self._keepings.popleft().missed_versions)
         shared = self.replicas.shared[self._newest_merge]
         news = Symbol.of(shared=shared)
         news.before = before

@@ -43,6 +43,7 @@ class Checkpoint:
     server: frozenset[Key] = frozenset()
     client: frozenset[Key] = frozenset()
     merges: int = 0
+    missed: int = 0  # versions that its weights have had, and its optimizers' moments have not
 
 
 @dataclass(frozen=True)

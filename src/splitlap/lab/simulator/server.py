@@ -19,7 +19,7 @@ from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.lifecycle import state
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
-from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.salvage import WARY_CHECKPOINTS, Unsaved
 from splitlap.protocol.shard.anchors import Kept
 
 DIAL_SECONDS = 2.0
@@ -401,8 +401,11 @@ class Server:
 
     def _open(self, members: list[str], base: Commit, salvage: Checkpoint | None = None) -> None:
         def begin() -> None:
+            if salvage or base.running:
+                self.tier.wary_until = self.tier.referee.newest.record.number + 1 + WARY_CHECKPOINTS
             if salvage:
-                record = salvage.record
+                record, missed = salvage.record, salvage.missed
+                require(8 * missed <= record.version, "saved", "moments miss {} versions", missed)
                 require(record.generation == base.generation, "saved", "undone work came back")
                 self.tier.referee.commits(salvage)
                 self.tier.referee.counts["salvage"] += 1

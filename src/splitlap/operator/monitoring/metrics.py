@@ -26,6 +26,7 @@ _JOB_GAUGES = (
     ("version", "version", "The server block's version."),
     ("checkpoint", "checkpoint", "The last committed checkpoint."),
     ("rollbacks", "rollbacks", "Rollbacks since the job began."),
+    ("salvages", "salvages", "Failures after which the survivors kept the unsaved work."),
     ("saved_micro_batches", "saved", "Micro-batches in the last committed checkpoint."),
     ("micro_batches", "micro_batches", "Micro-batches that the job calls for."),
     ("saved_tokens", "tokens_saved", "Tokens in the last committed checkpoint."),

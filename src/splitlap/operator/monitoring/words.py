@@ -167,7 +167,11 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
             f"{sum(load.dropped_stale for load in loads):,}",
             f"{sum(load.refused for load in loads):,} refused",
         ),
-        ("Rollbacks", f"{status.rollbacks:,}", f"version {status.version:,}"),
+        (
+            "Rollbacks",
+            f"{status.rollbacks:,}",
+            f"{text.counted(status.salvages, 'salvage')}, version {status.version:,}",
+        ),
     ]
 
 

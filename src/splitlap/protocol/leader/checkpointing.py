@@ -70,6 +70,7 @@ class OpenCheckpoint:
             history=history,
             shifts=self.shifts,
             balance=measures.balance,
+            missed_versions=measures.record.missed_versions,
         )
         is_blended = measures.balance.is_applied and measures.balance != measures.record.balance
         if self.record.work == measures.record.work and not is_blended:

@@ -17,6 +17,7 @@ from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
+from splitlap.protocol.salvage import WARY_CHECKPOINTS
 from splitlap.protocol.status import Status
 
 MARKS_KEPT = 16
@@ -221,8 +222,10 @@ def _step(state: State, step: Step) -> Commit:
     match step:
         case Open():
             _require_in_roster(state, step.members)
+            if commit.running:
+                commit = replace(commit, wary_until=commit.next_checkpoint + WARY_CHECKPOINTS)
             if step.salvage:
-                commit = _step(state, step.salvage)
+                commit = _step(replace(state, commit=commit), step.salvage)
                 commit = replace(commit, running=False, score_in_seconds=step.score_in_seconds)
             is_unbroken = step.has_same_settings and not commit.running
             return replace(
@@ -233,6 +236,7 @@ def _step(state: State, step: Step) -> Commit:
                 model=step.model,
                 shape=step.shape,
                 rollbacks=commit.rollbacks + commit.running,
+                salvages=commit.salvages + bool(step.salvage),
                 running=True,
                 began_at=commit.began_at if commit.has_begun else step.at,
                 score_in_seconds=commit.score_in_seconds if is_unbroken else 0,
