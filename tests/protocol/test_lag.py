@@ -2,7 +2,6 @@
 
 from collections import Counter
 from dataclasses import replace
-from random import Random
 from statistics import fmean
 
 import pytest
@@ -56,9 +55,9 @@ def test_k_bounds_the_lag(keys, most):
     assert max(x["lag"] for x in applied(max_lag=4, **keys)) == most
 
 
-def test_servers_with_time_to_spare_keep_gradients_exact(monkeypatch):
+def test_lanes_stay_busy_though_an_offices_report_makes_it_seem_the_limit(monkeypatch):
     monkeypatch.setattr(leader, "servers_limit", lambda *_: False)
-    assert not any(x["lag"] for x in applied(max_lag=4))
+    assert share_of_capacity(applied(max_lag=4)) > 0.92
 
 
 @pytest.mark.parametrize("fault", [Fault("pause", 40, 25, 0), Fault("slow_server", 40, 60, 1)])
@@ -68,9 +67,8 @@ def test_versions_do_not_wait_long_for_a_silent_office_or_a_slow_server(fault):
 
 
 @pytest.mark.parametrize("seeds", [range(20), range(20, 40), range(40, 60)])
-def test_every_promise_holds_under_random_faults_while_the_lag_comes_and_goes(seeds, monkeypatch):
-    draws, lags = Random(seeds[0]), Counter()
-    monkeypatch.setattr(leader, "servers_limit", lambda *_: draws.random() < 0.8)
+def test_every_promise_holds_under_random_faults_with_a_lag(seeds):
+    lags = Counter()
     for seed in seeds:
         events = simulate(draw_with_lag(seed)).events.values()
         lags.update(line.get("lag") for each in events for line in each)

@@ -5,7 +5,6 @@ import time
 from altered_nodes import with_known_gradients
 
 from splitlap.cli.main import main
-from splitlap.protocol.leader import core as leader
 from splitlap.server import worker
 
 
@@ -17,7 +16,6 @@ def start(words, then=main):
         return run(self, task, weights)
 
     worker.LARGEST_PASS["cpu"], worker.Worker._run_at_one_cut = 1, slowly
-    leader.servers_limit = lambda *_: True
     return then(words)
 
 

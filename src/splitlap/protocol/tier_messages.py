@@ -196,7 +196,6 @@ class Close(Message, frozen=True):
     absent: float | None = None  # the other shift's text over that at work. None: keep no anchors
     withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
     trips: int = 0  # in this version, as far as the leader has heard
-    max_lag: int = 0  # of the gradients that may join the next version
     settles: bool = False  # the servers first tell each other which lent gradients they took
 
 

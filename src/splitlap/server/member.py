@@ -252,7 +252,7 @@ class Member:
         fields |= self.replica.stopwatch.fields("step")
         if self._shared.done() and not (self._shared.cancelled() or self._shared.exception()):
             fields |= self._shared.result().replica.stopwatch.fields("merge")
-        return fields | {"max_lag": self.shard.pipeline.max_lag}
+        return fields
 
     def release_offices(self) -> list[Channel]:
         """Hands over the admitted offices' connections, which then outlive the generation.
@@ -470,7 +470,7 @@ class Member:
     def _next_for_passes(self, stepped_from: Future[Tensor], close: t.Close) -> Tensor:
         """Returns the new weights, and adds the last step once more if their gradients may lag."""
         before, weights = stepped_from.result(), self.replica.weights
-        predicted = before.lerp(weights, 2) if close.max_lag else weights
+        predicted = before.lerp(weights, 2) if self.job.train.lag_bound else weights
         return self._for_passes(self._shared.result().held, predicted)
 
     def _pull_back(self, anchors: list[Item]) -> Iterator[Tensor]:

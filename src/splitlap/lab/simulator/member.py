@@ -155,7 +155,6 @@ class Member:
         self._output_in: dict[Key, int] = {}
         self._at_office: dict[Key, int] = {}  # versions from the last Output to its Gradient
         self.last_pass: tuple[list[Term], int] = [], 0  # its gradient, and the version it is on
-        self._max_lag = 0
         self.loans, replicas.members[name] = Loans(self), self
         self._open_merge, self._newest_merge = start.merges + 1, start.merges
         self._accepted: set[tuple[str, int, int]] = set()
@@ -276,12 +275,12 @@ class Member:
                 (gradient, version), self.last_pass = self.last_pass, ([], 0)
                 require(trips == len(gradient), "once", "a sum joined without its pass")
                 lag, train = self._open_version - version, self.scenario.job.train
-                within = lag <= min(self._max_lag, train.lag_bound) or not train.refreshes
+                within = lag <= train.lag_bound or not train.refreshes
                 require(within, "fresh", "{} joined with a lag of {}", gradient, lag)
                 if not effect.is_lent:
                     self.replicas.accumulate(gradient, self._open_version)
             case s.Step(close):
-                self._open_version, self._max_lag = self._open_version + 1, close.max_lag
+                self._open_version += 1
                 self._open_merge += close.merge
                 if keeping := self._gatherings.close(close):
                     self._keepings.append(keeping)

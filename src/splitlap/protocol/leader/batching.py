@@ -23,10 +23,10 @@ SHORTEST = 0.5  # of a batch: no loss of learning was seen with batches that var
 
 
 class Batching:
-    def __init__(self, servers: list[str]) -> None:
+    def __init__(self, servers: list[str], max_lag: int = 0) -> None:
         self.tallies = {server: Tally() for server in servers}
         self.closing: set[str] = set()  # servers that have not yet answered the last Close
-        self.max_lag = 0  # of the open version
+        self.max_lag = max_lag
         self._counted = 0  # of the gradients in closed versions, those that are not in excess
         self._most_excess = 0
         self._granted = dict.fromkeys(servers, 0)
@@ -83,10 +83,9 @@ class Batching:
             holding or awaited
         )
 
-    def close(self, batch: int, max_lag: int) -> None:
-        """Opens the next version, whose gradients may lag by this much."""
-        joined, self.max_lag = self.total("done_before") + self.total("done"), max_lag
-        self._most_excess = max_lag * batch
+    def close(self, batch: int) -> None:
+        joined = self.total("done_before") + self.total("done")
+        self._most_excess = self.max_lag * batch
         self._counted = max(min(joined, self._counted + batch), joined - self._most_excess)
         self.closing = set(self.tallies)
 

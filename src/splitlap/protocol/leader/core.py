@@ -87,7 +87,7 @@ class Leader(Core):
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         self.directory = Directory(self, generation, record.accounts, model, job.train.epochs)
-        self.batching = Batching(servers)
+        self.batching = Batching(servers, job.train.lag_bound)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         self.broker = Broker(self.placement, self.batching, self.measures)
@@ -536,12 +536,10 @@ class Leader(Core):
         absent = self.measures.attendance.anchored if self.anchoring.is_used else None
         withdrawn, trips = tuple(sorted(self._withdrawn)), self.batching.total("done")
         turn = shifts.at_work, blend, absent, withdrawn, trips
-        # Servers with time to spare lose nothing by exact gradients.
-        lag = self.job.train.lag_bound * self._servers_limit
-        close = t.Close(self.batch, self.progress, merge, number, share, *turn, lag)
+        close = t.Close(self.batch, self.progress, merge, number, share, *turn)
         self._broadcast(replace(close, settles=self.broker.close_version()))
         self._withdrawn.clear()
-        self.batching.close(self.batch, lag)
+        self.batching.close(self.batch)
         if merge:
             self._merge_ledger.close(self._merged(cut), self.directory.accounts)
         if number is not None:

@@ -273,7 +273,6 @@ class Shard(Core):
         ages = self.collection.close_version(close.merge, close.cut is not None)
         self.emit(step := Step(close, ages, self.anchors.close_version(close), {}))
         self.pipeline.version += 1
-        self.pipeline.max_lag = close.max_lag
         self.trips.close_version(self.now)
         if close.settles:
             step.settlements = {name: self.borrowing.settle(name) for name in self.addresses}

@@ -47,7 +47,7 @@ class Pipeline:
         self.ends_with_data = not train.has_limit
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
-        self.max_lag = 0  # each Close gives the next version's
+        self.max_lag = train.lag_bound
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
         # Those of them whose gradient is back, oldest first: without a slot, and ready to run.
