@@ -171,8 +171,7 @@ def weights_of_merges(merges, drift=0, **model):
             for server, served, cut, tokens, trips in merge:
                 gradient = nothing + tokens * trips
                 if server == collective.rank and served:
-                    gradient[: 24 * cut] = 0
-                    part.add_served(gradient, [(cut, tokens)] * trips)
+                    part.add_served(gradient[24 * cut :], [(cut, tokens)] * trips)
                     part.rehearsed += nothing + drift * trips
                 elif server == collective.rank:
                     part.add(gradient[: 24 * cut], tokens * trips, trips)

@@ -101,7 +101,8 @@ class ServerBlock:
     """The other layers, the final norm, and the frozen head for refreshing gradients.
 
     To rehearse, or for an office with a lower cut, it also runs layers of the client block. Its
-    weights and gradients are then the client block's followed by its own.
+    weights are then the client block's followed by its own. A gradient has only the layers that
+    its pass ran, so it lines up with the end of the weights.
     """
 
     def __init__(
@@ -180,7 +181,7 @@ class ServerBlock:
         """
         graph = graph or self.trace(weights, activations)
         gradients = self.refresh(graph.outputs.detach(), gradients, mask, expected_sent)
-        flat, returned = graph.backward(gradients, need_weights, len(weights))
+        flat, returned = graph.backward(gradients, need_weights)
         assert returned is not None
         if witness and flat is not None:
             witness(flat)

@@ -83,7 +83,9 @@ class Learnt:
         # Like layers go through each call together, since each call queues for the interpreter.
         kinds = [(layout.shapes[at], is_a(x)) for at, x in enumerate(layout.names)]
         cut = job.model.cut
-        self._rows = rows = cut if kinds == kinds[: len(kinds) // cut] * cut else 1
+        rows = cut if kinds == kinds[: len(kinds) // cut] * cut else 1
+        self._row_sizes = layout.size // rows, self.layout.size // rows
+        self._size = self.layout.size
         self._taken = [at for name, at in layout.spans(rows).items() if name in kept]
         spans = self.layout.spans(rows).items()
         self._evened = [(at, kept[x], 1 if is_a(x) else 2) for x, at in spans if x in evened]
@@ -91,7 +93,8 @@ class Learnt:
         self._blank = [*map(self.layout.spans().__getitem__, first_layers_a(self.layout))]
 
     def take(self, flat: Tensor) -> Tensor:
-        rows = flat.reshape(self._rows, self._whole.size // self._rows)
+        """Returns what learns of the block, or of its last layers."""
+        rows = flat.reshape(-1, self._row_sizes[0])
         return torch.cat([rows[:, at] for at in self._taken], 1).flatten()
 
     def evened(self, gradient: Tensor) -> Tensor:
@@ -100,10 +103,10 @@ class Learnt:
         A rare token moves a few neurons far, and their rows of the merge would then point at it.
         """
         part = self.take(gradient)
-        for at in self._blank:
+        for at in self._blank if len(part) == self._size else ():
             part[at] = 0
         for at, shape, axis in self._evened:
-            matrices = part.view(self._rows, -1)[:, at].view(self._rows, *shape)
+            matrices = part.view(-1, self._row_sizes[1])[:, at].view(-1, *shape)
             squares = matrices.square().sum(axis, keepdim=True)
             usual = squares.mean((1, 2), keepdim=True).sqrt_()
             matrices.div_(squares.sqrt_().clamp_min_(1e-20)).mul_(usual)
@@ -111,7 +114,8 @@ class Learnt:
 
     def even_in_place(self, gradient: Tensor) -> None:
         """Changes one micro-batch's gradient so that `take` returns it `evened`."""
-        evened, rows = self.evened(gradient).view(self._rows, -1), gradient.view(self._rows, -1)
+        rows = gradient.view(-1, self._row_sizes[0])
+        evened = self.evened(gradient).view(len(rows), -1)
         parts = evened.split([at.stop - at.start for at in self._taken], 1)
         for at, part in zip(self._taken, parts, strict=True):
             rows[:, at] = part

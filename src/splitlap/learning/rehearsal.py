@@ -32,7 +32,7 @@ SYSTEM_PROMPTS = (
 
 
 class Rehearsal:
-    """For one lane. Its weights and gradients are the client block's and then the server's."""
+    """For one lane. Its weights are the client block's and then the server's."""
 
     def __init__(self, block: ServerBlock, job: Job) -> None:
         self._block, self._job, self._chats = block, job, _chats(block.folder)
@@ -60,12 +60,12 @@ class Rehearsal:
         count, every = int(self._due), range(len(self._chats))
         if not count:
             return None
-        found = torch.zeros_like(gradient)
+        found = torch.zeros_like(weights)
         for _ in range(count):
             self._order = self._order or self._random.sample(every, len(every))
             found.add_(self._gradient(self._order.pop(), weights), alpha=self._share / count)
         cut = len(found) - self._block.layout.size
-        gradient[cut:].add_(found[cut:], alpha=self._tokens)
+        gradient[cut - len(found) :].add_(found[cut:], alpha=self._tokens)
         lower = found[:cut].cpu() * self._trips
         self._due, self._tokens, self._trips = self._due - count, 0, 0
         return lower

@@ -95,22 +95,14 @@ class Graph:
     leaves: list[Tensor]
     nbytes: int
 
-    def backward(
-        self, gradient: Tensor, need_weights: bool, size: int = 0
-    ) -> tuple[Tensor | None, Tensor | None]:
-        """The flat gradient of the weights, and the gradient of the inputs if they want one.
-
-        Zeros come first in the flat one, as many as make it that `size`.
-        """
+    def backward(self, gradient: Tensor, need_weights: bool) -> tuple[Tensor | None, Tensor | None]:
+        """The flat gradient of the weights, and the gradient of the inputs if they want one."""
         leaves = self.leaves if need_weights else []
         inputs = [self.inputs] if self.inputs.requires_grad else []
         wanted = [leaf for leaf in leaves if leaf.requires_grad]
         found = iter(torch.autograd.grad(self.outputs, wanted + inputs, gradient))
         parts = [next(found) if x.requires_grad else torch.zeros_like(x) for x in leaves]
-        if not parts:
-            return None, next(found, None)
-        zeros = torch.zeros(max(0, size - sum(x.numel() for x in parts)), device=parts[0].device)
-        return _flattened([zeros, *parts]), next(found, None)
+        return _flattened(parts) if parts else None, next(found, None)
 
 
 class Stack:

@@ -13,7 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.protocol.shard.pipeline import Outcome
-from splitlap.server.worker import Done, Task, Worker
+from splitlap.server.worker import Done, Task, Worker, added
 
 SHARE_FOR_GRAPHS = 0.5  # of the free memory. The head's logits and the gradients need the rest
 
@@ -65,8 +65,7 @@ class GpuWorker(Worker):
                     raise
                 continue
             outcomes += found
-            if part is not None:
-                gradient = part if gradient is None else gradient.add_(part)
+            gradient = added(gradient, part)
         return outcomes, gradient
 
     def _fitting(self, weights: Tensor, cut: int | None) -> int:

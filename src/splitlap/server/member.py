@@ -389,7 +389,7 @@ class Member:
                 self._version_terms.append(Term(done.checksum, effect.count))
                 if not effect.is_lent:
                     self._run(self._tier, None, self._accumulate, done, effect)
-                if not effect.is_lent and len(done.gradient) > len(self.replica.weights):
+                if not effect.is_lent and self._has_shared_part(done):
                     merge = self._merge, self._merge_terms
                     self._run(self._merger, None, self._fold_own, *merge, done, effect)
             case s.Step(close, ages, anchors, settlements):
@@ -420,6 +420,9 @@ class Member:
         lags = joined.count * joined.lag
         self.replica.accumulate(own, joined.tokens, joined.count, lags, padding=joined.padding)
 
+    def _has_shared_part(self, done: Done) -> bool:
+        return len(done.gradient) > len(self.replica.weights) or done.rehearsed is not None
+
     def _settle(
         self, ours: dict[str, Settlement], merge: PartialMerge, terms: list[Term]
     ) -> dict[str, Settlement]:
@@ -427,7 +430,7 @@ class Member:
         theirs = exchange(self.replica._collective, ours)
         for done, joined in self.shard.lending.gradients(theirs):
             self._accumulate(done, joined)
-            if len(done.gradient) > len(self.replica.weights):
+            if self._has_shared_part(done):
                 self._merger.submit(self._fold_own, merge, terms, done, joined).result()
         return theirs
 
@@ -584,7 +587,7 @@ class Member:
         newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
         if self.job.train.refreshes or version not in self._weights:  # that one is too old to apply
             return done
-        then, now = self._weights[version], self._weights[newest]
+        then, now = (self._weights[each][-len(done.gradient) :] for each in (version, newest))
         lower = len(done.gradient) - len(self.replica.weights)
         before = checksum(done.gradient[lower:])
         gradient = parts.correction(correction).correct(done.gradient, then, now, newest - version)
@@ -626,7 +629,7 @@ class Member:
         """For the layers of the shared block that this server ran."""
         cuts = [(self._cut_of(client).layers, tokens) for client, tokens in joined.trips]
         evened = self._learnt.take(done.gradient[: -len(self.replica.weights)])
-        terms.append(Term(checksum(evened)))
+        terms.append(Term(checksum(evened, self._learnt_size - len(evened))))
         merge.add_served(evened, cuts)
         if done.rehearsed is not None:
             merge.rehearsed += self._learnt.evened(done.rehearsed)

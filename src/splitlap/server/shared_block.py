@@ -48,7 +48,7 @@ class PartialMerge:
 
         Those trips' contributions may join a later merge.
         """
-        self.add(gradient, 0, 0)
+        self.gradient[len(self.gradient) - len(gradient) :].add_(gradient.cpu())
         for cut, tokens in trips:
             self.layers[cut:] += torch.tensor([tokens, 1])
 

@@ -173,8 +173,7 @@ class Worker(Sizes):
         for items in self._alike(task):
             found, part = self._run_at_one_cut(replace(task, items=[*items.values()]), weights)
             outcomes.update(zip(items, found, strict=True))
-            if part is not None:
-                gradient = part if gradient is None else gradient.add_(part)
+            gradient = added(gradient, part)
         done = Done([outcomes[at] for at in range(len(task.items))])
         made, self._checksums = self._checksums, []
         if gradient is not None:  # a GPU repeats trips when its memory runs out
@@ -306,7 +305,7 @@ class Worker(Sizes):
             part, returned = block.backward(
                 weights, activations[at], ours, mask[at], None, traced, not task.replay, note
             )
-            gradient = part if gradient is None or part is None else gradient.add_(part)
+            gradient = added(gradient, part)
             pieces.append((outputs, gradients, weighted, returned))
         outputs, gradients, weighted, returned = map(_joined, zip(*pieces, strict=True))
         if raised is not None:  # a short chat that stood out in a merge would show its words
@@ -451,6 +450,15 @@ class Worker(Sizes):
 
     def _opens(self, items: list[Item]) -> Tensor:
         return self.codec.opens([item.activation for item in items])
+
+
+def added(first: Tensor | None, second: Tensor | None) -> Tensor | None:
+    """Adds two gradients in place. That of a deeper cut lacks the first layers."""
+    if first is None or second is None:
+        return second if first is None else first
+    shorter, longer = sorted((second, first), key=len)
+    longer[len(longer) - len(shorter) :].add_(shorter)
+    return longer
 
 
 def _has_prompts(mask: Tensor) -> bool:
