@@ -346,10 +346,10 @@ def with_unrounded_checkpoints(words):
     """Offices get the shared block as its coded change leaves it, but another one is saved."""
     real_copy = Member._copy_state
 
-    def copy_state(self):
+    def copy_state(self, *given):
         shared = self._shared.result()
         unrounded = shared._learnt.put(shared.held, shared.replica.weights)
-        return dataclasses.replace(real_copy(self), client=unrounded)
+        return dataclasses.replace(real_copy(self, *given), client=unrounded)
 
     Member._copy_state = copy_state
     return main(words)

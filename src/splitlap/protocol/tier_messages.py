@@ -50,7 +50,7 @@ class Tally(Message, frozen=True):
     due: int = 0  # trips whose slot, pass or graph would be lost if the version closed now
     stepping: bool = False  # the last version's step is not over
     slots_wanted: int = 0
-    merging: bool = False  # so it cannot ask for slots yet
+    merging: bool = False  # nor is the last merge. Told only in lockstep, or with a lag
     expiring: int = 0  # accepted micro-batches that closing this version would make stale
     insisting: int = 0  # of those, the ones to wait for even at a slow server
     open_trips: int = 0
@@ -197,6 +197,7 @@ class Close(Message, frozen=True):
     withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
     trips: int = 0  # in this version, as far as the leader has heard
     settles: bool = False  # the servers first tell each other which lent gradients they took
+    beside_merge: bool = False  # some server has yet to finish the last merge
 
 
 class Merged(Message, frozen=True):

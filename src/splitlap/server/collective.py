@@ -2,6 +2,7 @@
 
 - Every two servers share a connection of their own, so a step takes one hop where a ring takes as
   many as there are servers, and no control message waits behind a tensor.
+- Merges have a second such group, the *twin*, so that no step waits behind one.
 - The thread that steps moves the bytes itself, so a step never waits for the event loop.
 - Only silence times out: an exchange of any size goes on for as long as its bytes flow.
 - A group that has failed once is closed, so that the others learn of it at once.
@@ -14,6 +15,7 @@ import struct
 import threading
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
+from itertools import product
 
 import torch
 from torch import Tensor
@@ -24,7 +26,7 @@ from splitlap.wire.connect import dial_pipe
 from splitlap.wire.credentials import Credentials
 from splitlap.wire.pipe import Pipe
 
-EXCHANGE_PATH = "/exchange/"  # and the job and the generation
+EXCHANGE_PATH = "/exchange/"  # and the job, the generation and the group
 DIAL_SECONDS = 6.0
 
 _LENGTH = struct.Struct("<Q")
@@ -43,6 +45,7 @@ class Collective:
         self._silence = silence
         self._closed = False
         self._in_use = threading.Lock()
+        self.twin = self
 
     @classmethod
     def alone(cls, device: str) -> "Collective":
@@ -75,13 +78,15 @@ class Collective:
         return received if received is into else received.to(self.device, non_blocking=True)
 
     def close(self) -> None:
-        """Fails the exchange under way, and cuts the other members off. For any thread."""
-        self._closed = True
-        for pipe in self._pipes.values():
-            pipe.cut()
-        with self._in_use:  # or a new connection could get the number of one that is being polled
-            for pipe in self._pipes.values():
-                pipe.socket.close()
+        """Fails its exchange and its twin's, and cuts the other members off. For any thread."""
+        for group in self, self.twin:
+            group._closed = True
+            for pipe in group._pipes.values():
+                pipe.cut()
+        for group in self, self.twin:
+            with group._in_use:  # or a new connection could get the number of one being polled
+                for pipe in group._pipes.values():
+                    pipe.socket.close()
 
     def _transfer(self, outgoing: Sequence[Tensor], parts: Sequence[Tensor]) -> None:
         lengths = {rank: memoryview(bytearray(_LENGTH.size)) for rank in self._pipes}
@@ -137,10 +142,11 @@ class Meeting:
 
         It waits for the higher ranks until it is cancelled, since one may still be downloading.
         """
-        names, path = list(members), f"{EXCHANGE_PATH}{self._job}/{generation}"
+        names = list(members)
+        paths = [f"{EXCHANGE_PATH}{self._job}/{generation}/{x}" for x in ("steps", "merges")]
         rank = names.index(self._credentials.identity.name)
 
-        async def call(name: str) -> None:
+        async def call(path: str, name: str) -> None:
             pipe = await dial_pipe(members[name], self._credentials, DIAL_SECONDS, path)
             self._arrived[path, name] = pipe
             if pipe.peer.name != name:
@@ -150,16 +156,18 @@ class Meeting:
             cleanup.callback(self.clear)
             try:
                 async with asyncio.TaskGroup() as calls:
-                    for name in names[:rank]:
-                        calls.create_task(call(name))
+                    for key in product(paths, names[:rank]):
+                        calls.create_task(call(*key))
             except* ChannelClosed as errors:
                 raise CollectiveError(f"the servers cannot meet: {errors.exceptions[0]}") from None
-            while any((path, name) not in self._arrived for name in names[rank + 1 :]):
+            while any(key not in self._arrived for key in product(paths, names[rank + 1 :])):
                 self._arrival.clear()
                 await self._arrival.wait()
-            others = (other for other in range(len(names)) if other != rank)
-            pipes = {other: self._arrived.pop((path, names[other])) for other in others}
-        return Collective(rank, pipes, device, silence)
+            others = [other for other in range(len(names)) if other != rank]
+            pipes = [{x: self._arrived.pop((path, names[x])) for x in others} for path in paths]
+        steps, merges = (Collective(rank, each, device, silence) for each in pipes)
+        steps.twin, merges.twin = merges, steps
+        return steps
 
     def clear(self) -> None:
         while self._arrived:

@@ -61,6 +61,8 @@ MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' wort
 BLOCKS_ENCODED = 10  # about as many news as are shorter than the whole block
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
+Taken = tuple[Tensor, dict[str, Tensor]]  # a block's weights and state, as one step left them
+
 
 @dataclass(frozen=True)
 class AtCut:
@@ -129,9 +131,12 @@ class Member:
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
-        self._shared = self._tier.submit(
-            SharedBlock, begin.job, start, replica._collective, sizes.shape[2]
+        self._folder = executor("fold", 1)
+        self._shared = self._merger.submit(
+            SharedBlock, begin.job, start, replica._collective.twin, sizes.shape[2]
         )
+        # The shared block after the last merge that has closed, and the one that passes run on.
+        self._newest_shared = self._served = self._merger.submit(self._held)
         self._measured_at = (time.monotonic(), lanes.busy_seconds)
         self._waits: Waits = {}
 
@@ -191,7 +196,9 @@ class Member:
             weights = cut.weights.to(self.replica.weights, copy=True)
             self._saved_weights = self._for_passes(cut.client, weights)
         elif isinstance(message, t.StartEvaluation) and message.blend:
-            self._run(self._tier, partial(self._score, message), self._blended, message.blend)
+            blend = message.blend
+            above = self._tier.submit(lambda: self._turns.blended(blend, self.replica.weights))
+            self._run(self._merger, partial(self._score, message), self._blended, blend, above)
             return
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
@@ -214,9 +221,8 @@ class Member:
         weights = self._for_passes(start.client, start.server.to(self.replica.weights, copy=True))
         self._score(order, (weights, self._whole_block(start)))
 
-    def _blended(self, blend: Blend) -> tuple[Tensor, bytes]:
-        client = self._shared.result().blended(blend)
-        server = self._turns.blended(blend, self.replica.weights)
+    def _blended(self, blend: Blend, above: Future[Tensor]) -> tuple[Tensor, bytes]:
+        client, server = self._shared.result().blended(blend), above.result()
         return self._for_passes(client, server), self.sizes.codec.encode_block(client)
 
     def _score(self, order: t.StartEvaluation, model: tuple[Tensor, bytes]) -> None:
@@ -274,7 +280,8 @@ class Member:
         self._channels.clear()
         self.loans.close()
         self._tier.shutdown(wait=False, cancel_futures=True)
-        self._merger.shutdown(wait=False)
+        self._merger.shutdown(wait=False, cancel_futures=True)
+        self._folder.shutdown(wait=False)
 
     def _set_limit(self, link: int) -> None:
         """A message as large as a contribution is read only while it has credit."""
@@ -338,7 +345,7 @@ class Member:
             if link not in self.shard.sessions or link not in self._channels:
                 return
             epoch = self._epoch_of(link, offer)
-            gradient, refusal = await asyncio.wrap_future(self._merger.submit(decode, epoch))
+            gradient, refusal = await asyncio.wrap_future(self._folder.submit(decode, epoch))
             if gradient is None:
                 self.shard.expel(link, MALFORMED)
             else:
@@ -391,12 +398,9 @@ class Member:
                     self._run(self._tier, None, self._accumulate, done, effect)
                 if not effect.is_lent and self._has_shared_part(done):
                     merge = self._merge, self._merge_terms
-                    self._run(self._merger, None, self._fold_own, *merge, done, effect)
-            case s.Step(close, ages, anchors, settlements):
-                if settlements:
-                    merge, settled = (self._merge, self._merge_terms), self.shard.lending.settled
-                    self._run(self._tier, settled, self._settle, settlements, *merge)
-                self._step(close, ages, anchors)
+                    self._run(self._folder, None, self._fold_own, *merge, done, effect)
+            case s.Step():
+                self._step(effect)
             case s.HeldOutPass(requests, of_base):
                 items = [self._item(x.client, payload, held_out=True) for x, payload in requests]
                 task = Task("held out", items)
@@ -406,7 +410,7 @@ class Member:
                 assert self._contribution is not None
                 folded_in = partial(self._folded, client)
                 merge = self._merge, self._merge_terms
-                self._run(self._merger, folded_in, self._fold, *merge, effect, *self._contribution)
+                self._run(self._folder, folded_in, self._fold, *merge, effect, *self._contribution)
             case s.HangUp(link, reason, last_words) if link in self._channels:
                 channel, self._hang_ups[link] = self._channels.pop(link), effect
                 if last_words is None:
@@ -431,55 +435,78 @@ class Member:
         for done, joined in self.shard.lending.gradients(theirs):
             self._accumulate(done, joined)
             if self._has_shared_part(done):
-                self._merger.submit(self._fold_own, merge, terms, done, joined).result()
+                self._folder.submit(self._fold_own, merge, terms, done, joined).result()
         return theirs
 
-    def _step(self, close: t.Close, ages: int, anchors: list[s.Anchor]) -> None:
-        # Passes wait for a merge that they may run on, or one so large that it would stall them.
-        waits = self.job.model.serves_shared_block or self.job.model.cut > 1
+    def _step(self, step: s.Step) -> None:
+        """Steps the server block on one thread, and merges the shared block on another."""
+        close, train, model = step.close, self.job.train, self.job.model
+        if step.settlements:
+            merge, settled = (self._merge, self._merge_terms), self.shard.lending.settled
+            self._run(self._tier, settled, self._settle, step.settlements, *merge)
+        # By the Close alone, so that a version has the same weights at every server.
+        if close.merge or not close.beside_merge:
+            self._served = self._newest_shared
+        if close.merge:
+            self._start_merge(step)
         terms, self._version_terms = self._version_terms, []
         items = [
             replace(self._item(x.office, x.activation), mask=x.mask, weight=x.weight)
-            for x in anchors
+            for x in step.anchors
         ]
-        before = self._tier.submit(self._or_leave, self._step_server, terms, items, close)
-        if not waits:
-            self._run(self._tier, self._stepped, self._next_for_passes, before, close)
-        if close.merge:
-            part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
-            merged, self._merge_terms = self._merge_terms, []
-            folded = self._merger.submit(lambda: merged)  # after the folds before it
-            self._run(self._tier, self._merged, self._merge_shared, part, folded, ages, close)
-        if waits:
-            self._run(self._tier, self._stepped, self._next_for_passes, before, close)
+        given = terms, items, self._served, close
+        before = self._tier.submit(self._or_leave, self._step_server, *given)
+        # Passes may trail by one merge where K leaves room for that beyond their lag. Exact ones
+        # wait for a merge that they may run on, or one so large that it would stall them.
+        if model.serves_shared_block or model.cut > 1:
+            if not 0 < train.lag_bound < train.bound:
+                self._served = self._newest_shared
+            self._tier.submit(self._served.result)
+        self._run(self._tier, self._stepped, self._next_for_passes, before, self._served)
         if keeping := self._gatherings.close(close):
+            above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
             keep = partial(self.unsaved.stepped, missed_versions=keeping.missed_versions)
-            self._run(self._tier, keep, self._at_merge, keeping)
+            self._run(self._merger, keep, self._at_merge, above, keeping)
         if close.cut is not None:
-            self.at_cut = self._run(self._tier, None, self._copy_state)
+            self.at_cut = self._run(self._merger, None, self._copy_state, above)
             self.poller.spawn(self._report_copied(self.at_cut))
 
-    def _step_server(self, terms: list[Term], anchors: list[Item], close: t.Close) -> Tensor:
+    def _start_merge(self, step: s.Step) -> None:
+        part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
+        terms, self._merge_terms = self._merge_terms, []
+        adding = [self._folder, self._tier] if step.settlements else [self._folder]
+        for thread in adding:  # the merge waits for all that they have been given so far
+            self._merger.submit(thread.submit(lambda: None).result)
+        self._run(self._merger, self._merged, self._merge_shared, part, terms, step)
+        self._newest_shared = self._merger.submit(self._held)
+
+    def _held(self) -> Tensor:
+        return self._shared.result().held
+
+    def _step_server(
+        self, terms: list[Term], anchors: list[Item], shared: Future[Tensor], close: t.Close
+    ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
         before = self.replica.weights = self._turns.before_step(close, self.replica.weights)
         if anchors:
-            for gradient in self._pull_back(anchors):
+            for gradient in self._pull_back(anchors, shared.result()):
                 self.replica.accumulate(gradient, 0, 0)
                 terms.append(Term(checksum(gradient)))
         self.replica.step(close.batch, close.progress, close.share)
         self._log_step("server", terms, self.replica)
         return before
 
-    def _next_for_passes(self, stepped_from: Future[Tensor], close: t.Close) -> Tensor:
+    def _next_for_passes(self, stepped_from: Future[Tensor], shared: Future[Tensor]) -> Tensor:
         """Returns the new weights, and adds the last step once more if their gradients may lag."""
         before, weights = stepped_from.result(), self.replica.weights
         predicted = before.lerp(weights, 2) if self.job.train.lag_bound else weights
-        return self._for_passes(self._shared.result().held, predicted)
+        has_both = self.job.model.serves_shared_block
+        return self._for_passes(shared.result(), predicted) if has_both else predicted
 
-    def _pull_back(self, anchors: list[Item]) -> Iterator[Tensor]:
+    def _pull_back(self, anchors: list[Item], shared: Tensor) -> Iterator[Tensor]:
         """Yields the server block's gradients for these anchors."""
-        weights = self._for_passes(self._shared.result().held, self.replica.weights)
-        began = self._for_passes(self._shared.result().held, self._turns.state[BEGAN].to(weights))
+        weights = self._for_passes(shared, self.replica.weights)
+        began = self._for_passes(shared, self._turns.state[BEGAN].to(weights))
         size = min(self.costs.pass_size, -(-len(anchors) // self.lanes.count))
         passes = [
             self.lanes.submit(Task("anchor", anchors[at : at + size], teacher=began), weights)
@@ -639,10 +666,10 @@ class Member:
             self.log.write("shorten", self.generation, client=client)
 
     def _merge_shared(
-        self, part: PartialMerge, folded: Future[list[Term]], ages: int, close: t.Close
+        self, part: PartialMerge, terms: list[Term], step: s.Step
     ) -> tuple[bytes, bytes]:
-        shared, terms = self._shared.result(), folded.result()
-        coded = shared.merge(part, ages, close)
+        shared = self._shared.result()
+        coded = shared.merge(part, step.ages, step.close)
         self._log_step("client", terms, shared.replica)
         return coded
 
@@ -655,27 +682,31 @@ class Member:
 
     async def shared_block_is_untrained(self) -> bool:
         return await asyncio.wrap_future(
-            self._tier.submit(lambda: self._shared.result().replica.has_only_waited)
+            self._merger.submit(lambda: self._shared.result().replica.has_only_waited)
         )
 
-    def _at_merge(self, keeping: Keeping) -> AtMerge | None:
-        """Takes both blocks as they are now. Steps replace them, so they are not copied."""
-        server, shared, unstepped = self.replica, self._shared.result(), None
+    def _server_at_merge(self, keeping: Keeping) -> Taken:
+        """Takes the server block as it is now. Steps replace it, so it is not copied."""
+        server, turns = self.replica, self._turns
         if keeping.gathers:
-            above = self._state(server, self._turns)
+            return server.weights, self._state(server, turns)
+        return server.weights, server.unstepped_state() | turns.state
+
+    def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | None:
+        (weights, above), shared, unstepped = server.result(), self._shared.result(), None
+        if keeping.gathers:
             self._gathered = above, self._state(shared.replica, shared.turns)
         elif shared.replica.holds_sums and not keeping.may_exchange:
             return None
         else:
-            above = server.unstepped_state() | self._turns.state
             unstepped = above, shared.replica.unstepped_state() | shared.turns.state
-        blocks = server.weights, shared.held, shared.replica.weights
+        blocks = weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped)
 
-    def _copy_state(self) -> AtCut:
-        server, shared = self.replica, self._shared.result()
-        digest = weights_digest(server.weights, shared.replica.weights)
-        blocks = self._in_room({"client": shared.held, "server": server.weights})
+    def _copy_state(self, server: Future[Taken]) -> AtCut:
+        (weights, _), shared = server.result(), self._shared.result()
+        digest = weights_digest(weights, shared.replica.weights)
+        blocks = self._in_room({"client": shared.held, "server": weights})
         above, below = self._gathered  # by this merge
         return AtCut(blocks["server"], above, blocks["client"], below, digest)
 

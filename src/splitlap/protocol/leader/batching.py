@@ -45,8 +45,8 @@ class Batching:
         free = (
             batch * (1 + self.max_lag) - self._excess - self.total("done") - self._unfinished(slow)
         )
-        if self.total("merging"):  # or the first server to finish a merge would take every slot
-            free = 0
+        if self.total("merging") and not self.max_lag:
+            free = 0  # or the first server to finish a merge would take every slot
         queue: list[tuple[float, int, str, int]] = []
         grants: Counter[str] = Counter()
         for server, tally in self.tallies.items() if free > 0 else ():
@@ -97,6 +97,10 @@ class Batching:
             or (admitting and (tally.waiting_clients or tally.slots_wanted))
             for tally in self.tallies.values()
         )
+
+    def is_merging(self) -> bool:
+        """Tells whether a merge is still running beside the steps."""
+        return bool(self.max_lag and self.total("merging"))
 
     def oldest_unmerged(self) -> int:
         return max(tally.oldest for tally in self.tallies.values())

@@ -6,7 +6,7 @@ and ledgers, never a micro-batch.
 1. A version closes when its batch is full.
 2. Every `merge_every` versions the close is also a merge. The merge is put off, and never the
    version, while it would make a micro-batch too old. With K = 0 that would be for ever, so there
-   the version waits for the contributions.
+   the version waits for the contributions. With a lag, it is also put off until the last is over.
 3. A checkpoint is a merge that is also written: Close with a cut, Copied from every server,
    Persist, `committed`. Training goes on meanwhile.
 4. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
@@ -420,8 +420,8 @@ class Leader(Core):
         if wants_cut and may_cut:
             self._close(merge=True, cut=True)
         elif full or (idle and batching.total("done")):
-            in_time = oldest < oldest_before_merge(bound)
-            self._close(merge=wants_merge and in_time and batching.has_mixed_merge())
+            may_merge = oldest < oldest_before_merge(bound) and not batching.is_merging()
+            self._close(merge=wants_merge and may_merge and batching.has_mixed_merge())
         elif ending and idle and can_cut and not (has_work or awaits_scores):
             self._wrap_up(ending)
         elif bound or (admitting and not overdue):
@@ -537,7 +537,8 @@ class Leader(Core):
         withdrawn, trips = tuple(sorted(self._withdrawn)), self.batching.total("done")
         turn = shifts.at_work, blend, absent, withdrawn, trips
         close = t.Close(self.batch, self.progress, merge, number, share, *turn)
-        self._broadcast(replace(close, settles=self.broker.close_version()))
+        settles, is_merging = self.broker.close_version(), self.batching.is_merging()
+        self._broadcast(replace(close, settles=settles, beside_merge=is_merging))
         self._withdrawn.clear()
         self.batching.close(self.batch)
         if merge:

@@ -424,7 +424,7 @@ class Shard(Core):
             0 if outdated else None if pipeline.bound else slots, paused, pipeline.version, now
         )
         slots_wanted *= not outdated
-        self.tallying.merging = outdated and not pipeline.bound
+        self.tallying.merging = bool(self._merging and (pipeline.max_lag or not pipeline.bound))
         # The other servers stand idle too while a version waits for this one's reserved trips.
         sets_pace = len(self.addresses) == 1 or self.borrowing.servers_worth > 1
         share = 1 + pipeline.max_lag if pipeline.max_lag or sets_pace else RESERVED_SHARE
