@@ -102,7 +102,7 @@ class Graph:
         wanted = [leaf for leaf in leaves if leaf.requires_grad]
         found = iter(torch.autograd.grad(self.outputs, wanted + inputs, gradient))
         parts = [next(found) if x.requires_grad else torch.zeros_like(x) for x in leaves]
-        return _flattened(parts) if parts else None, next(found, None)
+        return _flattened(parts).float() if parts else None, next(found, None)
 
 
 class Stack:
