@@ -1,9 +1,12 @@
 """Survivors keep their work: quick seeds, what rolls back, and each rule broken in turn."""
 
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 from test_failover import members, run, times, world_of
 
+from splitlap.job import Train
 from splitlap.lab.simulator.deaths import simulate_deaths
 from splitlap.lab.simulator.referee import Violation
 from splitlap.operator.audit import audit_events
@@ -15,9 +18,9 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.state import Reference
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.replication import Replication
-from splitlap.protocol.salvage import Unsaved
+from splitlap.protocol.salvage import Gatherings, Unsaved
 from splitlap.protocol.shifts import Shifts
-from splitlap.protocol.tier_messages import Merged
+from splitlap.protocol.tier_messages import Close, Merged
 
 
 def a_ledger_is_taken_before_its_step(self, merged, real=Unsaved.told):
@@ -177,3 +180,37 @@ def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed
     flood = merge(2, bytes(salvage.MOST_LINE_BYTES + 1))
     assert not record_after(merge(1, is_cut=True), flood, "committed", merge(3))
     assert record_after(merge(1), flood, merge(3, is_cut=True), "committed", merge(4))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight(seed):
+    draw, start, seen = Random(seed), Record(), 0  # versions, by the moments in `start`
+    every, life, weights = draw.choice([1, 6]), draw.choice([8, 200]), draw.choice([10**4, 10**8])
+    train = Train(optimizer=draw.choice(["soap", "adam"]))
+    for _ in range(30):
+        wary_until, unsaved, gathered = draw.choice([0, 99]), Unsaved((1,), 4), seen
+        gatherings = Gatherings(train, start, 4, weights, wary_until)
+        for count in range(1, every + draw.randint(1, life)):
+            if keeping := gatherings.close(Close(1, 0, count % every == 0, None)):
+                gathered = seen + count if keeping.gathers else gathered
+                unsaved.told(merge(start.version + count))
+                unsaved.stepped(None, keeping.missed_versions)
+        if record := unsaved.record((1,), start, start.number + 1):
+            start, seen = record, gathered
+        assert record or (weights == 10**8 and not wary_until)
+        assert 8 * seen >= 7 * start.version
+
+
+@pytest.mark.parametrize(
+    ("weights", "wary_until", "most", "exchanges"),
+    [(10**8, 0, 0, 0), (10**8, 1, 45, 99), (10**4, 0, 60, 4950)],
+)
+def test_gatherings_between_cuts_die_out_and_a_large_job_has_none_until_a_failure(
+    weights, wary_until, most, exchanges
+):
+    rule, between = Gatherings(Train(optimizer="soap"), Record(), 4, weights, wary_until), []
+    for cut in range(1, 51):
+        between += [rule.close(Close(1, 0, True, None)) for _ in range(99)]
+        assert rule.close(Close(1, 0, True, cut)).gathers
+    assert sum(each.gathers for each in between) <= most
+    assert sum(each.may_exchange for each in between) == exchanges

@@ -12,6 +12,7 @@ from altered_nodes import folder_of, with_known_gradients
 from splitlap.cli.main import main
 from splitlap.client.learner import Learner
 from splitlap.job import Job
+from splitlap.protocol import salvage
 from splitlap.protocol.lifecycle.commands import Open
 from splitlap.server.collective import Collective
 from splitlap.server.copies import Copies
@@ -101,6 +102,11 @@ def start(words, then=main):
 def start_with_known_gradients(words):
     Job.fewest_merged = FEWEST_MERGED
     return start(words, with_known_gradients)
+
+
+def start_as_if_large(words):
+    salvage.FEW_WEIGHTS = 0
+    return start(words)
 
 
 def start_with_loans(words):

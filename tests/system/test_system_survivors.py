@@ -9,7 +9,8 @@ from test_system_own_cuts import CUTS
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.layout import Learnt
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.control import load_checkpoint, read_status
+from splitlap.operator.monitoring.metrics import prometheus_text
 from splitlap.server.replica import WAITING
 from splitlap.storage.events import OTHERS_NAME
 
@@ -59,13 +60,31 @@ def test_each_micro_batch_counts_once_though_a_survivor_dies_too(lab, deaths, en
     assert audit_folder(lab.out).has_gaps
 
 
-def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
+def real_recipe(lab, servers):
     lab.model = lab.folder / "deep"
     write_builtin_model(lab.model, layers=4, width=32)
     lab.write_notes(offices=3, notes=14)
-    keys = "model.learns_a=true", "local.servers=4", "train.batch=4", "train.merge_every=2"
-    summary = complete_through(
-        lab, lab.job(*CUTS, NO_CUTS, *keys), [mortals.IN_MERGE], "mortals:start"
-    )
+    keys = "model.learns_a=true", "train.batch=4", "train.merge_every=2", "checkpoint.keep=20"
+    return lab.job(*CUTS, NO_CUTS, *keys, f"local.servers={servers}")
+
+
+def assert_moments_are_fresh(lab):
+    (commit,) = lab.salvages()
+    steps = load_checkpoint(lab.out, commit["checkpoint"]).optimizer["steps"]
+    assert 8 * steps >= 7 * commit["version"]
+
+
+def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
+    summary = complete_through(lab, real_recipe(lab, 4), [mortals.IN_MERGE], "mortals:start")
     assert [each["checkpoint"] for each in lab.salvages()] == [1]
     assert summary.loss_after < summary.loss_before - 0.1
+    assert_moments_are_fresh(lab)
+
+
+def test_a_large_job_rolls_back_at_its_first_death_and_is_ready_for_the_second(lab):
+    (lab.folder / mortals.DEATHS).write_text(f"{mortals.IN_MERGE}\n{mortals.IN_EXCHANGE}")
+    lab.complete(real_recipe(lab, 5), entry="mortals:start_as_if_large")
+    status = read_status(lab.out)
+    assert (status.rollbacks, status.salvages) == (1, 1)
+    assert b"_salvages 1.0" in prometheus_text(status)
+    assert_moments_are_fresh(lab)

@@ -33,7 +33,6 @@ MOST_LINE_BYTES = 2**24  # compressed: about 200,000 trips since the last commit
 VERSIONS_FOR_EACH_MISSED = 8
 MOMENTUM_VERSIONS, SOAP_MOMENTUM_VERSIONS = 9, 2  # of steps that go with a lost momentum
 FEW_WEIGHTS = 2**18  # whose optimizers' state is 2 MiB
-WARY_CHECKPOINTS = 20  # after a failure. Rarer rollbacks undo under 2.5% of the work
 
 T = TypeVar("T")
 Origin = tuple[int, ...]  # a generation's number, and whatever tells it from others of that number

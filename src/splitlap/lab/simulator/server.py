@@ -18,8 +18,9 @@ from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.lifecycle import state
+from splitlap.protocol.lifecycle.commands import WARY_CHECKPOINTS
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
-from splitlap.protocol.salvage import WARY_CHECKPOINTS, Unsaved
+from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.anchors import Kept
 
 DIAL_SECONDS = 2.0

@@ -17,10 +17,10 @@ from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
-from splitlap.protocol.salvage import WARY_CHECKPOINTS
 from splitlap.protocol.status import Status
 
 MARKS_KEPT = 16
+WARY_CHECKPOINTS = 20  # after a failure. Rarer rollbacks undo about 2.5% of the work, or less
 JOB_CHANGED = "another command has just changed the job. See `splitlap status`."
 
 
