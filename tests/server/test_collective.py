@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -71,6 +72,18 @@ def test_one_members_loss_frees_all_in_the_middle_of_a_message():
     message = torch.ones(2_000_000)
     for _ in range(5):
         on_tier(3, work)
+
+
+def test_a_group_exchanges_while_its_twin_waits_and_closing_it_fails_both():
+    def work(collective):
+        with ThreadPoolExecutor(1) as pool:
+            merging = None if collective.rank else pool.submit(ping, collective.twin)
+            assert [ping(collective).tolist() for _ in range(3)] == [[1, 1]] * 3
+            if merging:
+                collective.close()
+                assert isinstance(merging.exception(), CollectiveError)
+
+    on_tier(2, work)
 
 
 def test_a_silent_member_is_named():

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+import pytest
 import torch
 from test_system_faults import COUNTABLE, times_counted
 from test_system_mathematics import EXACT, TOLERANCE, Reference
@@ -45,7 +46,8 @@ def test_each_gradient_is_that_of_the_weights_which_its_logged_lag_names(lab):
     assert error_if(lambda line: max(0, line["lag"] - 1)) > 5 * TOLERANCE
 
 
-def test_each_lagging_gradient_is_in_each_block_once_whatever_fails(lab):
+@pytest.mark.parametrize("entry", ["known_gradients", "slow_merges_of_known_gradients"])
+def test_each_lagging_gradient_is_in_each_block_once_whatever_fails(lab, entry):
     lab.write_notes(offices=3, notes=20)
     faults = (
         Fault(kind="kill", target="client", on="apply", nth=40),
@@ -54,7 +56,7 @@ def test_each_lagging_gradient_is_in_each_block_once_whatever_fails(lab):
     )
     job = lab.job(*COUNTABLE, "local.servers=2", "train.batch=2", "train.max_lag=2")
     assert lab.complete(
-        job, FaultPlan(fault=faults), "lagging:start_with_known_gradients"
+        job, FaultPlan(fault=faults), f"lagging:start_with_{entry}"
     ).rollbacks
     assert any(line["lag"] for line in lab.events("server-*", "apply"))
     due, client, server = times_counted(lab, job)
