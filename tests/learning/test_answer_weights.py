@@ -49,7 +49,7 @@ def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(
         item = Item(activation, output.payload, answer.payload, answer.mask, cut=1)
         done = worker.run(Task("backward", [item, item], draft=output.draft), weights)
         returned = worker.codec.decode(4, [done.outcomes[0].payload])
-        return answer.tokens, returned, *done.gradient.tensor_split([len(learner.shared)])
+        return answer.tokens, returned, *done.gradient.tensor_split([-len(office.upper)])
 
     tokens, *plain = trip(0)
     for ours, theirs, factor in zip(trip(9 * tokens)[1:], plain, (1, 1, 3), strict=True):

@@ -38,4 +38,4 @@ def test_each_micro_batch_is_evened_alone_whichever_others_share_its_pass(tmp_pa
         expected[cut:] += learnt.evened(own).view_as(expected)[cut:]
 
     done = worker.run(Task("backward", items, screened=False), weights)
-    assert relative_error(learnt.take(done.gradient[: len(shared)]), expected.flatten()) < 1e-4
+    assert relative_error(learnt.take(done.gradient[: -len(upper)]), expected[1:].flatten()) < 1e-4

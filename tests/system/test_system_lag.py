@@ -1,14 +1,17 @@
 """Real jobs whose gradients lag: the weights bear out what the logs say of each one."""
 
 from collections import defaultdict
+from statistics import median
 
 import pytest
 import torch
 from test_system_faults import COUNTABLE, times_counted
 from test_system_mathematics import EXACT, TOLERANCE, Reference
+from test_system_own_cuts import CUTS
 from tiny_models import relative_error
 
 from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.control import load_checkpoint
 
 RATE = 0.3
@@ -55,10 +58,24 @@ def test_each_lagging_gradient_is_in_each_block_once_whatever_fails(lab, entry):
         Fault(kind="kill", target="leader", on="apply", nth=160),
     )
     job = lab.job(*COUNTABLE, "local.servers=2", "train.batch=2", "train.max_lag=2")
-    assert lab.complete(
-        job, FaultPlan(fault=faults), f"lagging:start_with_{entry}"
-    ).rollbacks
+    assert lab.complete(job, FaultPlan(fault=faults), f"lagging:start_with_{entry}").rollbacks
     assert any(line["lag"] for line in lab.events("server-*", "apply"))
     due, client, server = times_counted(lab, job)
     torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
     torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
+
+
+def test_steps_go_on_beside_a_slow_merge_and_all_servers_passes_have_the_same_weights(lab):
+    lab.model = lab.folder / "deep"
+    write_builtin_model(lab.model, layers=4, width=32)
+    lab.write_notes(offices=3, notes=7)
+    keys = "local.servers=2", "train.batch=3", "train.max_lag=2", "train.merge_every=1"
+    job = lab.job(*CUTS, *keys)
+    summary = lab.complete(job, entry="lagging:start_with_slow_merges")
+    assert summary.loss_after < summary.loss_before - 0.1
+    lines = lab.events("server-*", "passes")
+    versions = {(x["generation"], x["version"]) for x in lines}
+    assert len({(x["generation"], x["version"], x["digest"]) for x in lines}) == len(versions)
+    assert median(x["behind"] for x in lines) == 1
+    record = load_checkpoint(lab.out).record
+    assert record.merges < 0.6 * record.version

@@ -1,7 +1,5 @@
 """Offices with different numbers of layers train the model that one cut for all would."""
 
-from statistics import median
-
 import pytest
 from test_system_mathematics import EXACT, assert_equals_unsplit_training
 
@@ -71,17 +69,3 @@ def test_a_learns_above_the_first_layer_and_every_office_follows_its_news(deep):
     assert moved == [name for name in change if name not in first_layers_a(saved.layouts[0])]
     news = [x["size"] for x in deep.events("client-2", "adopt") if not x["whole"]]
     assert news.count(min(news)) > 2 * news.count(max(news))
-
-
-def test_steps_go_on_beside_a_slow_merge_and_all_servers_passes_have_the_same_weights(deep):
-    deep.write_notes(offices=3, notes=14)
-    keys = "local.servers=2", "train.batch=3", "train.max_lag=2", "train.merge_every=1"
-    job = deep.job(*CUTS, *keys)
-    summary = deep.complete(job, entry="lagging:start_with_slow_merges")
-    assert summary.loss_after < summary.loss_before - 0.1
-    lines = deep.events("server-*", "passes")
-    versions = {(x["generation"], x["version"]) for x in lines}
-    assert len({(x["generation"], x["version"], x["digest"]) for x in lines}) == len(versions)
-    assert median(x["behind"] for x in lines) == 1
-    record = load_checkpoint(deep.out).record
-    assert record.merges < 0.6 * record.version
