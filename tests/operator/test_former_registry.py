@@ -38,7 +38,7 @@ def test_a_move_plans_what_a_recovery_in_place_would_in_any_story(monkeypatch):
             return lack.commits
 
     def compared(evidence):
-        empty = replace(evidence, current=Commit(), stored=[], ended={}, pending=None, words={})
+        empty = replace(evidence, current=Commit(), stored=[], ended={}, pending=None, reports={})
         for new in empty, evidence:  # the second is the same etcd, by another way in
             assert outcome(replace(new, former=evidence)) == outcome(evidence)
         assert outcome(replace(evidence, former=empty)) == outcome(evidence)
@@ -60,7 +60,7 @@ def test_a_move_keeps_a_step_back_and_a_stop_that_no_server_has_seen(cluster):  
 
 @pytest.mark.parametrize("known_to", ["the registry", "a waiting server"])
 def test_a_move_gives_up_no_saved_work_unasked(cluster, monkeypatch, known_to):  # noqa: F811
-    monkeypatch.setattr("splitlap.server.watch.AHEAD_SECONDS", 600)
+    monkeypatch.setattr("splitlap.server.witness.AHEAD_SECONDS", 600)
     commit(cluster, first := write(S0, 1)), look(S0)
     commit(cluster, first, write(S1, 2)), look(S1)
     if known_to == "a waiting server":
