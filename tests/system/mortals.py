@@ -12,8 +12,8 @@ from altered_nodes import folder_of, with_known_gradients
 from splitlap.cli.main import main
 from splitlap.client.learner import Learner
 from splitlap.job import Job
+from splitlap.protocol import salvage
 from splitlap.protocol.lifecycle.commands import Open
-from splitlap.server import salvaging
 from splitlap.server.collective import Collective
 from splitlap.server.copies import Copies
 from splitlap.server.member import Member
@@ -96,13 +96,17 @@ def start(words, then=main):
     Member.__init__, Member.close, Member._merged = begin, close, merged
     Replica._gather, Collective._transfer = gather, transfer
     Copies.keep, Watch.apply, Learner._forward = keep, apply, forward
-    salvaging.IS_ON = True
     return then(words)
 
 
 def start_with_known_gradients(words):
     Job.fewest_merged = FEWEST_MERGED
     return start(words, with_known_gradients)
+
+
+def start_as_if_large(words):
+    salvage.FEW_WEIGHTS = 0
+    return start(words)
 
 
 def start_with_loans(words):
