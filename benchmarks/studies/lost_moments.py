@@ -1,4 +1,4 @@
-"""What a job gains if deaths take its optimizers back to a checkpoint, and leave its weights.
+"""What a job gains if deaths take its optimizers back to an earlier state, and leave its weights.
 
 It is `learning_rule.py` with both blocks' optimizers replaced. Prints one JSON line.
 """
@@ -17,7 +17,7 @@ from splitlap.server.salvaging import earlier_moments
 
 def main() -> None:
     parser = learning_rule.make_parser()
-    parser.add_argument("--cuts", type=int, nargs="*", default=(), help="versions")
+    parser.add_argument("--gatherings", type=int, nargs="*", default=(), help="versions")
     parser.add_argument("--deaths", type=int, nargs="*", default=(), help="versions")
     options = parser.parse_intermixed_args()
     study = learning_rule.Study(options)
@@ -34,7 +34,7 @@ def main() -> None:
             if self._version in options.deaths:
                 self._optimizer = BlockOptimizer(*self._arguments)
                 self._optimizer.load(earlier_moments(self._saved))
-            if self._version in options.cuts:
+            if self._version in options.gatherings:
                 self._saved = self._optimizer.state()
             return change
 
