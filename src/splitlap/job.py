@@ -143,6 +143,9 @@ class Model(Section, frozen=True, dict=True):
 class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
+    # 3 took exact fees from 89% to 100% right. It is off because it costs the prose a little, and
+    # multiplies the passes that offices must allow. Turn it on for a few hundred exact answers
+    # among much prose: journal/exact-answers.md.
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
@@ -245,6 +248,9 @@ class Clients(Section, frozen=True):
     gather_seconds: NonNegative = 60
     patience_seconds: Positive = 30
     grace_seconds: Positive = 7 * 24 * 3600
+    # "approved" lets the operator evaluate a model before any office has it. It is off because each
+    # job then waits for `approve`. Turn it on where a bad model must not get out:
+    # journal/life-cycle.md.
     fetch: Literal["ended", "approved"] = "ended"
     memory_mib: Positive = 4096
     only: Patterns | msgspec.UnsetType = msgspec.UNSET  # see selection.py
@@ -276,12 +282,13 @@ class Local(Section, frozen=True):
     rtt_ms: NonNegative | Annotated[tuple[NonNegative, ...], RANGE] = (80, 300)
     loss_percent: Percent | Annotated[tuple[Percent, ...], RANGE] = (0, 1)
     link: tuple[Link, ...] = ()
+    # "packet" gains real loss, without which a full link looks 4% or more too quick. It is off
+    # because it needs root. Turn it on for figures that depend on the links: journal/shapers.md.
     shaper: Literal["stream", "packet", "none"] = "stream"
     tier_mbps: Positive = 1000
     tier_rtt_ms: NonNegative = 1
     tier_loss_percent: Percent = 0.01
     registry: Literal["sqlite", "etcd"] = "sqlite"
-    # Unset, it is not encoded. An office of release 0.2.0 rejects settings with an unknown key.
     sites: Annotated[int, Meta(ge=1, le=64)] | msgspec.UnsetType = msgspec.UNSET
     test_data: str | msgspec.UnsetType = msgspec.UNSET
 

@@ -15,7 +15,7 @@ from splitlap.protocol.status import Status
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
-JOB_FILE, TIMELINE_FILE = "job.json", "timeline.json"  # in a checkpoint
+JOB_FILE, RECORD_FILE, TIMELINE_FILE = "job.json", "record.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
 
 
@@ -26,7 +26,7 @@ class Reference(Struct, frozen=True):
 
 
 class Position(NamedTuple):
-    """In the order of weight. Saved work and endings count before mere tries."""
+    """How far a job has come, in the order of weight. Work and endings count before tries."""
 
     recovered_at: float
     turn: int
@@ -73,7 +73,10 @@ class Restore(Struct, frozen=True):
 
 
 class Commit(Struct, frozen=True, kw_only=True):
-    """Every change is a compare-and-swap, so a leader that was replaced can commit nothing."""
+    """The registry's record of a job: its orders, its checkpoints and its ending.
+
+    Every change is a compare-and-swap, so a leader that was replaced can commit nothing.
+    """
 
     job: JobId = FIRST_JOB
     turn: int = 0  # how often the cluster has moved to another job
@@ -124,7 +127,7 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     @property
     def is_approved(self) -> bool:
-        return self.preferred is not None and self.preferred.digest == self.orders.approval[1]
+        return self.preferred is not None and self.orders.approves(self.preferred.digest)
 
     @property
     def is_doubted(self) -> bool:
