@@ -135,6 +135,14 @@ def test_slower_links_merge_less_often():
     assert slow.train.merge_every > quick.train.merge_every == 1
 
 
+def test_a_deep_cut_merges_less_often_the_longer_its_job_is():
+    def every(layers, trips):
+        return resolved(f"model.client_layers={layers}", trips=trips, server=BUSY).train.merge_every
+
+    assert [every(12, trips) for trips in (2e5, 2e6, 2e7)] == [1, 2, 4]
+    assert every(1, 2e6) == 1
+
+
 def test_a_lockstep_window_is_the_largest_offices_share_of_a_batch_within_its_memory():
     def window(*settings, **facts):
         return resolved("train.mode=sync", *settings, **facts).train.most_in_flight

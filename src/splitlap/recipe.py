@@ -10,7 +10,8 @@ They trade against each other, so each is derived from those before it:
    learns less, so it never grows for the sake of the offices or the servers.
 4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
    taken for Adam's, and gets the boost and the schedule with which SOAP keeps up.
-5. Merges take a small share of the largest office's link, at that rank.
+5. Merges take a small share of the largest office's link, at that rank. A long job with a deep
+   cut needs still fewer.
 
 journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the constants.
 """
@@ -61,6 +62,7 @@ LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffe
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
+RAREST_MERGES = 4  # versions apart, that have been scored. See journal/merges-beside-steps.md
 FEWEST_STEPS_OF_A, NEURONS = 16, 4  # the second for each unit of width, as is usual
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
@@ -191,9 +193,13 @@ def _max_staleness(job: Job, facts: Facts) -> int:
 
 
 def _batch(job: Job, facts: Facts) -> int:
+    return ceil(min(_tokens_a_step(job, facts), LARGEST_BATCH_TOKENS) / trip_tokens(job))
+
+
+def _tokens_a_step(job: Job, facts: Facts) -> float:
+    """Returns how many one step may cover before the job learns less."""
     by_versions = _useful_tokens(job, facts) / FEWEST_VERSIONS
-    best = min(BATCH_TOKENS * sqrt(_tokens(job, facts)), by_versions, LARGEST_BATCH_TOKENS)
-    return ceil(best / trip_tokens(job))
+    return min(BATCH_TOKENS * sqrt(_tokens(job, facts)), by_versions)
 
 
 def _rank(job: Job, facts: Facts) -> int:
@@ -299,6 +305,9 @@ def _merge_every(job: Job, facts: Facts) -> int:
     news_bytes = layer_bytes * sum(_layers(job, office) for office in facts.offices)
     period = max(seconds / share, news_bytes / len(facts.servers) / NEWS_BYTES_A_SECOND)
     every = ceil(period * _trips_a_second(job, facts) / batch)
+    if job.model.learns_a and job.train.bound:  # merges are then most of every link's bytes
+        batches = _tokens_a_step(job, facts) / trip_tokens(job) / batch
+        every = max(every, min(RAREST_MERGES, round(batches)))
     every = min(every, int(_versions(job, facts) / FEWEST_MERGES))
     return max(every, ceil(job.fewest_merged / batch))
 
