@@ -76,6 +76,7 @@ class Workload:
         self.own_pace = 0.0  # the server's seconds for a trip; the shell measures it
         self.reach = 1.0  # borrowed lanes multiply its speed by this
         self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
+        self.answering = 1.0  # and from a credit to its Activation
         self.computing = 0.0  # a client's own seconds for a trip
 
     @property
@@ -84,10 +85,15 @@ class Workload:
 
     @property
     def most_open(self) -> int:
-        """Trips with credit. Each makes two round trips, and its credit waits for the client."""
-        away = 2 * self.turnaround + self.computing
-        needed = 2 * self.lanes + self._trips_in(HEADROOM * away)
-        return max(needed, self._trips_in(away + BACKLOG_SECONDS))
+        """Trips with credit: those at the clients, and enough to keep the lanes busy.
+
+        More would only wait here, and a client whose window cannot cover that wait falls behind.
+        """
+        away = self.answering + self.turnaround
+        return max(2 * self.lanes + self._trips_in(away), self._trips_in(away + BACKLOG_SECONDS))
+
+    def note_answer(self, seconds: float) -> None:
+        self.answering += 0.05 * (seconds - self.answering)
 
     def note_computing(self, seconds: float) -> None:
         self.computing += 0.25 * (min(seconds, LONGEST_COMPUTING) - self.computing)

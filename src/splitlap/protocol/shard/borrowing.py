@@ -50,6 +50,7 @@ class Borrowing:
         self._taken: defaultdict[str, dict[int, Accumulate]] = defaultdict(dict)  # by lender
         self._shunned_until: dict[str, float] = {}
         self._next_number = 0
+        self._last_loan: dict[str, int] = {}  # for which each lender was chosen
         self._next_turn = 0.0  # among this server's forward passes, at which it may lend another
 
     @property
@@ -86,6 +87,9 @@ class Borrowing:
             return None
         ours, lenders = self.trips_at(), self.terms.lenders
         able = (name for name in lenders if name not in self._shunned_until)
+        if self._is_rationed:  # in turn, or the quickest lenders' own offices would bear it all
+            idle = {x: self._next_number - self._last_loan.get(x, -inf) for x in able}
+            return max(idle, key=lambda x: idle[x] / (lenders[x].seconds or 1), default=None)
         ends = {x: (lenders[x].trips + ours.get(x, 0) + 1) * lenders[x].seconds for x in able}
         return min(ends, key=ends.__getitem__, default=None)
 
@@ -94,6 +98,8 @@ class Borrowing:
         number, work.lender, keeps_graph = self._next_number, lender, work.spare_bytes > 0
         loan = Loan(number, work.kind, work.version, size, keeps_graph, graph and graph.number)
         self._next_number += 1
+        if graph is None:
+            self._last_loan[lender] = number
         if work.kind == "forward" and (reach := self.servers_worth) > 1:
             turn = max(self._next_turn, work.trips[0].turn - self.costs.lanes * reach)
             self._next_turn = turn + len(work.trips) * reach / (reach - 1)
@@ -141,8 +147,11 @@ class Borrowing:
         With no lag they have time to spare, since they wait for each version.
         """
         turn = max((trip.turn for trip in self.pipeline.forwarded), default=inf)
-        is_rationed = self.pipeline.max_lag > 0 and not self.terms.is_slow
-        return is_rationed and turn + self.costs.lanes < self._next_turn
+        return self._is_rationed and turn + self.costs.lanes < self._next_turn
+
+    @property
+    def _is_rationed(self) -> bool:
+        return self.pipeline.max_lag > 0 and not self.terms.is_slow
 
     def _with_graphs(self) -> list[Trip]:
         trips = self.pipeline.forwarded if self._next_number else ()

@@ -116,7 +116,7 @@ class CreditDesk:
                 break
             session = self._line.pop()
             session.expect(now)
-            session.grant(self.feed.base)
+            session.grant(self.feed.base, now)
             session.told_busy = False
             credited[session] = None
             self._set_room(session, self._room[session] - 1)

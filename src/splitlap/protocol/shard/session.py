@@ -77,6 +77,7 @@ class Session:
     block: BlockId | None = None
     kept: deque[BlockId] = field(default_factory=lambda: deque(maxlen=BLOCKS_KEPT))
     credits: deque[Base] = field(default_factory=deque)  # one for each that is unused
+    credited_at: deque[float] = field(default_factory=deque)  # likewise
     bases: dict[int, int] = field(default_factory=dict)  # micro-batches under way, by merge
     uncollected: dict[int, Unmerged] = field(default_factory=dict)
     asked: dict[int, Unmerged] = field(default_factory=dict)  # the contribution that it owes
@@ -164,8 +165,9 @@ class Session:
         usual = self.stall_seconds + self.window * computing
         return min(allowed, max(SHORT_PATIENCE_SECONDS, allowed / 3, 2 * usual))
 
-    def grant(self, base: Base) -> None:
+    def grant(self, base: Base, now: float) -> None:
         self.granted += 1
+        self.credited_at.append(now)
         self.credits.append(base)
         self.bases[base.merges] = self.bases.get(base.merges, 0) + 1
 

@@ -45,6 +45,10 @@ class Trips:
 
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
         session.used += 1
+        # A stalled client's credit no longer counts as open.
+        self.desk.workload.note_answer(
+            min(now - session.credited_at.popleft(), session.stall_seconds)
+        )
         session.heard_at = now
         replay = not ledger.is_new(session.server_set, Ranges((seq, seq + 1)))
         trip = Trip(
