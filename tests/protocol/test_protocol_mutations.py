@@ -75,7 +75,7 @@ def an_activation_is_logged(patch):
 
 
 def the_data_plan_holds_nobody_back(patch):
-    patch.setattr(Session, "allowed_by_plan", lambda self, plan: self.window)
+    patch.setattr(Session, "allowed_by_plan", lambda self, *_: self.window)
 
 
 MUTATIONS = [

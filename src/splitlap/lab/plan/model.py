@@ -124,7 +124,8 @@ class Model(Process):
         for each in sorted(offices, key=lambda each: -each.trips * each.depth.server):
             homes[each.name] = home = each.home or min(loads, key=loads.__getitem__)
             trips = 1 if job.train.has_limit else each.trips
-            loads[home] += self.slowness[home] * each.depth.server * trips
+            cost = self.cut_of(each.name).cost if job.model.cuts else each.depth.server
+            loads[home] += self.slowness[home] * cost * trips
         self.offices = [
             Office(self, number, each, self.servers[homes[each.name]])
             for number, each in enumerate(offices)
@@ -132,6 +133,9 @@ class Model(Process):
         self.depths = {each.name: each.depth for each in offices}
         self.leader.set_roster(frozenset(office.core.name for office in self.offices))
         self._stepping: dict[str, s.Step] = {}
+        self._merged_at = 0.0
+        # A miniature begins even and stays so, since a move's seconds would be scaled up with it.
+        self._moves = any(each.home for each in offices)
 
     @property
     def seconds(self) -> float:
@@ -158,18 +162,25 @@ class Model(Process):
         if len(self._stepping) == len(self.servers):
             steps, self._stepping = self._stepping, {}
             crowding = fmean(server.crowding for server in self.servers.values())
-            stepped = crowding * self.machines.step
-            merged = stepped + merge * crowding * self.machines.merge
+            stepped = self.clock.now + crowding * self.machines.step
+            if merge:
+                self._merged_at = (
+                    max(self._merged_at, self.clock.now) + crowding * self.machines.merge
+                )
+                if self.job.model.cut > 1 and not self.job.train.lag_bound:
+                    stepped = max(stepped, self._merged_at)
             for name, server in self.servers.items():
                 if step.close.settles:
                     server.shard.lending.settled({x: steps[x].settlements[name] for x in steps})
                 if merge:
-                    self.after(merged, server.merged)
-                self.after(merged if self.job.model.cut > 1 else stepped, server.stepped)
+                    self.at(self._merged_at, server.merged)
+                self.at(stepped, server.stepped)
 
     def _poll(self) -> float:
         for effect in self.leader.poll(self.clock.now):
-            if isinstance(effect, ToShard):
+            if isinstance(effect, ToShard) and (
+                self._moves or not isinstance(effect.message, t.Move)
+            ):
                 server = self.servers[effect.server]
                 self.after(server.delay, server.from_leader, effect.message)
         return self.next_tick

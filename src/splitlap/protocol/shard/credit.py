@@ -146,11 +146,16 @@ class CreditDesk:
             if room and now < session.resting_until:
                 self._resting.add(session)
                 room = 0
-            elif room and (allowed := session.allowed_by_plan(self.plan)) < room:
+            elif room and (allowed := self._allowed(session)) < room:
                 self._paced.add(session)
                 if not (room := allowed):
                     self.held_back.add(session)
             self._set_room(session, room)
+
+    def _allowed(self, session: Session) -> int:
+        """A window of its own was sized to its share, so the data plan must leave it all of that."""
+        has_own = session.window < self.train.most_in_flight
+        return session.allowed_by_plan(self.plan, 1 + has_own * session.window)
 
     def _set_room(self, session: Session, room: int) -> None:
         self._untold.discard(session)

@@ -213,7 +213,7 @@ class Session:
         clock, work = self.anchor
         return work * left <= clock * (self.remaining + self.deferred + PLAN_SLACK)
 
-    def allowed_by_plan(self, plan: Plan) -> int:
+    def allowed_by_plan(self, plan: Plan, least_lead: int = 1) -> int:
         """Enforces the data plan: no client runs dry before the job's expected end.
 
         A small client's lead is small too. Else hundreds of them would fill their windows at once,
@@ -223,7 +223,8 @@ class Session:
         on_time = work * plan.left / clock if clock > 0 else 0
         left = self.remaining + self.deferred
         size = min(1, left / (LARGE_SHARE * plan.most_work)) if plan.most_work else 1
-        must_keep = int(on_time - max(1, size * (PLAN_LEAD * on_time + self.window + PLAN_SLACK)))
+        lead = max(least_lead, size * (PLAN_LEAD * on_time + self.window + PLAN_SLACK))
+        must_keep = int(on_time - lead)
         return max(0, self.wanted - self.granted - max(0, must_keep - self.deferred))
 
 
