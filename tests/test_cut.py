@@ -233,3 +233,11 @@ def test_an_office_stays_within_its_memory_if_it_takes_as_much_as_the_worst_one_
 
     assert job.model.cut >= 12
     assert 4464 * estimate(job.model.cut, job.train.window) / estimate(20, 2) <= 4096
+
+
+@pytest.mark.parametrize(("offices", "servers", "is_deep"), [(400, 16, False), (25, 1, True)])
+def test_lockstep_cuts_deep_only_if_a_version_far_outlasts_an_offices_trip(
+    offices, servers, is_deep
+):
+    job = chosen("train.mode=sync", offices=offices, servers=servers, speed=Speed(0.04, 0.06))
+    assert (job.model.cut > 1) == is_deep

@@ -22,6 +22,7 @@ from splitlap.recipe import (
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
+    resolve,
     suits_a,
     trip_tokens,
 )
@@ -42,6 +43,7 @@ CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, 
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
 MERGING_SECONDS = 1e-8  # that a server loses for each byte of contributions and news
+QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one that is before it
 RATE_STEP = 1.03  # between the paces that are tried
 SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
 
@@ -52,14 +54,12 @@ class Margins(NamedTuple):
     duty: float  # the share of its time that it is counted on to compute
     link_duty: float
     window: float  # over what Little's law gives
-    least_window: float  # likewise, which its memory must hold
-    queueing: float  # a trip's wait at a busy server, over the passes of one that is before it
 
 
 # An epoch waits for its last office, so each must be able to catch up after its owner's work, or
 # with servers that are quicker than they were timed. A link's load is steadier there.
-UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5, 1, 0.5)
-OVER_AN_EPOCH = Margins(0.65, 0.8, 2, 1.25, 0.8)
+UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5)
+OVER_AN_EPOCH = Margins(0.6, 0.8, 2)
 
 
 class Choice(NamedTuple):
@@ -144,6 +144,8 @@ class Pace:
         self.job, self.facts, self.offices = job, facts, _offices(job, facts)
         self.learns_a, self._trips_a_merge = False, TOKENS_A_MERGE / trip_tokens(job)
         self._margins = UNDER_A_LIMIT if job.train.has_limit else OVER_AN_EPOCH
+        shallow = filled(job, {"model.client_layers": 1})
+        self._lockstep_batch = None if job.train.bound else resolve(shallow, facts).train.batch
         self._bears_int8 = all(each.int8 for each in facts.servers)
         self._lanes = sum(each.lanes for each in facts.servers)
         self._paces = {1: self._tier_seconds(1)}
@@ -205,7 +207,10 @@ class Pace:
         rate, cuts = choice
         if not rate:
             return 0
-        pairs = zip(self.offices, cuts, strict=True)
+        pairs = list(zip(self.offices, cuts, strict=True))
+        if self._lockstep_batch:  # servers stand idle while each version waits for its last office
+            waiting = max(self._seconds_away(x, cut) for x, cut in pairs)
+            rate = 1 / (1 / rate + waiting / self._lockstep_batch)
         in_flight = rate * sum(x.share * self._trip_seconds(x, cut) for x, cut in pairs)
         lost = LOST_TURNS * in_flight / max(1, job_trips(self.job, self.facts, rate))
         lost += TOKENS_FOR_ALL_LAYERS[self.learns_a] * max(cuts) / self.facts.layers
@@ -249,9 +254,8 @@ class Pace:
     def _job_rate(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
-        seconds = self._margins.least_window * self._trip_seconds(office, cut)
-        if cut == 1:  # it can shed no layer, and the queues would drain if the job waited for it
-            seconds = self._trip_seconds(office, cut, waits=False)
+        # With one layer it can shed none, and the queues would drain if the job waited for it.
+        seconds = self._trip_seconds(office, cut, waits=cut > 1)
         return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
@@ -266,12 +270,16 @@ class Pace:
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
     def _trip_seconds(self, office: Office, cut: int, waits: bool = True) -> float:
-        computing, uploading = self._stages(office, cut)
         before = self._paces[cut if self.job.train.has_limit else 1]
-        serving = self._lanes * (self._paces[cut] + waits * self._margins.queueing * before)
+        serving = self._lanes * (self._paces[cut] + waits * QUEUEING * before)
+        return serving + self._seconds_away(office, cut)
+
+    def _seconds_away(self, office: Office, cut: int) -> float:
+        """Those of a trip that it spends at the office or on its link."""
+        computing, uploading = self._stages(office, cut)
         missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
         news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
-        return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving
+        return news + computing + 2 * (uploading + office.profile.rtt_seconds)
 
     def _layer(self, office: Office, cut: int) -> Layer:
         speed = office.profile.speed

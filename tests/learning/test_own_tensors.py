@@ -20,8 +20,11 @@ from splitlap.learning.base import Base, open_weights
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.export import export
 from splitlap.learning.model_files import fingerprint
+from splitlap.profiles import Layer, Speed
 from splitlap.server.supplies import Supplies
 from splitlap.storage.commit import Commit
+from splitlap.storage.profiles import note_server
+from splitlap.storage.sqlite import SqliteRegistry
 from splitlap.wire.channel import ChannelClosed
 
 
@@ -177,3 +180,13 @@ def test_the_servers_run_the_int8_probe_for_an_office(serve, tmp_path, monkeypat
     monkeypatch.setattr(precision, "NARROWEST_FOR_16_BITS", 64)
     monkeypatch.setattr(precision, "LARGEST_DIVERGENCE", allowed)
     assert {ClientBlock(each, job).dtype for each in (model, serve(model).fetch(2))} == {dtype}
+
+
+@pytest.mark.parametrize("int8", [Layer(), None])
+def test_a_late_server_keeps_to_the_precision_that_the_cuts_were_sized_in(tmp_path, int8):
+    model = write_model(tmp_path / "base", "phi")  # too narrow for its own probe to allow int8
+    registry, job = SqliteRegistry(tmp_path / "registry"), job_for(model, client_layers=2)
+    note_server(registry, "early", Speed(int8=int8))
+    note_server(registry, "late", Speed())
+    late = Supplies(SimpleNamespace(job=job, commit=Commit(), registry=registry), tmp_path, None)
+    assert late._make_catalogue(2).int8 == bool(int8)

@@ -31,6 +31,7 @@ from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES
 from splitlap.storage.files import copy_files
+from splitlap.storage.profiles import read_servers
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -125,9 +126,17 @@ class Supplies:
         if layers >= len(base.layers):
             raise ChannelClosed("it asked for more layers than an office can have")
         files = list_extracts(folder, base.office_keys(layers))
-        catalogue = Catalogue(files, int8_spares_office(base, layers))
+        catalogue = Catalogue(files, self._allows_int8(base, layers))
         require_unchanged(self.model, folder)  # so these are the digests of the job's own model
         return catalogue
+
+    def _allows_int8(self, base: Base, layers: int) -> bool:
+        """Keeps to the verdict by which the cuts were sized, though this server's might differ."""
+        with suppress(RegistryUnavailable):
+            reported = read_servers(self._watch.registry) if base.job.model.cut > 1 else {}
+            if layers > 1 and any(each.int8 for each in reported.values()):
+                return True
+        return int8_spares_office(base, layers)
 
     async def _listing(self, key: str) -> t.Listing | None:
         if key != t.DETECTOR and not await self._find(key):

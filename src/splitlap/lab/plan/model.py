@@ -178,9 +178,11 @@ class Model(Process):
 
     def _poll(self) -> float:
         for effect in self.leader.poll(self.clock.now):
-            if isinstance(effect, ToShard) and (
-                self._moves or not isinstance(effect.message, t.Move)
-            ):
+            if isinstance(effect, ToShard):
+                if isinstance(effect.message, t.Move) and not (
+                    self._moves or effect.message.urgent
+                ):
+                    continue
                 server = self.servers[effect.server]
                 self.after(server.delay, server.from_leader, effect.message)
         return self.next_tick

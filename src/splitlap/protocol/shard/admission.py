@@ -7,7 +7,6 @@ from splitlap.job import Job
 
 BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
-LONGEST_COMPUTING = 10  # seconds that a client is believed to need for a trip
 CHECKPOINTS_HELD = 3  # the committed one, the open one, and the files of one that is being copied
 FEWEST_TRIPS = 128  # that checkpoints leave room for. The rest of them is then held on the disk
 
@@ -83,7 +82,6 @@ class Workload:
         self.reach = 1.0  # borrowed lanes multiply its speed by this
         self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
         self.answering = 1.0  # and from a credit to its Activation
-        self.computing = 0.0  # a client's own seconds for a trip
 
     @property
     def pace(self) -> float:
@@ -100,9 +98,6 @@ class Workload:
 
     def note_answer(self, seconds: float) -> None:
         self.answering += 0.05 * (seconds - self.answering)
-
-    def note_computing(self, seconds: float) -> None:
-        self.computing += 0.25 * (min(seconds, LONGEST_COMPUTING) - self.computing)
 
     def most_forwarded(self, slots: int) -> int:
         """Counts the trips that keep the link full, with one version's `slots` in hand."""

@@ -140,7 +140,6 @@ class Shard(Core):
                 self.anchors.take(session, message, not refusal, now)
             case m.Load(load):
                 session.load = load
-                self.desk.workload.note_computing(load.compute_seconds)
         if refusal and isinstance(message, m.Activation | m.Gradient) and not session.ended:
             self._decline(session, message.seq, refusal)
         self._pause_if_faulty(session)

@@ -153,7 +153,7 @@ class CreditDesk:
             self._set_room(session, room)
 
     def _allowed(self, session: Session) -> int:
-        """A window of its own was sized to its share, so the data plan must leave it all of that."""
+        """A window of its own was sized to its share, so the data plan leaves it all of that."""
         has_own = session.window < self.train.most_in_flight
         return session.allowed_by_plan(self.plan, 1 + has_own * session.window)
 
