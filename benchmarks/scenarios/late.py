@@ -141,7 +141,7 @@ def _train(job: Job, folder: Path, test: str, faults: list[Fault] | None = None)
     figures = train(job, folder, FaultPlan(fault=tuple(faults or ())))
     figures |= gains(job, Path(test), folder / "model")
     if job.local.clients == 100:
-        figures["curve"] = list(_last_gains(job, Path(test), figures))
+        figures["curve"] = list(_last_gains(job, folder, Path(test), figures))
     return figures
 
 
