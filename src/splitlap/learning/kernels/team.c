@@ -31,7 +31,7 @@ typedef struct {
 typedef struct {
     Loop loops[MOST_PASSES];  // one for each pass under way
     atomic_int passes, most_passes, opened, sleepers;
-    atomic_int threads;  // that work at once, the passes' own among them
+    int cores;
 } Crew;
 
 static _Thread_local Crew *crew;
@@ -93,7 +93,7 @@ void each(Work *work, const void *problem, long count) {
         return;
     }
     own->work = work, own->problem = problem, own->count = count, own->next = 0;
-    own->threads = (crew->threads - 1) / crew->passes + 1;
+    own->threads = (crew->cores - 1) / crew->passes + 1;
     own->is_open = 1, crew->opened++;
     if (crew->sleepers) wake(&crew->opened);
     while (advance(own, count)) continue;
@@ -103,18 +103,15 @@ void each(Work *work, const void *problem, long count) {
 
 Crew *new_crew(int cores) {
     Crew *c = aligned_alloc(_Alignof(Crew), sizeof(Crew));
-    *c = (Crew){.threads = cores};
+    *c = (Crew){.cores = cores};
     return c;
 }
-
-// Helpers that this adds wake when the next pass ends.
-void resize(Crew *c, int threads) { c->threads = threads; }
 
 // Never returns. Helpers are numbered from 0, and the last give their cores to passes.
 void help(Crew *c, int number) {
     for (double since = 0;;) {
         int passes = c->passes, opened = c->opened;
-        if (number + passes >= c->threads) sleep_while(&c->passes, passes);
+        if (number + passes >= c->cores) sleep_while(&c->passes, passes);
         else if (assist(c, number, 1)) since = omp_get_wtime();
         else if (!spins(since)) c->sleepers++, sleep_while(&c->opened, opened), c->sleepers--;
     }
