@@ -43,7 +43,6 @@ CHANGE_BYTES, CHANGE_SECONDS = 0.5, 3e-8  # for each weight that learns: coded, 
 OFFICES_A_MERGE, MERGES_A_BLOCK = 16, 8  # trips between merges; news as long as the whole block
 SERVER_BYTES_A_SECOND = 60e6  # half of a gigabit
 MERGING_SECONDS = 1e-8  # that a server loses for each byte of contributions and news
-QUEUEING = 0.5  # a trip's wait at a busy server, over the passes of one that is before it
 RATE_STEP = 1.03  # between the paces that are tried
 SHARE_UNDER_A_LIMIT = 0.5  # a large office may be cut short, but keeps this much of its share
 
@@ -54,12 +53,14 @@ class Margins(NamedTuple):
     duty: float  # the share of its time that it is counted on to compute
     link_duty: float
     window: float  # over what Little's law gives
+    least_window: float  # likewise, which its memory must hold
+    queueing: float  # a trip's wait at a busy server, over the passes of one that is before it
 
 
 # An epoch waits for its last office, so each must be able to catch up after its owner's work, or
 # with servers that are quicker than they were timed. A link's load is steadier there.
-UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5)
-OVER_AN_EPOCH = Margins(0.6, 0.8, 2)
+UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5, 1, 0.5)
+OVER_AN_EPOCH = Margins(0.65, 0.8, 2, 1.25, 0.8)
 
 
 class Choice(NamedTuple):
@@ -254,8 +255,9 @@ class Pace:
     def _job_rate(self, office: Office, cut: int) -> float:
         computing, uploading = self._stages(office, cut)
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
-        # With one layer it can shed none, and the queues would drain if the job waited for it.
-        seconds = self._trip_seconds(office, cut, waits=cut > 1)
+        seconds = self._margins.least_window * self._trip_seconds(office, cut)
+        if cut == 1:  # it can shed no layer, and the queues would drain if the job waited for it
+            seconds = self._trip_seconds(office, cut, waits=False)
         return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
     def _stages(self, office: Office, cut: int) -> tuple[float, float]:
@@ -271,7 +273,7 @@ class Pace:
 
     def _trip_seconds(self, office: Office, cut: int, waits: bool = True) -> float:
         before = self._paces[cut if self.job.train.has_limit else 1]
-        serving = self._lanes * (self._paces[cut] + waits * QUEUEING * before)
+        serving = self._lanes * (self._paces[cut] + waits * self._margins.queueing * before)
         return serving + self._seconds_away(office, cut)
 
     def _seconds_away(self, office: Office, cut: int) -> float:
