@@ -61,7 +61,7 @@ A link was judged by its own path and its last target. With `SEALED` itself a li
 
 ## A file that is edited and then moved
 
-Its size and time no longer show it, and an excluded file may not be opened. Only the last of these was built.
+Its size and time no longer show it, and an excluded file may not be opened. At first only the last of these was built.
 
 | a file that has gone is taken to be | why not |
 |---|---|
@@ -70,7 +70,13 @@ Its size and time no longer show it, and an excluded file may not be opened. Onl
 | Any excluded file of its name | Every matter has a `notes.docx`. |
 | An excluded file of its name that was written since it was read, unless it is found unchanged elsewhere | Chosen. A stamp now has the time of its reading, less an hour for a share's clock. |
 
-Nothing links a file that is both edited and renamed, so an office that has exclusions is told at once of each file that cannot be traced.
+Nothing links a file that is both edited and renamed. It was only named in the log, which nobody reads on a box that runs as a service, and its text was still sent.
+So the second row now applies to what the last cannot trace. Its rejection had weighed the two errors alike: one leaves a deleted or renamed file out of one job, and the other teaches sealed text for good.
+
+- The instant of a save is told from a removal by a second look, a second later.
+- A share that is down must not cost its text. The first test for that was an empty folder, which would have missed the last file to leave one. It is now a folder that has not changed since the reading.
+- A reread needs no guess, since it sees which text is gone. A dealt run makes none, since it could only refuse to resume.
+- This rule allows nothing for a share's clock, or a folder that was copied just before its reading would lose every deleted file. If that clock is behind, an edit within that time of the reading is still only named.
 
 ## Left open
 

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 from itertools import permutations
 from pathlib import Path
+from time import sleep
 from time import time as time_now
 from unittest.mock import patch
 
@@ -25,6 +26,7 @@ from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 JOB = Job(Model("m"), train=Train(sequence_length=64))
+TICK = 0.02  # seconds by which the time that a file is given may be behind
 SHARED = "The court will hear both of these matters on the same morning.\n"
 
 
@@ -309,6 +311,7 @@ def test_a_move_by_copying_is_seen_among_links_that_loop(data, start, monkeypatc
     watch = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"])
     (data / "a.txt").unlink()
     write(data, {"SEALED/c.txt": "Text."})
+    os.utime(data / "SEALED/c.txt", (5, 5))  # a new file might be a.txt, edited
     assert not watch.finds_any()
     shutil.copystat(data / "Müller/c.txt", data / "SEALED/c.txt")
     (data / "Müller/c.txt").unlink()
@@ -322,18 +325,20 @@ def save(path, text):
     return path.with_name(".new").replace(path)
 
 
+@pytest.mark.parametrize("name", ["c.txt", "settled.md"])
 @pytest.mark.parametrize("order", ["".join(each) for each in permutations("emx")])
 def test_a_file_is_withdrawn_that_is_edited_moved_and_excluded_in_any_order(
-    data, start, monkeypatch, order
+    data, start, monkeypatch, order, name
 ):
     monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
     write(data, {"Müller/c.txt": SHARED, "Closed/.keep": ""})
     watch, path = ExclusionWatch(start().manifest, data, ()), data / "Müller/c.txt"
+    sleep(TICK)
     for at, step in enumerate(order, 1):
         if step == "e":
             save(path, f"{SHARED} It is settled.")
         elif step == "m":
-            path = path.rename(data / "Closed/c.txt")
+            path = path.rename(data / "Closed" / name)
         else:
             (data / IGNORE_FILE).write_text("Closed/")
         assert watch.finds_any() == ({*order[:at]} >= {"m", "x"})
@@ -350,15 +355,49 @@ def test_a_file_is_not_withdrawn_for_an_excluded_one_that_only_shares_its_name(d
     assert start("SEALED").manifest == before.manifest
 
 
-def test_a_file_that_is_edited_and_renamed_as_it_is_excluded_is_named(data, start, caplog):
-    write(data, {"a.txt": SHARED})
-    start("SEALED")
-    save(data / "a.txt", "Edited.").rename(data / "SEALED/other.txt")
-    start("SEALED")
+@pytest.fixture
+def before(data, start):
+    """A snapshot, since which a file in the excluded folder has been written."""
+    write(data, {"Müller/c.txt": SHARED})
+    snapshot = start("SEALED")
+    sleep(TICK)
+    write(data, {"SEALED/b.txt": "Edited."})
+    return snapshot
+
+
+def test_a_file_is_not_withdrawn_as_it_is_being_saved(data, start, before):
+    (data / "Müller/c.txt").unlink()
+    with patch.object(excluded_later, "time") as clock:
+        clock.sleep.side_effect = lambda _: write(data, {"Müller/c.txt": "Saved."})
+        assert start("SEALED").manifest == before.manifest
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_a_file_is_not_withdrawn_while_its_share_is_down(data, start, before, is_link):
+    shutil.rmtree(share := data / "Müller")
+    if is_link:
+        share.symlink_to("../unmounted")
+    else:
+        share.mkdir()
+        os.utime(share, (1, 1))
+    assert start("SEALED").manifest == before.manifest
+
+
+def test_a_reread_keeps_a_file_that_is_edited_and_renamed_in_the_open(data, start, before):
+    save(data / "Müller/c.txt", f"{SHARED}\nIt is settled.").rename(data / "d.txt")
+    assert start("SEALED", reread="changes").tokens > before.tokens
+
+
+def test_a_deleted_file_is_only_named_if_no_excluded_one_is_newer(data, start, caplog):
+    before = start("SEALED")
+    sleep(TICK)
+    (data / "a.txt").unlink()
+    write(data, {"SEALED/~$b.docx": "", "new.txt": SHARED})
+    assert start("SEALED").manifest == before.manifest
     assert "Gone from the folder, and still trained on: a.txt." in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="a file is also judged by the place that it has left")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is also judged by its old place")
 def test_a_file_that_leaves_a_folder_before_that_is_excluded_stays(data, start):
     write(data, {"SEALED/b.txt": SHARED})
     before = start()

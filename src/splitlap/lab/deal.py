@@ -179,7 +179,7 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) ->
         )
     elif (dealt / FILES).exists():
         read = msgspec.json.decode((dealt / FILES).read_bytes(), type=dict[str, Stamp])
-        if excluded := excluded_among({**read}, Path(deal.data), ()):
+        if excluded := excluded_among({**read}, Path(deal.data), (), if_unsure=False):
             raise UserError(
                 f"{min(excluded)} is excluded, but the run in {out} has dealt its text among the "
                 "clients. Use a new folder."

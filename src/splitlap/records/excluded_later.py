@@ -1,6 +1,7 @@
 """Finds the files that were excluded after a snapshot took their text. It opens none of them."""
 
 import logging
+import math
 import os
 import re
 import time
@@ -19,6 +20,7 @@ from splitlap.records.snapshot_file import Manifest
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
 CLOCK_SKEW = 3600 * 10**9  # nanoseconds by which a file server's clock may be behind
+SAVE_SECONDS = 1  # an editor may leave a file's place empty for so long as it saves
 ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0-9a-f]{4})")
 UNTRACED = (
     "Gone from the folder, and still trained on: %s. If one was excluded under a new name, exclude "
@@ -39,9 +41,12 @@ def files_in(manifest: Manifest) -> Files:
     return {name: contents.files.get(name) for name in contents.held}
 
 
-def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str]:
-    """Finds those that a pattern names, and those that were moved to where one applies."""
-    search = _Search(files, data, patterns)
+def excluded_among(files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> set[str]:
+    """Finds those that a pattern names, and those that were moved to where one applies.
+
+    `if_unsure` adds those that may have been moved there with other contents and another name.
+    """
+    search = _Search(files, data, patterns, if_unsure)
     return search.after(dict(search.seen))
 
 
@@ -53,7 +58,7 @@ class ExclusionWatch:
     ) -> None:
         """`may_idle` has the patterns that are not named if they exclude nothing here."""
         self._may_idle = may_idle
-        self._search = _Search(files_in(manifest), data, patterns)
+        self._search = _Search(files_in(manifest), data, patterns, if_unsure=True)
         self._likely = {self._search.top / IGNORE_FILE}  # and the ignore files that exist
         self._rests_until = self._last_spent = 0.0
 
@@ -79,10 +84,10 @@ class _Search:
     """Follows files through the changes to a folder.
 
     A file that has left its place is any other with its size and time. If there is none, it is any
-    with its name that has been written since it was read.
+    with its name that has been written since it was read, or `if_unsure`, any that has been.
     """
 
-    def __init__(self, files: Files, data: Path, patterns: Sequence[str]) -> None:
+    def __init__(self, files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
         self._paths = _paths(files, data)
         self._by_folder: dict[str, list[str]] = defaultdict(list)
@@ -94,6 +99,8 @@ class _Search:
             if stamp := files[name]:
                 self._by_stamp[stamp[:2]].add(name)
                 self._by_name[path.name][name] = max(stamp.modified, stamp.read - CLOCK_SKEW)
+        self._read_at = {k: max(x.modified, x.read) for k, x in files.items() if x and if_unsure}
+        self._first_read_at = min(self._read_at.values(), default=math.inf)
         near = (self.top, *map(Path, self._by_folder))
         folders = {each for x in near for each in (x, *x.parents)}
         # The ignore files and folders at which a change may exclude a file.
@@ -136,11 +143,32 @@ class _Search:
                 if (older or alike & sought) and exclusions.excludes(folder / file):
                     moved |= alike
                     edited |= older
+        untraced = self._gone - unchanged - edited
+        edited |= self._maybe_rewritten(untraced & gone, self._listed)
+        edited |= self._maybe_rewritten(untraced - gone, fresh)
         untraced = gone - unchanged - edited - self._named
         if untraced and (self.patterns or any(map(os.path.exists, self._ignore_files()))):
             self._named |= untraced
             _log.warning(UNTRACED, some(untraced))
         return moved | edited - unchanged
+
+    def _maybe_rewritten(self, untraced: set[str], folders: Iterable[Path]) -> set[str]:
+        """Finds those that were read before some excluded file in these folders was written."""
+        read_at = {name: self._read_at[name] for name in untraced if name in self._read_at}
+        if not read_at:
+            return set()
+        written = [(at, x / file) for x in folders for file, (_, at) in self._listed[x].items()]
+        exclusions = Exclusions(self.data, self.patterns, to_read=False)
+        first = min(read_at.values())
+        for at, path in sorted((each for each in written if each[0] > first), reverse=True):
+            if exclusions.excludes(path) and not is_clutter(path):
+                if removed := self._removed(name for name in read_at if read_at[name] < at):
+                    time.sleep(SAVE_SECONDS)
+                return self._removed(removed)
+        return set()
+
+    def _removed(self, names: Iterable[str]) -> set[str]:
+        return {name for name in names if _is_removed(self._paths[name], self._read_at[name])}
 
     def _ignore_files(self) -> list[Path]:
         return [path for path in self.seen if path.name == IGNORE_FILE]
@@ -157,7 +185,8 @@ class _Search:
                     with suppress(OSError):
                         if not entry.is_dir():
                             stamp = entry.stat().st_size, entry.stat().st_mtime_ns
-                            if stamp in self._by_stamp or entry.name in self._by_name:
+                            is_new = stamp[1] > self._first_read_at
+                            if is_new or stamp in self._by_stamp or entry.name in self._by_name:
                                 files[entry.name] = stamp
                         elif self._enters(path := Path(entry), followed):
                             queue.append(path)
@@ -189,6 +218,20 @@ def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
         return data / (name if plain == name or os.path.lexists(data / name) else plain)
 
     return dict.fromkeys(names, data) if os.path.isfile(data) else {x: path(x) for x in names}
+
+
+def _is_removed(path: Path, since: int) -> bool:
+    """Tells whether it is absent, and the nearest folder that is there has changed since then.
+
+    A share that is down leaves a broken link, or a mount point that has not changed.
+    """
+    for place in (path, *path.parents):
+        try:
+            return place.stat().st_mtime_ns > since and place != path
+        except OSError as error:
+            if not isinstance(error, FileNotFoundError) or os.path.islink(place):
+                break
+    return False
 
 
 def _signature(path: Path) -> Signature:

@@ -146,7 +146,8 @@ def open_snapshot(
             choice = None
         if kept:
             _require_privacy(kept, privacy, path)
-            if excluded := excluded_among(files_in(kept.manifest), data, privacy.exclude):
+            files = files_in(kept.manifest)  # a reread tells by their text which of them are gone
+            if excluded := excluded_among(files, data, privacy.exclude, if_unsure=not reread):
                 if kept.manifest.contents:
                     tokeniser = tokeniser or Tokeniser(model_folder)
                     kept = _without_files(kept, excluded, path, tokeniser, keep)
