@@ -36,6 +36,9 @@ def run(arguments: argparse.Namespace) -> int:
     (server if invite.role == "server" else client).add_arguments(parser)
     passed_on = list(parser._actions)
     if invite.role == "client":
+        # With this, nobody need visit the office at a release. It is off since whoever can write to
+        # the source can run anything on the box, and no source is right for every cluster. Turn it
+        # on where the office trusts the operator's. See journal/rolling-upgrades.md.
         parser.add_argument("--upgrade-from", metavar="SOURCE", help="a folder or page of wheels")
     given = parser.parse_args([str(arguments.invite.absolute()), *arguments.options])
     given.cleanup, options = arguments.cleanup, list(_words(passed_on, given))

@@ -12,6 +12,7 @@ from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.operator.control import require_current
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.lifecycle import state
+from splitlap.protocol.lifecycle.retention import only_on
 from splitlap.protocol.lifecycle.state import listed, still_awaiting
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
@@ -125,9 +126,9 @@ def _drain(cluster: Cluster, name: str) -> None:
 
 def _only_strays(cluster: Cluster, name: str) -> list[int]:
     told = asyncio.run(peers.holdings(cluster.roster.servers(), cluster.credentials))
-    on_others = {copy for other in told.keys() - {name} for copy in told[other].names}
+    census = {server: each.names for server, each in told.items()}
     strays = told[name].strays if name in told else ()
-    return sorted(each.number for each in strays if copy_name(each) not in on_others)
+    return sorted(each.number for each in only_on(name, strays, census))
 
 
 def announce(cluster: Cluster, names: Sequence[str], is_revoked: bool = False) -> None:

@@ -21,7 +21,7 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
-from splitlap.protocol.lifecycle.retention import may_give_up
+from splitlap.protocol.lifecycle.retention import may_give_up, pinned_by_salvage
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -106,9 +106,8 @@ async def open_generation(
     mark, is_same, rollback = secrets.randbits(48), job == start.job, watch.own_commit.running
     step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time())
     if salvage:
-        history, before = start.record.history, watch.own_commit
-        # The last leader may have been judging the checkpoint before, or have had later scores.
-        pinned = {*history.to_keep, *before.spared, *(x.number for x in before.checkpoints[-1:])}
+        history = start.record.history
+        pinned = history.to_keep | pinned_by_salvage(watch.own_commit)
         save = _save(salvage[0], job, start.record, history, pinned)
         step, rollback = replace(step, salvage=save, score_in_seconds=salvage[1]), False
     await watch.apply(step)

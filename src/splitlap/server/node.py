@@ -22,6 +22,7 @@ from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import unsent
+from splitlap.protocol.lifecycle import fetching
 from splitlap.protocol.regrouping import CUT_OFF_SECONDS, may_wait
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
@@ -483,27 +484,14 @@ class Node:
             channel.send(m.TellAccount(record.accounts.get(channel.peer.name)))
 
     async def _send_weights(self, channel: Channel, job: Job, commit: Commit) -> None:
-        if not includes(job, channel.peer.name):
-            channel.send(m.Refused(NOT_INCLUDED))
-            return
-        if commit.final is None or not commit.checkpoints:
-            channel.send(
-                m.Refused("the job has no finished model yet. Try again when it has ended.")
-            )
-            return
-        if (reference := commit.preferred) is None:
-            channel.send(m.Refused("the job diverged, and no checkpoint beat the base model."))
-            return
-        registry = JobRegistry(self.watch.server.registry, commit.job)
-        source = self.upkeep.copies_of(reference)
-        try:
-            held = commit.awaits_approval(job)
-            held = held and not await asyncio.to_thread(is_approved, registry, reference)
-        except RegistryUnavailable:
-            return
-        if held:
-            channel.send(m.Refused("the operator has yet to approve this model. Try again later."))
-        elif files := await source.lend(reference):
+        reference, refusal = commit.preferred, fetching.refusal(job, commit, channel.peer.name)
+        if reference and refusal == fetching.UNAPPROVED:  # an earlier job's commit may be old
+            registry = JobRegistry(self.watch.server.registry, commit.job)
+            if await asyncio.to_thread(is_approved, registry, reference):
+                refusal = ""
+        if refusal:
+            channel.send(m.Refused(refusal))
+        elif reference and (files := await self.upkeep.copies_of(reference).lend(reference)):
             record = read_record(files[RECORD_FILE])
             steps = _steps_for(channel.peer.name, record.steps)
             whole = m.Weights(reference.number, files[WEIGHTS_FILE], steps, record.older_split)

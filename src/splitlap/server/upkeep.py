@@ -19,6 +19,7 @@ from typing import NoReturn
 
 from splitlap.errors import UserError
 from splitlap.protocol.lifecycle import state
+from splitlap.protocol.lifecycle.retention import must_hold
 from splitlap.protocol.replication import next_holders
 from splitlap.server import peers
 from splitlap.server.copies import Copies
@@ -86,8 +87,7 @@ class Upkeep:
             if time.monotonic() < due_at:
                 self._retries[reference] = due_at, gap
             elif (
-                commit.final
-                or copies.name in kept.holders
+                must_hold(commit, kept, copies.name)
                 or copies.is_damaged(reference)
                 or copies.name in takers
             ) and not await self._secure(reference, {name: others[name] for name in having}):

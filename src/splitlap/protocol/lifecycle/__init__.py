@@ -5,6 +5,6 @@
 - `endings.py`: when a job waits for its checkpoint, and how it ends.
 - `witness.py`: when a server must not follow the registry, or must restart.
 - `sources.py`, `recovery.py`: `plan_recovery(evidence)`. `backups.py`: what a backup holds.
-- `retention.py`: `may_delete(state, copy)`.
-- `choice.py`: which checkpoint an export takes.
+- `retention.py`: `may_delete(state, copy)`, and which copies must be kept.
+- `choice.py`: which checkpoint an export takes. `fetching.py`: who may fetch the model.
 """

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, copy_name
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, copy_name, having
 
 Found = Mapping[str, Collection[Reference]]  # the copies in a folder, by job
 
@@ -40,6 +40,23 @@ def may_give_up(commit: Commit, pinned: Collection[int]) -> list[Kept]:
     """Lists the pinned checkpoints that the job can go on without, if no server has them."""
     older = (each for each in commit.checkpoints[:-1] if each.reference not in commit.awaited)
     return [each for each in older if each.reference.number in pinned]
+
+
+def must_hold(commit: Commit, kept: Kept, server: str) -> bool:
+    """Tells whether a server keeps a copy. Once a job has ended, any may be the last left up."""
+    return commit.final is not None or server in kept.holders
+
+
+def pinned_by_salvage(commit: Commit) -> set[int]:
+    """Lists the checkpoints that the last leader may have been judging, or had later scores for."""
+    return {*commit.spared, *(each.number for each in commit.checkpoints[-1:])}
+
+
+def only_on(
+    server: str, copies: Iterable[Reference], census: Mapping[str, frozenset[str]]
+) -> list[Reference]:
+    """Keeps those of a server's copies that its revocation would strand."""
+    return [each for each in copies if {*having(census, each)} <= {server}]
 
 
 def is_newer(copy: Reference, commit: Commit) -> bool:

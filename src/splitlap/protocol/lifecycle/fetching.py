@@ -1,0 +1,20 @@
+"""Who may fetch a job's model."""
+
+from splitlap.job import Job
+from splitlap.protocol.lifecycle.state import Commit
+from splitlap.selection import NOT_INCLUDED, includes
+
+UNFINISHED = "the job has no finished model yet. Try again when it has ended."
+DIVERGED = "the job diverged, and no checkpoint beat the base model."
+UNAPPROVED = "the operator has yet to approve this model. Try again later."
+
+
+def refusal(job: Job, commit: Commit, office: str) -> str:
+    """Says why the office may not have `commit.preferred`, or nothing if it may."""
+    if not includes(job, office):
+        return NOT_INCLUDED
+    if commit.final is None or not commit.checkpoints:
+        return UNFINISHED
+    if commit.preferred is None:
+        return DIVERGED
+    return UNAPPROVED if commit.awaits_approval(job) else ""
