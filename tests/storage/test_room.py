@@ -57,6 +57,13 @@ def test_a_bad_disk_stops_no_save_and_the_excess_is_counted_until_freed(room, mo
     assert room.held == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a save must not wait for one disk")
+def test_checkpoints_stay_within_their_room_though_the_disk_is_full(room):
+    room.disk_to_spare = 2**70
+    with room.allocate(room.limit + 1):
+        assert not room.excess
+
+
 @pytest.mark.parametrize(("excess", "for_trips"), [(0, 600), (100, 500), (9999, 129)])
 def test_trips_give_way_to_an_excess_but_go_on(excess, for_trips):
     budget = Budget(900, Costs(1, 1, 1, 1, 1, checkpoint_bytes=100))

@@ -1,0 +1,90 @@
+"""What the protocol does not do yet. Each has its line in docs/known-issues.md."""
+
+from itertools import product
+
+import pytest
+from msgspec.structs import replace
+from test_failover import members, run, times, world_of
+from test_held_checkpoints import stopped_often
+from test_holding_up import job, offices
+from test_salvage import merge
+
+from splitlap.job import Checkpoint, Train
+from splitlap.lab.simulator.scenario import Scenario
+from splitlap.lab.simulator.world import World
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.retention import left_on_server
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference
+from splitlap.protocol.salvage import Gatherings, Unsaved
+from splitlap.protocol.tier_messages import Close
+
+
+class StillOpen(Exception):
+    """Raised for the stated cause alone, so that a scene that has gone wrong fails its test."""
+
+
+def fails(reason):
+    return pytest.mark.xfail(strict=True, raises=StillOpen, reason=reason)
+
+
+def expect(holds):
+    if not holds:
+        raise StillOpen
+
+
+@fails("no server can tell how much text an office has")
+def test_the_others_finish_though_an_office_overstates_its_text():
+    world = World(Scenario(job(batch=4, window=2), offices(2**30, 10, 10)))
+    assert len(times(run(world, 60), "apply")) > 100
+    expect(len(times(world, "apply", client="client-1")) == 10)
+
+
+@fails("a salvage needs three copies")
+def test_two_survivors_of_three_keep_their_work():
+    world = run(world_of(3), 22)
+    world.tier.crash(members(world)[1], 100)
+    assert len(members(run(world, 30))) == 2
+    expect(not world.tier.rollbacks)
+
+
+@fails("until a server has failed, a large job gathers its moments only at a checkpoint")
+def test_survivors_keep_a_large_jobs_work_long_after_its_checkpoint():
+    start, unsaved = Record(version=200), Unsaved((1,), 4)
+    gatherings = Gatherings(Train(optimizer="soap"), start, 4, 10**8, 0)
+    for version in range(201, 301):
+        keeping = gatherings.close(Close(1, 0, True, None))
+        unsaved.told(merge(version))
+        unsaved.stepped(None, keeping.missed_versions)
+        assert version > 201 or unsaved.record((1,), start, 1)
+    expect(unsaved.record((1,), start, 1))
+
+
+@fails("one that nobody could score may be the best")
+def test_stops_hold_few_checkpoints_though_no_server_can_load_them():
+    *_, history = stopped_often(lambda *_: 3, lambda _: "abcdefg", can_load=False)
+    expect(len(history.held) <= 4)
+
+
+@fails("they cannot tell that from an outage of etcd")
+def test_servers_that_are_cut_from_etcd_and_from_the_others_give_up_their_offices():
+    unsaved = replace(job(), checkpoint=Checkpoint(every_seconds=1000))
+    world = run(World(Scenario(unsaved, offices(9999), 7)), 3)
+    cut_off, others = members(world)[:4], members(world)[4:]
+    for server in others:
+        world.tier.pause(server, 30)
+    assert members(run(world, 30)) == cut_off
+    for server, other in product(cut_off, others):
+        world.tier.lose_registry(server, 1000)
+        world.tier.cut_link(server, other, 1000)
+    assert members(run(world, 100)) == others
+    expect(times(world, "apply", generation=world.tier.generation.number))
+
+
+@fails("a commit that a restore has undone leaves the same traces")
+def test_a_copy_that_was_never_committed_is_no_stray_after_an_absence():
+    own, saved = Reference(1, 1, "a" * 64), Reference(1, 2, "b" * 64)
+    seen = Commit(generation=1)
+    now = replace(seen, generation=2, checkpoints=(Kept(saved, ()),), next_checkpoint=2).after(seen)
+    scene = {seen.job: [own]}, [KeptJob(seen, job())], [KeptJob(now, job())]
+    assert not left_on_server(*scene, was_away=False)
+    expect(not left_on_server(*scene, was_away=True))
