@@ -10,7 +10,7 @@ from splitlap.lab.compare.history import read_history
 from splitlap.lab.compare.scoring import Judge, held_out_sample
 from splitlap.lab.faults.plan import FaultPlan
 from splitlap.learning.model_files import resolve_model
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 
 
 def train_and_score(job: Job, folder: Path, faults: FaultPlan | None = None) -> dict[str, Any]:

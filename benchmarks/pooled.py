@@ -19,7 +19,7 @@ from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.learning.stock import gradients, load_unsplit, set_weights
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 

@@ -14,7 +14,7 @@ from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import read_status
+from splitlap.operator.status import read_status
 from splitlap.storage.events import read_events
 
 # A client's step is timed without the pipeline's filling and draining.

@@ -22,7 +22,7 @@ from splitlap.job import Job
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.summary import summarise
 from splitlap.operator.cluster import Cluster
-from splitlap.operator.control import read_status
+from splitlap.operator.status import read_status
 from splitlap.storage.checkpoints import RECORD_FILE, Reference
 from splitlap.storage.commit import HEAD_FILE, HEAD_KEY, Commit
 
@@ -65,7 +65,7 @@ class _Gathering(Bench):
         _restore_registry(self.request.out / "arms" / name, folder)
         started = min(each["started"] for each in machines.values())
         ended = max(each["ended"] for each in machines.values())
-        with patch("splitlap.operator.control.fetch_copy", _verified_record):
+        with patch("splitlap.operator.checkpoints.fetch_copy", _verified_record):
             status = read_status(folder)
             assert status is not None
             figures = run_figures(summarise(status, folder / "nodes", [started], ended), folder)

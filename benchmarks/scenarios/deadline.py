@@ -12,7 +12,7 @@ from benchmarks.kinds import gains, shares, write_kinds
 from benchmarks.results import Measure
 from benchmarks.runs import train
 from splitlap.job import Job
-from splitlap.operator.control import read_status
+from splitlap.operator.status import read_status
 
 SEEDS = (1, 2, 3)
 LIMIT = "train.max_seconds=90"  # about a quarter of the epoch

@@ -15,7 +15,7 @@ from benchmarks.results import Measure, ratio
 from benchmarks.runs import events, train
 from splitlap.job import Job
 from splitlap.lab.faults.plan import Fault, FaultPlan
-from splitlap.operator.control import export_checkpoint
+from splitlap.operator.checkpoints import export_checkpoint
 
 SEEDS = (1, 2, 3)
 NEVER = 1e9

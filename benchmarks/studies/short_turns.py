@@ -20,7 +20,7 @@ from splitlap.cli.main import main
 from splitlap.client.hours import Hours
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.run import run_job
-from splitlap.operator.control import export_checkpoint
+from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.leader import attendance
 from splitlap.protocol.leader.anchoring import Anchoring

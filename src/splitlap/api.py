@@ -19,7 +19,7 @@ from splitlap.lab.given import Data, write_data, write_model
 from splitlap.lab.run import run_job
 from splitlap.lab.summary import Summary
 from splitlap.learning.contention import watch_default_threads
-from splitlap.operator.control import export_checkpoint
+from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.protocol.lifecycle.choice import Choice
 
 __all__ = [

@@ -22,7 +22,8 @@ from splitlap.errors import UserError
 from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import read_provenance
-from splitlap.operator.control import read_status, resume
+from splitlap.operator.control import resume
+from splitlap.operator.status import read_status
 from splitlap.records import batches, snapshot
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.records.split_digest import own_split

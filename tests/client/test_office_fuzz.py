@@ -17,6 +17,8 @@ from splitlap.job import with_settings
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Learnt
 from splitlap.operator import control
+from splitlap.operator.checkpoints import load_checkpoint
+from splitlap.operator.status import read_status
 from splitlap.protocol import messages as m
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad
@@ -157,10 +159,7 @@ def test_garbled_messages_harm_only_their_senders(site, caplog, seed):
         staying = asyncio.create_task(stay_with_a_nan_load())
         await asyncio.wait([staying], timeout=2)
         control.request_stop(cluster)
-        while (
-            not (status := await asyncio.to_thread(control.read_status, cluster))
-            or not status.ending
-        ):
+        while not (status := await asyncio.to_thread(read_status, cluster)) or not status.ending:
             await asyncio.sleep(0.1)
         staying.cancel()
         return status
@@ -170,7 +169,7 @@ def test_garbled_messages_harm_only_their_senders(site, caplog, seed):
         options = ServerOptions(invite, folder, None, model, Lanes("cpu", 1), "cpu")
         tasks = [asyncio.create_task(each) for each in (fuzz(), run_server(options))]
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return done.pop().result(), await asyncio.to_thread(control.load_checkpoint, cluster)
+        return done.pop().result(), await asyncio.to_thread(load_checkpoint, cluster)
 
     try:
         status, saved = uvloop.run(beside_a_server())

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitlap.client import node
 from splitlap.operator import control
+from splitlap.operator.status import read_status
 from splitlap.server.allocator import allocator_environment
 from splitlap.storage.events import read_events
 
@@ -61,7 +62,7 @@ def test_a_running_office_follows_a_restored_job(site, servers, monkeypatch):
         status = None
         while not (status and status.ending):
             await asyncio.sleep(0.1)
-            status = await asyncio.to_thread(control.read_status, cluster)
+            status = await asyncio.to_thread(read_status, cluster)
         return status.generation
 
     async def story():

@@ -11,7 +11,7 @@ import pytest
 from test_office_commands import started, wait_until_listening
 
 from splitlap.cli.main import main
-from splitlap.operator.control import read_status
+from splitlap.operator.status import read_status
 from splitlap.records.snapshot import Snapshot
 
 # Its detector hangs once the second part is sealed, until the file `go` exists.

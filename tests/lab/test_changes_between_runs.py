@@ -21,7 +21,7 @@ from splitlap.lab.signals import leave
 from splitlap.lab.summary import summarise
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import fingerprint
-from splitlap.operator import control
+from splitlap.operator.opening import open_cluster
 from splitlap.protocol.status import Status
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import Snapshot, open_snapshot
@@ -67,7 +67,7 @@ def test_a_resume_that_is_refused_leaves_the_run_as_it_was(job, tmp_path):
         run.run_job(longer, out, progress=False)
     shutil.rmtree(newcomer)
     assert [(out / name).read_bytes() for name in ("run.json", "summary.json")] == before
-    with control.open_cluster(out) as cluster:
+    with open_cluster(out) as cluster:
         assert "newcomer" not in cluster.roster.read().members
     assert main(["audit", str(out)]) == 0
     assert run.run_job(longer, out, progress=False).ending == "complete"

@@ -18,7 +18,7 @@ from splitlap.job import Job, Model, Train, load_job
 from splitlap.lab.forked_steps import check_model
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.operator.control import read_status
+from splitlap.operator.status import read_status
 
 JOB = """
 [model]

@@ -4,7 +4,7 @@ import shutil
 
 from test_deployment import launcher, site  # noqa: F401
 
-from splitlap.operator import control
+from splitlap.operator.checkpoints import fetch_copy, last_commit
 from splitlap.protocol.lifecycle.state import TIMELINE_FILE
 
 
@@ -15,7 +15,7 @@ def test_the_tier_waits_for_what_only_the_backup_has_and_keeps_every_order(site,
     site.start("s0", "a")
     done = site.status_once(lambda status: status.ending)
     site.run("approve cluster"), site.run("backup cluster --out backup")
-    before = control.last_commit(site.cluster)
+    before = last_commit(site.cluster)
     site.nodes["a"].exit_code.result()
     site.nodes["s0"].kill(), site.nodes["s0"].exit_code.result()
     shutil.rmtree("cluster/nodes/s0/checkpoints")
@@ -24,12 +24,12 @@ def test_the_tier_waits_for_what_only_the_backup_has_and_keeps_every_order(site,
 
     site.run(f"recover cluster --from backup --checkpoint {before.newest.number}")
     assert "No server that answers has checkpoints/" in capsys.readouterr().out
-    assert control.last_commit(site.cluster).orders == before.orders
+    assert last_commit(site.cluster).orders == before.orders
     site.run("resume cluster --set train.epochs=2")
     site.start("s0", "a")
     waiting = site.status_once(lambda x: x.ending or "Waiting for checkpoint" in x.notice)
     assert not waiting.ending and "checkpoints/" in waiting.notice
     shutil.copytree("backup/checkpoints", "cluster/nodes/s0/checkpoints", dirs_exist_ok=True)
     assert site.status_once(lambda status: status.ending).saved == 2 * done.saved > 0
-    after = control.last_commit(site.cluster)
-    assert not after.lost and TIMELINE_FILE in control.fetch_copy(site.cluster, after.newest)
+    after = last_commit(site.cluster)
+    assert not after.lost and TIMELINE_FILE in fetch_copy(site.cluster, after.newest)

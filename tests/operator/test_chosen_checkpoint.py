@@ -8,8 +8,8 @@ from registries import submit
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.operator import recovery
+from splitlap.operator.checkpoints import last_commit
 from splitlap.operator.cluster import init_cluster
-from splitlap.operator.control import last_commit
 from splitlap.protocol.lifecycle.choice import pick
 from splitlap.protocol.status import Status
 from splitlap.storage.checkpoints import seal

@@ -30,8 +30,10 @@ from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
 from splitlap.operator import control
 from splitlap.operator.audit.folder import audit_folder
+from splitlap.operator.checkpoints import kept_checkpoints, load_record
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.monitoring.fleet import with_fleet
+from splitlap.operator.status import read_status
 from splitlap.records.snapshot import Snapshot
 from splitlap.storage import roster
 from splitlap.storage.events import read_events
@@ -89,7 +91,7 @@ class Site:
     def status_once(self, condition):
         while True:
             try:
-                if (status := control.read_status(self.cluster)) and condition(status):
+                if (status := read_status(self.cluster)) and condition(status):
                     return status
             except UserError:
                 pass
@@ -98,7 +100,7 @@ class Site:
     def status_refuses(self, words):
         while True:
             try:
-                control.read_status(self.cluster)
+                read_status(self.cluster)
             except UserError as error:
                 if words in str(error):
                     return
@@ -161,7 +163,7 @@ def test_a_cluster_trains_a_model_and_comes_back_from_a_backup_alone(site, capsy
     shutil.rmtree("cluster/nodes/s0")
     shutil.copytree("backup", "cluster/nodes/s0")
     site.run("recover cluster --from backup")
-    assert control.read_status(site.cluster) == done
+    assert read_status(site.cluster) == done
     site.run("resume cluster --set train.epochs=3")
     site.start("s0", "a", "b", "gone")
     more = site.status_once(lambda status: status.ending)
@@ -177,11 +179,11 @@ def test_a_server_that_joins_after_the_end_gets_the_model_and_outlives_the_first
     ended = site.status_once(lambda status: status.ending)
     site.run(f"invite cluster new --server {reserved_address()}")
     site.start("new")
-    kept = set(control.kept_checkpoints(site.cluster))
+    kept = set(kept_checkpoints(site.cluster))
     while not kept <= {e["checkpoint"] for e in site.events("new", "repair")}:
         time.sleep(0.1)
     site.nodes["old"].kill()
-    assert control.load_record(site.cluster, ended.checkpoint).number == ended.checkpoint
+    assert load_record(site.cluster, ended.checkpoint).number == ended.checkpoint
 
 
 def test_status_says_why_each_box_is_not_at_work(site, monkeypatch, capsys):
@@ -384,7 +386,7 @@ def test_a_running_job_outlives_an_outdated_etcd_and_a_lost_one(site, tmp_path):
             site.status_refuses("splitlap recover")
             saved = newest()
             site.run(recover)
-            assert control.kept_checkpoints(site.cluster)[-1] >= saved
+            assert kept_checkpoints(site.cluster)[-1] >= saved
             saves_again(saved)
             assert Cluster.open(site.cluster).roster.read().clients == {"a", "b"}
         assert all(site.nodes[name].running for name in [*servers, "a", "b"])
@@ -498,7 +500,7 @@ def test_one_enrolment_serves_many_jobs(site, capsys):
     assert second.clients[0].micro_batches > first.clients[0].micro_batches // 10000
     assert second.clients[1].micro_batches == first.clients[1].micro_batches // 10000
     assert site.nodes["b"].exit_code.result() == 0
-    assert control.read_status(site.cluster, 1) == first
+    assert read_status(site.cluster, 1) == first
     site.run("status cluster")
     assert "Job 1: " in capsys.readouterr().out
     for number, rank in (1, 16), (2, 4):
@@ -514,7 +516,7 @@ def test_one_enrolment_serves_many_jobs(site, capsys):
     again = ends()
     assert again.saved == first.micro_batches // 10000 * (reached + 2)
     site.run("audit cluster")
-    assert control.read_status(site.cluster, 2) == second
+    assert read_status(site.cluster, 2) == second
     assert site.nodes["a"].running
 
 

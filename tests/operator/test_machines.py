@@ -24,6 +24,7 @@ from splitlap.lab.network.base import loopback_hosts
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.monitoring.words import state
+from splitlap.operator.status import read_status
 from splitlap.profiles import OfficeProfile
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import ServerLoad, ServerStatus, Status
@@ -373,10 +374,10 @@ def test_an_office_passes_over_a_server_whose_clock_is_far_behind(monkeypatch, c
 def test_status_counts_the_offices_that_are_ready_before_the_job_begins():
     cluster = new_cluster(RegistrySettings(path="cluster/registry.sqlite"))
     cluster.invite_clients({name: Path(name) for name in "ab"})
-    assert control.read_status(CLUSTER) is None
+    assert read_status(CLUSTER) is None
     start_server("s0")
     note_office(cluster.registry, "b", OfficeProfile(9))
-    status = control.read_status(CLUSTER)
+    status = read_status(CLUSTER)
     assert [(each.state, each.micro_batches) for each in status.clients] == [
         ("invited", 0),
         ("ready", 9),
@@ -402,7 +403,7 @@ def test_status_does_not_go_by_the_leaders_clock_and_names_a_server_whose_own_is
     async def story():
         with ExitStack() as cleanup:
             await open_doors(cleanup, [leader, other], tell)
-            return await asyncio.to_thread(control.read_status, CLUSTER)
+            return await asyncio.to_thread(read_status, CLUSTER)
 
     status = asyncio.run(story())
     assert state(status) == "running" and "s1 is left out, since its clock" in status.notice

@@ -20,6 +20,7 @@ from splitlap.lab.network.base import loopback_hosts
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover
+from splitlap.operator.status import read_status
 from splitlap.server import absentees, node, peers
 from splitlap.server.enrol import ServerIdentity, open_server, serve
 from splitlap.server.watch import Watch
@@ -136,7 +137,7 @@ def test_the_operator_learns_from_a_server_where_etcd_has_gone(tmp_path, is_revo
         async def beside_the_server():
             host, port = split_address(server.address)
             with closing(await serve(server, host, port, pytest.fail, lambda _: 60)):
-                await asyncio.to_thread(control.read_status, CLUSTER)
+                await asyncio.to_thread(read_status, CLUSTER)
 
         if is_revoked:
             with pytest.raises(UserError, match="did not answer"):
@@ -181,7 +182,7 @@ def test_a_server_that_a_move_left_behind_leads_no_command_back(two_etcds, is_in
         moved.invite_server("s0", left.address, Path("s0"))
     etcd.stop(1)
     with pytest.raises(UserError, match="did not answer"):
-        beside(left, lambda: control.read_status(CLUSTER))
+        beside(left, lambda: read_status(CLUSTER))
 
 
 def test_a_server_does_not_believe_an_invite_that_was_replaced_at_its_address(two_etcds):

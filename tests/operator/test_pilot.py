@@ -12,7 +12,8 @@ from splitlap.client.dialler import FROM_SERVER, OfficeOptions
 from splitlap.client.requests import ask_folder, ask_weights, open_dialler
 from splitlap.errors import RunError, UserError
 from splitlap.lab.notes import write_case_notes
-from splitlap.operator import control
+from splitlap.operator.checkpoints import last_commit
+from splitlap.operator.status import read_status
 from splitlap.protocol import messages as m
 from splitlap.selection import NOT_INCLUDED
 
@@ -63,7 +64,7 @@ def test_the_others_get_nothing_of_a_pilot_and_join_the_next_job(site, capsys):
     other = OfficeOptions(site.folder / "once.invite", site.cluster / "nodes/once")
     with pytest.raises(UserError, match="not included"):
         asyncio.run(ask_weights(other, 2**30))
-    base = control.last_commit(site.cluster).model
+    base = last_commit(site.cluster).model
     with pytest.raises(RunError, match="no server has"):
         asyncio.run(ask_folder(other, base, site.folder / "taken", bool))
     assert asyncio.run(answer_to_hello(other)) == m.Refused(NOT_INCLUDED)
@@ -118,7 +119,7 @@ def test_a_run_and_its_plan_take_the_same_offices_and_the_run_can_be_widened(sit
     assert [each["name"] for each in offices] == [names[1]]
     for own in (names[1:2], names[1:]):
         site.run(f"run {job}{json.dumps(own, separators=',:')} --out run")
-        status = control.read_status(site.folder / "run")
+        status = read_status(site.folder / "run")
         assert (status.ending, [x.name for x in status.clients if x.saved]) == ("complete", own)
         site.run("audit run")
 

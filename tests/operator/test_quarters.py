@@ -6,7 +6,7 @@ from test_deployment import launcher, site, states, whole_status_once  # noqa: F
 from test_pilot import logged
 
 from splitlap.cli.main import main
-from splitlap.operator import control
+from splitlap.operator.status import read_status
 
 # ruff: noqa: F811 (the fixtures are imported)
 NEW = "--set train.text=new --set train.replay=0 --set model.start_from="
@@ -53,7 +53,7 @@ def test_offices_that_stay_teach_what_the_starting_model_lacks(site, capsys):
 def test_a_run_and_its_plan_cost_what_is_new(site, capsys):
     def run(name, words=""):
         site.run(f"run {job} --out {name} {words}")
-        return control.read_status(site.folder / name)
+        return read_status(site.folder / name)
 
     for office in "ab":
         (folder := site.folder / "notes" / office).mkdir(parents=True)

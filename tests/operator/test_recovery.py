@@ -20,9 +20,11 @@ from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, job_number
 from splitlap.operator import control, recovery
+from splitlap.operator.checkpoints import kept_checkpoints, last_commit, load_checkpoint
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.folders import Folders
 from splitlap.operator.recovery import recover
+from splitlap.operator.status import read_status
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import End, Open
 from splitlap.protocol.lifecycle.orders import Orders
@@ -141,7 +143,7 @@ def test_checkpoints_that_diverged_are_not_brought_back(cluster):
     look(S0)
     lose(cluster)
     assert recovered(S0) == (best,)
-    assert control.read_status(Path("cluster")).ending == "diverged"
+    assert read_status(Path("cluster")).ending == "diverged"
 
 
 def test_saved_steps_are_given_up_only_when_the_operator_says_so(cluster):
@@ -227,7 +229,7 @@ def test_a_folder_of_the_first_release_is_enough(cluster):
     shutil.copytree(Path(__file__).parents[1] / "storage/format-1", S0 / "checkpoints")
     lose(cluster)
     assert steps(recovered(S0)) == [(1, 1)]
-    assert control.load_checkpoint(S0).job == read_job(cluster.registry)
+    assert load_checkpoint(S0).job == read_job(cluster.registry)
 
 
 @pytest.mark.parametrize("witness", ["server", "operator"])
@@ -396,10 +398,10 @@ def test_a_backup_keeps_what_it_had_of_a_job_whose_servers_are_away(cluster, mon
     next_job(cluster, 2)
     with pytest.raises(UserError, match="job 1's model"):
         back_up(monkeypatch)
-    assert control.kept_checkpoints(BACKUP, 1) == [1, 5]
+    assert kept_checkpoints(BACKUP, 1) == [1, 5]
     assert Folders([BACKUP]).files(first.reference)
     back_up(monkeypatch, S0)
-    assert control.kept_checkpoints(BACKUP, 1) == [5]
+    assert kept_checkpoints(BACKUP, 1) == [5]
     lose(cluster)
     recovered(BACKUP)
     assert orders(cluster, 0).dismissed == {"office"}
@@ -417,10 +419,10 @@ def test_a_backup_that_cannot_get_the_best_checkpoint_says_so_and_keeps_the_last
         next_job(cluster, 2)
     with pytest.raises(UserError, match="checkpoint 4 of job 1"):
         back_up(monkeypatch, S0)
-    assert control.kept_checkpoints(BACKUP, 1) == [1, 9]
+    assert kept_checkpoints(BACKUP, 1) == [1, 9]
     assert Folders([BACKUP]).files(first.reference) and Folders([BACKUP]).files(last.reference)
     back_up(monkeypatch, S0, S1)
-    assert control.kept_checkpoints(BACKUP, 1) == [4, 9]
+    assert kept_checkpoints(BACKUP, 1) == [4, 9]
 
 
 def test_a_backup_can_be_restored_into_a_registry_that_outlived_the_servers(cluster, monkeypatch):
@@ -523,7 +525,7 @@ def test_a_folder_whose_record_is_damaged_still_has_every_job(cluster):
     job = next_job(cluster, 2)
     second = write(job_folder(S0, job), 1)
     (S0 / "registry.json").write_text("{")
-    assert (control.kept_checkpoints(S0), control.kept_checkpoints(S0, 1)) == ([1], [7])
+    assert (kept_checkpoints(S0), kept_checkpoints(S0, 1)) == ([1], [7])
     lose(cluster)
     recovered(S0)
     jobs = control.list_jobs(Path("cluster"))
@@ -715,7 +717,7 @@ def test_a_backup_of_a_history_that_was_saved_past_can_be_named(cluster, monkeyp
     look(S0)
     assert recovered(BACKUP, number=3)[-1] == last
     recovered(BACKUP, S0)
-    assert control.kept_checkpoints(Path("cluster")) == [1, 3]
+    assert kept_checkpoints(Path("cluster")) == [1, 3]
 
 
 @pytest.mark.parametrize("source", [BACKUP, S1])
@@ -746,14 +748,12 @@ def test_a_server_with_an_earlier_jobs_later_work_is_named_and_not_revoked(
     with pytest.raises(RegistryUnavailable):
         look(S0)
     with pytest.raises(UserError, match="older than what 's0' has seen"):
-        control.last_commit(Path("cluster"), 1)
+        last_commit(Path("cluster"), 1)
     assert main(["revoke", "cluster", "s0"]) == 2
     with pytest.raises(UserError, match="later work of job 1"):
         recovered(S1)
     recovered(S1, number=1) if gives_up else recovered(S0)
-    assert (
-        control.last_commit(Path("cluster"), 1).newest == (older if gives_up else newest).reference
-    )
+    assert last_commit(Path("cluster"), 1).newest == (older if gives_up else newest).reference
     assert look(S0).record.strays == (newest.reference,) * gives_up
 
 
@@ -791,7 +791,7 @@ def test_every_step_back_is_recorded_for_the_audit(cluster):
     for number in 2, 5:
         save(cluster, S0, 3), look(S0)
         recovered(S0, number=number)
-    assert control.last_commit(Path("cluster")).gone_back_to == (2, 5)
+    assert last_commit(Path("cluster")).gone_back_to == (2, 5)
 
 
 @pytest.mark.parametrize("has_moved_on", [False, True])
@@ -867,7 +867,7 @@ def test_a_server_with_later_work_exits_once_its_invite_has_ended(cluster, endin
         cluster.invite_server("s1", reserved_address(), Path("new.invite"))
     with pytest.raises(UserError, match="new invite"):
         Watch(server, S1)
-    assert control.kept_checkpoints(Path("cluster")) == [1]
+    assert kept_checkpoints(Path("cluster")) == [1]
 
 
 def test_a_returning_servers_later_job_can_be_given_up(cluster, monkeypatch):
@@ -897,7 +897,7 @@ def test_a_job_is_not_taken_back_to_what_no_server_has(cluster, monkeypatch, up)
     if len(up) == 2:
         with pytest.raises(UserError, match=f"copy checkpoints/{copy_name(first.reference)} to"):
             recovered(BACKUP, number=4)
-        assert control.kept_checkpoints(Path("cluster")) == [27]
+        assert kept_checkpoints(Path("cluster")) == [27]
         held.add(copy_name(first.reference))
     assert recovered(BACKUP, number=4) == (first,)
 
@@ -940,9 +940,9 @@ def test_a_backup_that_fails_leaves_the_earlier_ones_model_as_it_was(cluster, mo
     commit(cluster, best, ruined, verdict=Verdict(ruined.reference, 8, 8, 8), final=ENDED)
     with pytest.raises(UserError, match="checkpoint 8"):
         back_up(monkeypatch, S0)
-    assert control.last_commit(BACKUP).preferred == first.reference
+    assert last_commit(BACKUP).preferred == first.reference
     back_up(monkeypatch, S1)  # it has kept what it had fetched
-    assert control.last_commit(BACKUP).preferred == best.reference
+    assert last_commit(BACKUP).preferred == best.reference
     assert Folders([BACKUP]).files(ruined.reference)
     assert {each.name for each in BACKUP.iterdir()} == {"checkpoints", "registry.json"}
 
@@ -1161,12 +1161,12 @@ def test_status_names_an_awaited_copy_once_until_a_server_has_it(
 
     assert mentions() == 1
     cluster.shared.hold("alive/s0", "s0", 600)
-    monkeypatch.setattr(control.profiles, "is_resolved", lambda _: True)
+    monkeypatch.setattr("splitlap.storage.profiles.is_resolved", lambda _: True)
     told = Mock(names=set(), strays=())
     monkeypatch.setattr(recovery.peers, "holdings", AsyncMock(return_value={"s0": told}))
     assert mentions() == 1
     told.names.add(copy_name(best.reference))
-    monkeypatch.setattr(control, "_record_once", lambda *_: Record(number=4))
+    monkeypatch.setattr("splitlap.operator.status._record_once", lambda *_: Record(number=4))
     assert mentions() == 0
 
 
@@ -1180,7 +1180,7 @@ def test_an_earlier_job_is_not_taken_back_to_what_no_server_has(cluster, monkeyp
         recovered(BACKUP, number=4)
     held.add(copy_name(first.reference))
     recovered(BACKUP, number=4)
-    assert control.kept_checkpoints(Path("cluster"), 1) == [4]
+    assert kept_checkpoints(Path("cluster"), 1) == [4]
 
 
 @pytest.mark.parametrize(
@@ -1212,7 +1212,7 @@ def test_a_recovery_lists_nothing_that_the_running_servers_lack(
         assert recovered(S1, number=3) == old[-1:]
     else:
         recovered(S1, *[BACKUP] * (source == "old folder"))
-        assert {5, 7} <= {*control.kept_checkpoints(Path("cluster"), 1)} <= {5, 6, 7}
+        assert {5, 7} <= {*kept_checkpoints(Path("cluster"), 1)} <= {5, 6, 7}
 
 
 def test_a_step_back_keeps_the_best_that_only_the_backup_has(cluster, monkeypatch):
@@ -1255,7 +1255,7 @@ def test_an_unreadable_manifest_stops_no_record_and_costs_no_stray(cluster, is_s
     assert record == read_copy(S0) and record.commit == read_commit(cluster.shared)[0]
     store.prune(Holding(replace(record.commit, generation=9), record.strays))
     assert manifest.parent.exists() == is_stray
-    assert control.kept_checkpoints(S0) == ([1] if is_stray else [1, 3])
+    assert kept_checkpoints(S0) == ([1] if is_stray else [1, 3])
 
 
 def test_a_backup_that_failed_still_restores_what_it_had(cluster, monkeypatch):
@@ -1269,7 +1269,7 @@ def test_a_backup_that_failed_still_restores_what_it_had(cluster, monkeypatch):
     with pytest.raises(UserError, match=r"checkpoint 10 of job 1 was saved.*Here: 3 of job 1"):
         recovered(BACKUP)
     recovered(BACKUP, number=3)
-    assert control.kept_checkpoints(Path("cluster"), 1) == [3]
+    assert kept_checkpoints(Path("cluster"), 1) == [3]
 
 
 def test_a_ruined_checkpoint_does_not_stand_in_for_a_best_that_a_backup_lacks(cluster, monkeypatch):
@@ -1278,7 +1278,7 @@ def test_a_ruined_checkpoint_does_not_stand_in_for_a_best_that_a_backup_lacks(cl
     back_up(monkeypatch, S0, S1)
     shutil.rmtree(CheckpointStore(BACKUP / "checkpoints").path(best.reference))
     recovered(BACKUP, number=20)
-    assert control.last_commit(Path("cluster")).preferred != ruined.reference
+    assert last_commit(Path("cluster")).preferred != ruined.reference
 
 
 @pytest.mark.parametrize("proof", ["a checkpoint", "the address", None])

@@ -22,6 +22,7 @@ from splitlap.operator import control, delivery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.operator.serials import last_serial
+from splitlap.operator.status import read_status
 from splitlap.profiles import Box, Layer, OfficeProfile, Speed
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Account, Record
@@ -214,9 +215,9 @@ def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, m
     final = Status(mode="async", ending="stopped", checkpoint=5)
     save(leader, reference), control.request_stop(CLUSTER)
     asyncio.run(leader.apply(End(final, JOB)))
-    assert "out of reach" in control.read_status(CLUSTER).notice
-    monkeypatch.setattr(control, "fetch_copy", lambda *_: files)
-    status = control.read_status(CLUSTER)
+    assert "out of reach" in read_status(CLUSTER).notice
+    monkeypatch.setattr("splitlap.operator.checkpoints.fetch_copy", lambda *_: files)
+    status = read_status(CLUSTER)
     assert (status.ending, status.saved, status.micro_batches) == ("stopped", 4, 9)
     assert [(each.name, each.saved) for each in status.clients] == [("office", 4)]
 

@@ -16,7 +16,8 @@ from test_upkeep import CLUSTER, ENDED, JOB, OLD, story  # noqa: F401
 from splitlap.errors import UserError
 from splitlap.job import Train
 from splitlap.lab.simulator.scenario import make_job
-from splitlap.operator.control import kept_checkpoints, load_record, request_stop
+from splitlap.operator.checkpoints import kept_checkpoints, load_record
+from splitlap.operator.control import request_stop
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.protocol.evaluation import Candidate, History, Sums

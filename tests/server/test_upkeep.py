@@ -23,9 +23,9 @@ from splitlap.job import Job, Model
 from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest
 from splitlap.operator import holdings
 from splitlap.operator.cluster import init_cluster
-from splitlap.operator.control import read_status
 from splitlap.operator.monitoring.fleet import joined, with_fleet
 from splitlap.operator.recovery import recover
+from splitlap.operator.status import read_status
 from splitlap.protocol import messages as m
 from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.ledger import Record

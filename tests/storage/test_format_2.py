@@ -16,9 +16,9 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.layout import Learnt
 from splitlap.learning.optimizer import BlockOptimizer
-from splitlap.operator import control
 from splitlap.operator.audit.checks import audit_events
 from splitlap.operator.audit.handed_in import read_ledger
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.snapshot import Snapshot
 from splitlap.records.snapshot_file import ACCEPTED, Manifest
 from splitlap.server.replica import WAITING
@@ -38,7 +38,7 @@ IDS = {1: "1", 2: "2-9099d5"}
 
 @pytest.mark.parametrize("job", IDS)
 def test_each_job_in_a_servers_folder_exports_as_it_did(tmp_path, job):
-    saved = control.load_checkpoint(SERVER, job=job)
+    saved = load_checkpoint(SERVER, job=job)
     write_builtin_model(tmp_path / "model", layers=2, width=32)
     export(tmp_path / "model", saved.job, saved.client, saved.server, tmp_path / "out")
     then = load_file(STORED / f"exported-{job}.safetensors")
@@ -48,7 +48,7 @@ def test_each_job_in_a_servers_folder_exports_as_it_did(tmp_path, job):
 
 
 def test_both_optimizers_go_on_from_their_stored_state():
-    saved = control.load_checkpoint(SERVER, job=1)
+    saved = load_checkpoint(SERVER, job=1)
     client, server = saved.layouts
     assert f"{WAITING}/{client.names[1]}" in saved.client_optimizer
     for layout, state, shared in (
@@ -83,7 +83,7 @@ def test_the_registry_agrees_with_the_servers_copy_of_it(tmp_path):
 @pytest.mark.parametrize(("job", "rereads"), [(1, 1), (2, 0)])
 def test_an_offices_snapshots_still_fit_the_servers_accounts(job, rereads):
     saved, folder = (
-        control.load_checkpoint(SERVER, job=job),
+        load_checkpoint(SERVER, job=job),
         job_folders(STORED / "north")[IDS[job]],
     )
     snapshot, account = Snapshot.load(folder), saved.record.accounts["north"]
@@ -96,7 +96,7 @@ def test_an_offices_snapshots_still_fit_the_servers_accounts(job, rereads):
 
 
 def test_the_ledgers_that_offices_handed_in_pass_the_audit():
-    saved, logs = control.load_checkpoint(SERVER, job=1), {"server-0": read_events(SERVER)}
+    saved, logs = load_checkpoint(SERVER, job=1), {"server-0": read_events(SERVER)}
     for office in saved.record.accounts:
         job, logs[office] = read_ledger(STORED / f"{office}.ledger")
         assert job == IDS[1]

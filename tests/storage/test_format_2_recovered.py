@@ -18,7 +18,7 @@ from safetensors.torch import load_file
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
 from splitlap.learning.export_folder import ExportFolder
-from splitlap.operator import control
+from splitlap.operator.checkpoints import kept_checkpoints, load_checkpoint
 from splitlap.operator.folders import read_head
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import Snapshot, open_snapshot, read_accepted
@@ -45,7 +45,7 @@ def test_a_servers_record_still_has_its_history_and_what_was_given_up():
     assert ([number for number, _ in commit.lineage], len(commit.marks)) == ([1, 10, 13], 3)
     assert commit.verdict.history.row(12).saved == commit.final.saved == 329
     assert (stray.number, commit.orders.dismissed) == (13, {"south"})
-    assert control.kept_checkpoints(SERVER) == [12]
+    assert kept_checkpoints(SERVER) == [12]
 
 
 def test_an_export_still_knows_its_own_files_and_replaces_them(tmp_path, model):
@@ -54,7 +54,7 @@ def test_an_export_still_knows_its_own_files_and_replaces_them(tmp_path, model):
     folder = ExportFolder(out, tmp_path)
     users = [each.name for each in sorted(out.iterdir()) if folder.is_users(each.name)]
     assert users == ["export-files.json", "notes.txt"]
-    saved = control.load_checkpoint(SERVER)
+    saved = load_checkpoint(SERVER)
     export(model, saved.job, saved.client, saved.server, out)
     now, then = (load_file(x / "adapter_model.safetensors") for x in (out, STORED / "export"))
     torch.testing.assert_close(now, then, rtol=0, atol=0)
@@ -62,7 +62,7 @@ def test_an_export_still_knows_its_own_files_and_replaces_them(tmp_path, model):
 
 
 def test_a_snapshot_still_knows_its_files_and_fits_the_servers_account():
-    saved, snapshot = control.load_checkpoint(SERVER), Snapshot.load(STORED / "north")
+    saved, snapshot = load_checkpoint(SERVER), Snapshot.load(STORED / "north")
     own = snapshot.account(saved.job.train.epochs)
     assert saved.record.accounts["north"].leads_to(own.digest, own.per_epoch, own.rereads)
     contents = snapshot.manifest.read_contents()
@@ -73,7 +73,7 @@ def test_a_snapshot_still_knows_its_files_and_fits_the_servers_account():
 
 def test_a_reread_of_a_stored_snapshot_withdraws_a_deleted_file_and_adds_nothing(tmp_path, model):
     north, files = (shutil.copytree(STORED / each, tmp_path / each) for each in ("north", "files"))
-    before, job = Snapshot.load(north), control.load_checkpoint(SERVER).job
+    before, job = Snapshot.load(north), load_checkpoint(SERVER).job
     (files / "new.txt").unlink()
     after = open_snapshot(files, north, model, job, 1, privacy=KEEP_NAMES, reread="changes")
 
@@ -90,7 +90,7 @@ def test_a_stored_snapshots_long_lines_stay_and_no_line_is_lost_when_their_file_
     tmp_path, model, rereads_first
 ):
     north, files = (shutil.copytree(STORED / each, tmp_path / each) for each in ("north", "files"))
-    before, job = Snapshot.load(north), control.load_checkpoint(SERVER).job
+    before, job = Snapshot.load(north), load_checkpoint(SERVER).job
     for name in ["2.txt"] * rereads_first + ["renamed.txt"]:
         (files / name).write_text(f"Filed.\n\n{(files / name).read_text()}")
         after = open_snapshot(files, north, model, job, 1, privacy=KEEP_NAMES, reread="changes")

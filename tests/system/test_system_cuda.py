@@ -12,7 +12,7 @@ from tiny_models import job_for, relative_error
 from splitlap.job import with_settings
 from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.wire.codec import Codec
 
 HAS_GPU = torch.cuda.is_available() or "mock_gpu" in sys.modules

@@ -10,7 +10,7 @@ from whole_job import MANY_IN_FLIGHT
 
 from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import kept_checkpoints
+from splitlap.operator.checkpoints import kept_checkpoints
 
 SHAPED = ["local.shaper=stream", "local.rtt_ms=[5, 60]", "local.loss_percent=0"]
 JOBS = {
@@ -75,7 +75,7 @@ def test_the_audit_reads_later_epochs_with_no_checkpoint_left(lab, monkeypatch):
     """As when a job diverges and goes back to its start."""
     lab.write_notes(offices=2, notes=4)
     lab.complete(lab.job("train.epochs=2"))
-    monkeypatch.setattr("splitlap.operator.control.kept_checkpoints", lambda *_: [])
+    monkeypatch.setattr("splitlap.operator.audit.folder.kept_checkpoints", lambda *_: [])
     assert "saved" not in audit_folder(lab.out).broken
 
 

@@ -12,7 +12,7 @@ from splitlap.lab.faults.plan import Draw, Fault, FaultPlan
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import initial_weights
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 
 # The round trip keeps many trips in flight when a fault comes.
 LINKS = ["local.shaper=stream", "local.rtt_ms=60", "local.loss_percent=0"]

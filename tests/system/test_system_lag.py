@@ -12,7 +12,7 @@ from tiny_models import relative_error
 
 from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 
 RATE = 0.3
 

@@ -4,7 +4,7 @@ import json
 
 from msgspec.structs import replace
 
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.snapshot import Snapshot
 
 

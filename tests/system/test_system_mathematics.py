@@ -8,7 +8,7 @@ from tiny_models import FAMILIES, RANK, Unsplit, relative_error, write_model
 
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.snapshot import Snapshot
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica

@@ -7,7 +7,7 @@ from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.layout import first_layers_a
 from splitlap.learning.model import initial_weights
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 
 CUTS = [
     "model.client_layers=3",

@@ -13,7 +13,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 import splitlap
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import load_checkpoint
+from splitlap.operator.checkpoints import load_checkpoint
 
 PAGE = (Path(__file__).parents[2] / "docs" / "extending.md").read_text()
 COUNTING = """

@@ -16,7 +16,8 @@ from whole_job import MANY_IN_FLIGHT, NODE_ENTRY
 
 from splitlap.errors import UserError
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import load_checkpoint, read_status
+from splitlap.operator.checkpoints import load_checkpoint
+from splitlap.operator.status import read_status
 from splitlap.storage.checkpoints import CheckpointStore
 from splitlap.storage.commit import CHECKPOINTS_FOLDER, HEAD_FILE, Commit
 from splitlap.storage.contents import WEIGHTS_FILE

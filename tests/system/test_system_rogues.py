@@ -14,7 +14,8 @@ from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.screening import ABSURD, REPEAT, SURPRISE
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import load_checkpoint, read_status
+from splitlap.operator.checkpoints import load_checkpoint
+from splitlap.operator.status import read_status
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW, WRONG_ANSWER
 
 DECLINED_FOR = {"nan-activation": OVERFLOW, "nan-gradient": OVERFLOW, "absurd-gradient": MISFIT}

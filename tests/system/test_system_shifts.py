@@ -11,7 +11,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.errors import UserError
 from splitlap.lab.faults.plan import Fault, FaultPlan
-from splitlap.operator.control import export_checkpoint, load_checkpoint
+from splitlap.operator.checkpoints import export_checkpoint, load_checkpoint
 from splitlap.storage.files import write_file
 
 

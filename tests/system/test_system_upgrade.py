@@ -16,7 +16,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from splitlap.cli.main import main
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import read_status
+from splitlap.operator.status import read_status
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.storage.checkpoints import RECORD_FILE, CheckpointStore, seal

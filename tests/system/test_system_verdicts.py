@@ -12,7 +12,7 @@ from transformers import AutoModelForCausalLM
 from splitlap.cli.main import main
 from splitlap.lab import run
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import last_commit, load_checkpoint
+from splitlap.operator.checkpoints import last_commit, load_checkpoint
 from splitlap.protocol.evaluation import FINAL_NATS, History, Sums
 from splitlap.records.snapshot import Snapshot
 from splitlap.server.shared_block import SharedBlock

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from splitlap.cli.common import add_export_arguments, add_job_number_argument, clean_up_on_sigterm
 from splitlap.cli.main import import_quickly
-from splitlap.operator.control import export_checkpoint
+from splitlap.operator.checkpoints import export_checkpoint
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

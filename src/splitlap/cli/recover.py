@@ -7,7 +7,7 @@ from splitlap.cli.common import add_cluster_argument
 from splitlap.cli.etcd import add_etcd_arguments, etcd_settings
 from splitlap.job import job_number
 from splitlap.operator.cluster import Cluster, reaching_registry
-from splitlap.operator.control import cluster_folder
+from splitlap.operator.opening import cluster_folder
 from splitlap.operator.recovery import recover
 from splitlap.protocol.lifecycle.state import Commit
 from splitlap.storage.commit import read_job

@@ -15,13 +15,14 @@ from rich.console import Console
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
 from splitlap.errors import UserError
 from splitlap.job import job_number
-from splitlap.operator.control import list_jobs, read_status, supply_servers
+from splitlap.operator.control import list_jobs, supply_servers
 from splitlap.operator.monitoring.curves import Curves
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.monitoring.live_page import Complete, parse_address, serve
 from splitlap.operator.monitoring.scorecards import in_brief
 from splitlap.operator.monitoring.terminal import render
 from splitlap.operator.monitoring.words import NO_STATUS, state
+from splitlap.operator.status import read_status
 from splitlap.protocol.status import Status
 from splitlap.text import printable
 

@@ -3,8 +3,10 @@
 import argparse
 
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
-from splitlap.operator.control import is_run, read_status, request_stop
+from splitlap.operator.control import request_stop
+from splitlap.operator.opening import is_run
 from splitlap.operator.runs import is_in_use
+from splitlap.operator.status import read_status
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -47,7 +47,7 @@ def _checked(job: Job, folder: Path, imported: set[str]) -> CheckedModel:
 
 
 def export_model(folders_json: bytes) -> None:
-    from splitlap.operator.control import export_checkpoint, last_commit
+    from splitlap.operator.checkpoints import export_checkpoint, last_commit
 
     out, base = map(Path, msgspec.json.decode(folders_json, type=tuple[str, str]))
     if (commit := last_commit(out)).preferred and not commit.is_doubted:

@@ -33,8 +33,11 @@ from splitlap.lab.signals import StopRequest, leave
 from splitlap.lab.summary import Summary, summarise
 from splitlap.learning.model_files import at_revision, is_model
 from splitlap.operator import control
+from splitlap.operator.checkpoints import kept_checkpoints, last_commit
 from splitlap.operator.monitoring.progress import Progress
+from splitlap.operator.opening import cluster_folder
 from splitlap.operator.serials import last_serial
+from splitlap.operator.status import read_status
 from splitlap.protocol.status import Status
 from splitlap.selection import among
 from splitlap.storage.registry import RegistryUnavailable
@@ -66,7 +69,7 @@ def run_job(
     forked from a new interpreter, so the caller may have used threads and torch. `stop`
     tells a caller with more to do of a signal that came too late to change the ending.
     """
-    started = _Start(time.time(), last_serial(control.cluster_folder(out)))
+    started = _Start(time.time(), last_serial(cluster_folder(out)))
     with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
         if folder.record:
             job = keeping_budget(folder.record.job, keeping_length(folder.record.job, job))
@@ -142,7 +145,7 @@ def _run(
         status = _watch(folder, supervisor, injector, display, stop)
         ended = time.time()
         exported = None
-        if status.ending != "failed" and control.kept_checkpoints(out):
+        if status.ending != "failed" and kept_checkpoints(out):
             here = f"/proc/{os.getpid()}/task/{threading.get_native_id()}/ns/net"
             namespace = here if job.local.shaper == "packet" else None
             exported = start_step(
@@ -158,7 +161,7 @@ def _run(
 
 def _require_own_base(out: Path, model: CheckedModel) -> None:
     """Before the offices' text is read again with another model's tokenizer."""
-    known = control.last_commit(out).model
+    known = last_commit(out).model
     if known not in ("", model.fingerprint) and not is_model(known, Path(model.folder)):
         raise UserError(
             f"{model.folder} is damaged, or is not the base model that this job began with. "
@@ -177,7 +180,7 @@ def _watch(
     while True:
         now = time.monotonic()
         if now >= status_due:
-            status, status_due = control.read_status(out) or status, now + STATUS_SECONDS
+            status, status_due = read_status(out) or status, now + STATUS_SECONDS
             if status:
                 folder.note_chosen(status.chosen)
                 display.show(status)

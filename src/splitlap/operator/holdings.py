@@ -9,7 +9,7 @@ from contextlib import suppress
 from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
-from splitlap.operator.control import require_current
+from splitlap.operator.opening import require_current
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.retention import only_on

@@ -13,9 +13,10 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import job_number
+from splitlap.operator.checkpoints import fetch_copy
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
-from splitlap.operator.control import fetch_copy, open_cluster, require_current
 from splitlap.operator.folders import Folders
+from splitlap.operator.opening import open_cluster, require_current
 from splitlap.operator.serials import next_serial
 from splitlap.protocol.lifecycle import backups
 from splitlap.protocol.lifecycle.choice import choose

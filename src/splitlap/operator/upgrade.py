@@ -5,7 +5,7 @@ from pathlib import Path
 from packaging.version import InvalidVersion, Version
 
 from splitlap.errors import UserError
-from splitlap.operator.control import open_cluster
+from splitlap.operator.opening import open_cluster
 from splitlap.protocol.rollout import Rollout
 from splitlap.storage.rollout import read_progress, read_rollout, write_rollout
 from splitlap.wire.connect import RELEASE

@@ -13,7 +13,8 @@ from splitlap.lab.run_folder import Record, RunFolder
 from splitlap.lab.signals import StopRequest
 from splitlap.lab.summary import Summary
 from splitlap.learning.model_files import has_digest
-from splitlap.operator.control import last_commit, load_checkpoint, read_status
+from splitlap.operator.checkpoints import last_commit, load_checkpoint
+from splitlap.operator.status import read_status
 from splitlap.records.snapshot import Snapshot
 
 

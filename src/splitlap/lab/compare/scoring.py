@@ -20,7 +20,7 @@ from splitlap.lab.compare.runs import offices, starts
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.model import initial_weights
 from splitlap.learning.score import Scorer
-from splitlap.operator.control import kept_checkpoints, load_checkpoint
+from splitlap.operator.checkpoints import kept_checkpoints, load_checkpoint
 from splitlap.records.snapshot import Snapshot
 
 

@@ -10,8 +10,10 @@ from splitlap.operator import control
 from splitlap.operator.audit import Report, audit_events
 from splitlap.operator.audit.handed_in import SUFFIX, read_ledger
 from splitlap.operator.audit.report import listed
+from splitlap.operator.checkpoints import kept_checkpoints, last_commit, load_record
 from splitlap.operator.monitoring.words import is_running
 from splitlap.operator.runs import FAULTS, is_in_use, read_run
+from splitlap.operator.status import read_status
 from splitlap.storage.events import LOG_NAME, is_complete, read_together
 from splitlap.storage.jobs import job_folder
 
@@ -25,7 +27,7 @@ class _Fault(msgspec.Struct):
 
 def audit_folder(folder: Path, which: int | None = None) -> Report:
     """Each node's logs are in `folder`/nodes/NAME. `which` is a job's number."""
-    job_id = control.last_commit(folder, which).job if any(folder.glob("nodes/*")) else FIRST_JOB
+    job_id = last_commit(folder, which).job if any(folder.glob("nodes/*")) else FIRST_JOB
     pattern = job_folder(Path("nodes/*"), job_id) / LOG_NAME
     logs = sorted(folder.glob(str(pattern)))
     nodes = {log.relative_to(folder).parts[1]: log.parent for log in logs}
@@ -34,16 +36,16 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
             f"{folder} has no {str(pattern).replace('*', 'NAME')}. Give a run's folder, or a "
             "cluster's folder into which you have copied the nodes' logs."
         )
-    run, status = read_run(folder), control.read_status(folder, which)
+    run, status = read_run(folder), read_status(folder, which)
     # Logs and checkpoints that are read in turn while they grow would contradict each other.
     if is_in_use(folder) or (not run and status and is_running(status)):
         raise UserError(f"the job in {folder} is running. Wait for it, or use `splitlap stop`.")
     job = run.resolved if run else control.current_job(folder, which)
-    numbers = control.kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
+    numbers = kept_checkpoints(folder, which)[-CHECKPOINTS_READ:]
     records, unreadable = [], []
     for number in numbers:
         try:
-            records.append(control.load_record(folder, number, which))
+            records.append(load_record(folder, number, which))
         except UserError:
             if run is None and number == numbers[-1]:
                 raise  # a cluster's servers may only be down
@@ -52,7 +54,7 @@ def audit_folder(folder: Path, which: int | None = None) -> Report:
     clients, epochs = status.clients if status else [], job.train.epochs
     handed_in = {path.stem: read_ledger(path) for path in sorted(folder.glob(f"nodes/*{SUFFIX}"))}
     ledgers = {name: events for name, (its_job, events) in handed_in.items() if its_job == job_id}
-    commit = control.last_commit(folder, which)
+    commit = last_commit(folder, which)
     # A `submit` or a recovery may have ended it, with no leader to bring it to rest.
     has_ended = not (lost_newest or commit.running)
     report = audit_events(

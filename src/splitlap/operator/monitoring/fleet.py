@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from splitlap.client.hours import Hours
 from splitlap.operator.cluster import Cluster
-from splitlap.operator.control import is_run, open_cluster
 from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
 from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
+from splitlap.operator.opening import is_run, open_cluster
 from splitlap.protocol.status import (
     ClientLoad,
     ClientStatus,

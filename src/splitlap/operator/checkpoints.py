@@ -1,0 +1,140 @@
+"""Reads and exports a job's checkpoints, given a run, a cluster, a server's folder or a backup."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from splitlap.errors import UserError
+from splitlap.job import job_number
+from splitlap.learning.model_files import base_folder, is_model
+from splitlap.operator.folders import Folders, is_server_folder, read_head
+from splitlap.operator.lineage import taught_to
+from splitlap.operator.opening import is_run, open_cluster, published, require_current
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.lifecycle.choice import Choice, pick
+from splitlap.protocol.lifecycle.state import listed
+from splitlap.server import peers
+from splitlap.storage import commit as keys
+from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
+from splitlap.storage.commit import Commit
+from splitlap.storage.jobs import (
+    job_folders,
+    numbered,
+)
+from splitlap.storage.migration import read_record
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.wire.channel import ChannelClosed
+
+if TYPE_CHECKING:
+    from splitlap.storage.contents import Contents
+
+
+def last_commit(folder: Path, job: int | None = None) -> Commit:
+    if is_server_folder(folder):
+        alone = Folders([folder])
+        commit = alone.newest_commit()
+        if job is not None:
+            commit = numbered([*(each.commit for each in alone.jobs().values()), commit], job)
+        return alone.safe(commit)
+    with open_cluster(folder) as cluster:
+        try:
+            require_current(cluster)
+            commits = cluster.commits()
+            return commits[-1] if job is None else numbered(commits, job)
+        except RegistryUnavailable:
+            # A run's etcd stops with the run, and its leaders leave a copy of each commit.
+            copies = published(folder, keys.HEAD_FILE, read_head)
+            if not copies:
+                raise
+            return max(copies, key=lambda commit: commit.position)
+
+
+def kept_checkpoints(folder: Path, job: int | None = None) -> list[int]:
+    return [each.reference.number for each in last_commit(folder, job).checkpoints]
+
+
+def load_checkpoint(folder: Path, number: Choice = "last", job: int | None = None) -> "Contents":
+    from splitlap.storage.contents import Contents  # torch, which `status` does not need
+
+    return Contents.from_files(_good_copy(folder, number, job))
+
+
+def load_record(folder: Path, number: int, job: int | None = None) -> Record:
+    return read_record(_good_copy(folder, number, job)[RECORD_FILE])
+
+
+def _good_copy(folder: Path, number: Choice, job: int | None) -> dict[str, bytes]:
+    commit = last_commit(folder, job)
+    kept, wanted = commit.checkpoints, pick(commit, number, str(folder))
+    if files := fetch_copy(folder, wanted):
+        return files
+    others = listed(each.reference.number for each in kept if each.reference != wanted)
+    raise UserError(
+        f"no good copy of checkpoint {wanted.number} can be reached. Start the servers that hold "
+        f"it, or give the folder of one, or choose another. Others kept: {others}."
+    )
+
+
+def fetch_copy(folder: Path, reference: Reference) -> dict[str, bytes] | None:
+    for files in _copies(folder, reference):
+        with suppress(BadCopy):
+            verify(reference, files)
+            return files
+    return None
+
+
+def _copies(folder: Path, reference: Reference) -> Iterable[dict[str, bytes]]:
+    if is_run(folder) or is_server_folder(folder):
+        servers = folder.glob("nodes/*") if is_run(folder) else [folder]
+        for own in sorted(own for server in servers for own in job_folders(server).values()):
+            with suppress(BadCopy):
+                yield CheckpointStore(own / keys.CHECKPOINTS_FOLDER).read(reference)
+        return
+    with open_cluster(folder) as cluster:
+        addresses = cluster.roster.servers().values()
+    for address in addresses:
+        with suppress(ChannelClosed):
+            yield asyncio.run(peers.download(address, cluster.credentials, reference)).files
+
+
+def export_checkpoint(
+    folder: Path,
+    out: Path,
+    number: Choice = None,
+    merged: bool = False,
+    model: Path | None = None,
+    job: int | None = None,
+) -> int:
+    """Returns the checkpoint's number. `model` is the base model, if not where the job says."""
+    from splitlap.learning.export import export
+    from splitlap.learning.model import describe
+
+    commit = last_commit(folder, job)
+    saved = load_checkpoint(folder, number, job_number(commit.job))
+    base = base_folder(saved.job, model)
+    if commit.model and not is_model(commit.model, base):
+        raise UserError(
+            f"{base} is damaged, or is not the base model of this job. Give that one with --model."
+        )
+    shape = describe(base, saved.job)
+    saved.require_layouts(shape.client, shape.server)
+    record = saved.record
+    as_first = {name: x.digest for name, x in record.accounts.items() if not x.rereads.was_reread}
+    splits = (split for name, split in record.history.splits.items() if name in as_first)
+    export(
+        base,
+        saved.job,
+        saved.client,
+        saved.server,
+        out,
+        merged,
+        record.number,
+        record.steps,
+        record.older_split,
+        snapshots=tuple(sorted([*as_first.values(), *splits])),
+        taught=taught_to(record, saved.job),
+        run=folder.resolve() if is_run(folder) else None,
+    )
+    return record.number

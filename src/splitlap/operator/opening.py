@@ -1,0 +1,59 @@
+"""Opens the folder that the operator names, which is a run's or a cluster's.
+
+Throughout the package, `job` is a job's number, and the current job's by default.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+from splitlap.errors import UserError
+from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
+from splitlap.storage import commit as keys
+from splitlap.storage.commit import read_ahead, read_commit, read_job
+
+T = TypeVar("T")
+
+
+def is_run(folder: Path) -> bool:
+    return (folder / "cluster" / CLUSTER_FILE).exists()
+
+
+def cluster_folder(folder: Path) -> Path:
+    return folder / "cluster" if is_run(folder) else folder
+
+
+@contextmanager
+def open_cluster(folder: Path, job: int | None = None) -> Iterator[Cluster]:
+    with reaching_registry():
+        cluster = Cluster.open(cluster_folder(folder))
+        if job is not None:
+            cluster.select(job)
+        yield cluster
+
+
+def require_current(cluster: Cluster) -> None:
+    """Refuses a registry that is lost, or that a server knows to be outdated."""
+    read_job(cluster.registry)
+    for name in read_ahead(cluster.shared, read_commit(cluster.shared)[0]):
+        raise UserError(
+            f"the registry is older than what {name!r} has seen of it, so the job waits. "
+            f"{keys.RECOVER}."
+        )
+
+
+def published(folder: Path, name: str, read: Callable[[Path], T]) -> list[T]:
+    found = []
+    for path in folder.glob(f"nodes/server-*/{name}"):
+        try:
+            found.append(read(path))
+        except OSError:
+            continue
+        except ValueError as error:
+            # An older commit of another server would be exported as the newest.
+            if name == keys.HEAD_FILE:
+                raise UserError(
+                    f"{path} is damaged ({error}). Remove it, or export from {path.parent}."
+                ) from error
+    return found
