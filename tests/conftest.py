@@ -2,8 +2,10 @@
 
 import os
 import shutil
+import signal
 import sys
 import tracemalloc
+from contextlib import suppress
 
 import pytest
 from hypothesis import settings, strategies
@@ -19,6 +21,23 @@ settings.load_profile("repeatable")
 
 def pytest_addoption(parser):
     parser.addoption("--device", choices=["cpu", "cuda"], default="cpu", help="for the servers")
+
+
+def pytest_xdist_newgateway(gateway):
+    """Gives each worker a session, since Linux may share the cores by session.
+
+    Each local run has its own, so all the workers together would get only the share of one run.
+    """
+    channel = gateway.remote_exec("import os; os.setsid(); channel.send(os.getpid())")
+    gateway.process_group = channel.receive()
+    channel.waitclose()
+
+
+def pytest_testnodedown(node, error):
+    """Ends the nodes of a test that timed out, which would go on training."""
+    if error:
+        with suppress(ProcessLookupError):
+            os.killpg(node.gateway.process_group, signal.SIGKILL)
 
 
 @pytest.fixture(scope="session")
