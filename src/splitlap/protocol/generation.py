@@ -133,6 +133,12 @@ class Failover(Core):
             parts.append(f"{', '.join(sorted(self._unreached_by))} cannot reach {self.name}.")
         return " ".join(filter(None, parts))
 
+    @property
+    def is_kept_out(self) -> bool:
+        """Whether it has sat out since it started, so that an office would wait here in vain."""
+        is_new = self.phase == "following" and not (self._is_member or self._was_member)
+        return is_new and bool(self._unfitness)
+
     # Events.
 
     def elected(self, holder: str | None, now: float) -> None:

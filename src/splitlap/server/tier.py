@@ -126,11 +126,12 @@ class Tier:
                 self._lose(name, closed.reason)
 
     async def wait(self) -> None:
-        """Waits until this server is a member, the job ends, or the others begin without it."""
+        """Waits until this server is a member, the job ends, or the others go on without it."""
         while (
             self.member is None
             and self.watch.commit.final is None
             and self.watch.commit.generation <= self._invited_to
+            and not self._rules.is_kept_out
         ):
             await self._change.wait()
 
