@@ -9,8 +9,9 @@ from test_system_own_cuts import CUTS
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.layout import Learnt
 from splitlap.operator.audit.folder import audit_folder
-from splitlap.operator.control import load_checkpoint, read_status
+from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.monitoring.metrics import prometheus_text
+from splitlap.operator.status import read_status
 from splitlap.server.replica import WAITING
 from splitlap.storage.events import OTHERS_NAME
 
