@@ -16,3 +16,13 @@ A rare token's rows also had the length of the whole pass's usual row, and not o
 
 **Tests.** `test_served_layers.py` puts seven trips of three cuts in one pass, and compares with stock peft. Evening each cut's sum gives errors of 15 to 50%.
 A real job with one server and a window of 4 was 19% off before the fix.
+
+**Cost.** A server's processor time for such a trip in full passes, on one core of a busy machine, with a cut of 1 where the deepest is 3. Each cell has two runs, in ms:
+
+| | pythia-14m, 128 tokens | pythia-14m, 512 | pythia-70m, 128 | pythia-160m, 128 |
+|---|---|---|---|---|
+| Trips in a pass | 8 | 4 | 4 | 2 |
+| Before | 22, 24 | 103, 101 | 217, 169 | 691, 632 |
+| After | 30, 34 | 99, 108 | 183, 191 | 671, 630 |
+
+Only the smallest case shows above the noise. Running just the shared layers singly would win some of that back. It was not built, since own cuts are off by default and are meant for wide models. A GPU's loss was not measured.
