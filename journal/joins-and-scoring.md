@@ -16,6 +16,8 @@ Four servers, 32 offices and scorings of about two minutes. One server is killed
 So this buys a prompt return, and **not throughput**: the part of the scoring that was done is done again.
 A server should serve within a minute of its return.
 
+One run of real processes, with offices slowed to score in about 27 s, killed a server during the base model's scoring. It joined before that had ended. The base was then scored afresh, and the audit was clean.
+
 Not built:
 - Cutting a scoring short only while few scores are in. Offices score side by side, so their scores come late and together, and the count says little of the work done.
 - Finishing the older checkpoint's scoring in the next generation. That keeps only the scores that are in, for the same reason few.
