@@ -51,6 +51,7 @@ def start(words, then=main):
         self.log.sync()
         now.update(merges=0, leads=folder.name == next(iter(begun.members)), is_member=True)
         now["synced"] = self.log.path.stat().st_size
+        now["fate"] = next_death()  # so that two deaths in exchanges end two generations
 
     def close(self, real=Member.close):
         now["is_member"] = False
@@ -64,6 +65,7 @@ def start(words, then=main):
         """The changes are a step's last exchange, so one other server ends that step."""
         is_merge = self._shared_width is not None
         is_due = sizes is self._sizes and now["merges"] >= MERGES_A_LIFE
+        is_due = is_due and now["fate"] == next_death()
         state.death = is_due and is_merge == now["leads"] and [IN_EXCHANGE, IN_MERGE][is_merge]
         try:
             return real(self, own, sizes, *more)
