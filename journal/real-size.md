@@ -99,3 +99,8 @@ The kill undid 110 trips. The next update came 16 s later, and in all it cost 52
 
 We first read this as deep cuts giving 1.4x of one layer. That was wrong. Both new slices hold a regrouping for servers that had loaded late, and the release's does not.
 Between regroupings, one layer took 9.6 s for a version of 128 trips, or 13 a second, and deep cuts made 14.6 in their last four minutes.
+
+## With the lag always on, and merges beside the steps
+
+The logs of that run showed that the leader had switched the lag off for 21 of 29 versions. The question now: with that mended, do lanes stay busy at deep cuts, and does each office keep its share?
+Only sixteen servers show the exchange, and only offices with their own cores can run those cuts, so it needs the same 100 machines, for one slice.
