@@ -160,10 +160,37 @@ That count is the optimizer's own, and not the checkpoint's version, since a sal
 | Ten kills, only with mature moments | 3.765, 3.723, with 6 and 5 salvages | 96%, 97% |
 | Eight planned stops | 3.858, 3.859 | 92% |
 
-Regrouping alone thus costs this job several points, for a reason not yet isolated. No other threshold than a half was tried.
+Regrouping alone thus cost this job several points: see [resuming.md](resuming.md). No other threshold than a half was tried.
 The goodput above was measured before this rule, which makes a young job's deaths roll back. The simulator has no moments, so it still salvages at any age.
 
-The rule matched the control, but two system tests no longer reached all their deaths once those waited for a checkpoint. So it is reverted, and salvage is off until they do.
+The rule matched the control, but two system tests no longer reached all their deaths once those waited for a checkpoint. So it was reverted.
+
+### Gathering the moments as often as their age demands
+
+The maturity rule refused a salvage just where deaths cost most, before the first cuts. It is better to make the moments fresh than to wait for them.
+
+| design | why not |
+|---|---|
+| Survivors keep their shares, and the dead one's starts again (not built) | Among six servers, ten kills restart each tensor 1.7 times, and young moments were the harm. It also needs a count of steps for each tensor, and an exchange before the generation begins. |
+| A neighbour holds each share, or all are gathered at each merge (not built) | Packing alone takes half of a step's time, in every job and for ever. |
+| **Gather when the moments would otherwise miss over an eighth of the job's versions** | |
+
+The count of missed versions is in the checkpoint's record, and adds up over all salvages. A dropped momentum counts as the steps that it still held: 2 under SOAP, and otherwise 9.
+So a young job's salvages are exact, and so are those of a job whose deaths have used up the allowance. With no deaths the gaps grow by a seventh each time, until the cuts suffice. No other share than an eighth was tried.
+
+Even so, the first eight merges or more each gather, and at phi-1_5's size that is 423 MB each time. The sums of A also cross at every merge, 22 MB a server at a deep cut.
+A lone death undoes only half a checkpoint's interval, which is not worth that. So a job of over 2^18 weights does neither until it has had a failure, and stops 20 checkpoints later.
+Between failures it still salvages when that is free. Its goodput was not measured.
+
+| the short job, with nine or ten kills | salvages | rollbacks | versions counted as missed | final loss | share of the gain |
+|---|---|---|---|---|---|
+| As fast as it recovers | 4, 3 | 5, 3 | not read | 3.653, 3.660 | 99.6%, 99.3% |
+| One every 16 versions | 8 | 1 | 14 | 3.663 | 99.2% |
+| One every 11, from version 66 | 1 | 4 | 8 | 3.664 | 99.2% |
+
+In the three runs that were traced, each rollback came within the first six versions of its generation, before it had a merge to keep.
+Rolling back at every death keeps 99.4 to 99.8%. In one process, deaths that nearly use up the allowance left this job 99.7 to 100.3% of its gain (three runs), and pythia-14m 100.4% (two).
+Goodput, measured as above, is 0.88 with a kill every 30 s and 0.95 every 60 s, with no rollback. The runs with no faults saved 1,722 and 1,715 tokens a second.
 
 ### Traps
 

@@ -7,7 +7,6 @@ from splitlap.job import Job
 
 BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
-LONGEST_COMPUTING = 10  # seconds that a client is believed to need for a trip
 CHECKPOINTS_HELD = 3  # the committed one, the open one, and the files of one that is being copied
 FEWEST_TRIPS = 128  # that checkpoints leave room for. The rest of them is then held on the disk
 
@@ -82,7 +81,7 @@ class Workload:
         self.own_pace = 0.0  # the server's seconds for a trip; the shell measures it
         self.reach = 1.0  # borrowed lanes multiply its speed by this
         self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
-        self.computing = 0.0  # a client's own seconds for a trip
+        self.answering = 1.0  # and from a credit to its Activation
 
     @property
     def pace(self) -> float:
@@ -90,13 +89,15 @@ class Workload:
 
     @property
     def most_open(self) -> int:
-        """Trips with credit. Each makes two round trips, and its credit waits for the client."""
-        away = 2 * self.turnaround + self.computing
-        needed = 2 * self.lanes + self._trips_in(HEADROOM * away)
-        return max(needed, self._trips_in(away + BACKLOG_SECONDS))
+        """Trips with credit: those at the clients, and enough to keep the lanes busy.
 
-    def note_computing(self, seconds: float) -> None:
-        self.computing += 0.25 * (min(seconds, LONGEST_COMPUTING) - self.computing)
+        More would only wait here, and a client whose window cannot cover that wait falls behind.
+        """
+        away = self.answering + self.turnaround
+        return max(2 * self.lanes + self._trips_in(away), self._trips_in(away + BACKLOG_SECONDS))
+
+    def note_answer(self, seconds: float) -> None:
+        self.answering += 0.05 * (seconds - self.answering)
 
     def most_forwarded(self, slots: int) -> int:
         """Counts the trips that keep the link full, with one version's `slots` in hand."""
