@@ -104,3 +104,10 @@ Between regroupings, one layer took 9.6 s for a version of 128 trips, or 13 a se
 
 The logs of that run showed that the leader had switched the lag off for 21 of 29 versions. The question now: with that mended, do lanes stay busy at deep cuts, and does each office keep its share?
 Only sixteen servers show the exchange, and only offices with their own cores can run those cuts, so it needs the same 100 machines, for one slice.
+
+| f9005605 with 9084d8ac, for 241 s | trips/s | days by the tier; by the last office | lanes busy | mean age | a server's MiB | first update; `stop` |
+|---|---|---|---|---|---|---|
+| 2 to 23 layers | 26.60 | 0.85; 1.16 | 99.8% | 1.20 | 7,334 | 92 s; 39 s |
+
+The audit was clean, and all 16 servers were in from the start. These were other machines, and the release did not run on them. So our guess that the exchange bound the last run was mostly wrong.
+Cores were still 12 to 40% idle under busy lanes, with the GIL held for 34 to 44% of the time.
