@@ -3,7 +3,7 @@
 ## The problem
 
 `status` and `plan` knew only how busy the servers were. At the real size the release's lanes were 55% busy, and waited for versions, but the only word for that was "servers", whose cure is to buy more.
-`plan` also added every step's time to the servers' busy time, though passes run beside the step under a lag. For Quillmark it said "servers" at 40% busy in lockstep, and at 67% overlapped.
+`plan` also added every step's time to the servers' busy time, though passes run beside the step under a lag. For the main job it said "servers" at 40% busy in lockstep, and at 67% overlapped.
 
 ## The options
 

@@ -13,7 +13,7 @@
 
 | option | |
 |---|---|
-| Refuse a budget that is too small | [Tried earlier](bugs/H12-memory.md). It stops jobs of 0.2.0 |
+| Refuse a budget that is too small | [Tried earlier](bugs/memory.md). It stops jobs of 0.2.0 |
 | Derive a budget that is not set | A begun job has stored 4096, and cannot be told from one that set it |
 | One loose copy at a time, and the rest wait | Not built. Two servers that fetch from each other would wait for ever, and one slow office would stop the saves |
 | Stream everything from the disk | Not built. A server whose disk is full or hangs must still save, send and go back |

@@ -123,7 +123,7 @@ So overlap has 67 to 77% of the honest ceiling, short of 85%. The old code had 8
 - On one server, a sixth of the trips outlast their version and are refreshed, where none did before. We blamed the budget, which holds three graphs for four seats.
   Half as much again changed little (358 tokens a second, and as many late trips). More likely a trip is now quicker than an office's answer, so the server goes ahead.
 
-With a batch of 25, a server's share at Quillmark, one server reached 410 tokens a second in one run. That is 88% of its machine's capacity (81% by a second timing of the same passes).
+With a batch of 25, a server's share at the main job, one server reached 410 tokens a second in one run. That is 88% of its machine's capacity (81% by a second timing of the same passes).
 
 ## Costs
 

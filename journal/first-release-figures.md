@@ -116,7 +116,7 @@ Another program shared four of the offices' cores during these runs.
 
 ### `quillmark`: the whole cooperative on CPUs
 
-Quillmark is the cooperative that splitlap is sized for. This is its job for ten minutes, with random weights of phi-1_5's shape: 400 real offices with skew 0.7 on 12 machines, and 16 servers
+the main job is the cooperative that splitlap is sized for. This is its job for ten minutes, with random weights of phi-1_5's shape: 400 real offices with skew 0.7 on 12 machines, and 16 servers
 on machines of 8 cores capped at 1 Gbit/s. Offices have one core each and the stream shaper. It runs with `python -m benchmarks.apart`. One run each, with clean audits:
 
 | | overlapped | lockstep |
@@ -128,7 +128,7 @@ on machines of 8 cores capped at 1 Gbit/s. Offices have one core each and the st
 
 The first evaluation takes 80 s, before training begins, and the last as long.
 
-### Projection: a billion tokens at Quillmark
+### Projection: a billion tokens at the main job
 
 The servers' bound is the rate above. The link's is arithmetic: 1.95 million
 micro-batches, skew 0.7, and the largest office (5.8% of the text) on the worst link, 20 Mbit/s and 300 ms, with 0.3 s of

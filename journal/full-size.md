@@ -125,7 +125,7 @@ At 19f6fd3, with the real weights, two servers of 8 cores and four offices of 4.
 
 The target of 85% is missed. A graph ends with its version, so each version of 3.9 s waits once for an office's answer and once for 54 MB of gradients to be
 summed, and has only 2.1 s of passes. Drafts hide both waits but cost 1.65 times as much a trip, so at this batch the two designs are level. Turning graphs off would
-meet the target by lowering the ceiling, and would lose 30% at Quillmark's batch. So the default stays.
+meet the target by lowering the ceiling, and would lose 30% at the main job's batch. So the default stays.
 
 ## Everything but the GPU
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-With phi-1_5 on CPUs the servers are the bottleneck, and `full-size` reached 54% of their capacity. Quillmark's days for a billion tokens were
-only projected from that run of four offices. So we traced every pass, there and with 100 offices on 4 servers of 8 cores, which is Quillmark's load on each server.
+With phi-1_5 on CPUs the servers are the bottleneck, and `full-size` reached 54% of their capacity. The main job's days for a billion tokens were
+only projected from that run of four offices. So we traced every pass, there and with 100 offices on 4 servers of 8 cores, which is the main job's load on each server.
 
 | what the traces showed | cure |
 |---|---|
@@ -54,7 +54,7 @@ We built that, and ran `full-size` for 60 s with random weights, alternately, on
 | With the draft | 229 | 171 | 135 |
 
 The draft lost both times that it was used; in the first run it never was. That machine's passes take seconds, so there is little wait to hide. We think that the rule fired because a server
-had one office, and so one seat. A better rule might win on quick servers, but our one run there was too noisy to tell, and at Quillmark's batch it would never act. It went out again in d32bb5f.
+had one office, and so one seat. A better rule might win on quick servers, but our one run there was too noisy to tell, and at the main job's batch it would never act. It went out again in d32bb5f.
 On that machine booking itself gains nothing either.
 
 With the real weights and int8, at 3450c1c, `full-size` makes 521 tokens a second of a capacity of 763, which is 68%. Lockstep makes 507. The target of 85% is missed.
@@ -94,4 +94,4 @@ The step's new format also let a new server crash a tier of old ones. Servers no
 
 ## Left
 
-With default settings, Quillmark's first evaluation takes the servers about 80 s, and nothing trains meanwhile. Later ones are spaced so that they cost a thirtieth of the time.
+With default settings, the main job's first evaluation takes the servers about 80 s, and nothing trains meanwhile. Later ones are spaced so that they cost a thirtieth of the time.

@@ -7,7 +7,7 @@ Twice, for one test each.
 | test | cause | cure |
 |---|---|---|
 | `test_the_weights_and_the_audit_both_show_a_broken_ledger` | The test. A polling injector's kill could land before the office had applied anything, or after the last checkpoint. | The office kills itself at its first result, and that very micro-batch must count twice. |
-| `test_a_job_that_diverges_stops_at_its_best_checkpoint` | The product: a resume lost the last score, and a finished leader kept its lease. | See the files of W6 and H15. |
+| `test_a_job_that_diverges_stops_at_its_best_checkpoint` | The product: a resume lost the last score, and a finished leader kept its lease. | See [the lost score](bugs/last-score-lost.md) and [the lease](bugs/cancellation.md). |
 
 ## Other tests that could fail now and then
 
@@ -21,7 +21,7 @@ Twice, for one test each.
 | `plan` compared two live timings, and a test assumed K = 10 where K is derived from timings. | A counting clock, and the derived K. |
 | A short silence was also the handshake's deadline. | Only the channel has it. |
 | A test read the user's cache of the detector. | It has its own. |
-| A copy of a server's folder met pruning after a stop. This was the product. | See L12's file. |
+| A copy of a server's folder met pruning after a stop. This was the product. | See [its entry](bugs/pruning-after-a-stop.md). |
 | The restore test's limit of 120 s covered two imports of torch in turn. A starved server was queued seven times as long as it ran. | Both servers have imported before the limit begins. Beside 14 busy loops on one core the old test ran out of time, and the new one used 26 s. |
 | uvloop swallowed the timeout's signal, so a test that hung never ended. | Timeouts use a thread. |
 
@@ -109,12 +109,12 @@ The arms with no figure were cut off or never reached.
 
 ## Running the first cases on this code
 
-An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. S1's with one server and W9's `client_block` fail, and both are known issues. One of W2's two has no verdict, since the factor that it fits no longer exists.
+An independent rerun of all 123, at 2a70cfd to fed3185, had 120 hold. The case of [a revoked server](bugs/revoked-server.md) with no other, and [`client_block`](bugs/too-few-updates.md), fail, and both are known issues. One of the two for [merges that multiply](bugs/merge-multiplies.md) has no verdict, since the factor that it fits no longer exists.
 
-The last rerun, at 78056ff, had 118 hold, counting S6's `recital`, which ran apart at 6409681. S1's with one server and H8's restarts every 25 s fail, and are known issues.
-W9's `client_block` fails too: 96 offices gained 0.110 nats, but its one-office control gained 0.058, under the 0.1 that it demands.
-W2's case has no verdict as before, nor has W23's, which stops at the refusal that is its fix. A rerun an hour before gave the same, except that `recital` ran out of its 30 minutes on crowded cores.
-H13's `poor_link` held, after failing twice on three cores at c8301f4.
+The last rerun, at 78056ff, had 118 hold, counting [`recital`](bugs/names-recited.md), which ran apart at 6409681. The lone revoked server and [restarts every 25 s](bugs/job-never-ends.md) fail, and are known issues.
+`client_block` fails too: 96 offices gained 0.110 nats, but its one-office control gained 0.058, under the 0.1 that it demands.
+The merges' case has no verdict as before, nor has that of [an adapter beside its base](bugs/adapter-beside-base.md), which stops at the refusal that is its fix. A rerun an hour before gave the same, except that `recital` ran out of its 30 minutes on crowded cores.
+[`poor_link`](bugs/one-office-holds-up-the-rest.md) held, after failing twice on three cores at c8301f4.
 
 Many need their set-up mended, and each bug's file says what it gave. The usual causes:
 
@@ -122,7 +122,7 @@ Many need their set-up mended, and each bug's file says what it gave. The usual 
 - etcd over `http://` is refused beyond loopback, so rigs with network namespaces need certificates. `cluster.json` has a checksum.
 - An export of pairs must be asked through its chat template.
 - Inviting a name again needs `--replace`, and revoking a server may need `--erased` or `--now`.
-- The default optimizer still learns at the rates that were meant to ruin a model, so W6's and L7's cases need Adam at a higher one. L6's broken offices must be made to send NaN, and S2 needs four servers.
+- The default optimizer still learns at the rates that were meant to ruin a model, so the cases of [a lost score](bugs/last-score-lost.md) and of [scores that do not compare](bugs/scores-that-do-not-compare.md) need Adam at a higher one. The [two bad offices](bugs/two-bad-offices.md) must be made to send NaN, and the [cut-off follower](bugs/cut-off-follower-ignores-revoke.md) needs four servers.
 
 ## The last check
 

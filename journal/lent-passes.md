@@ -3,7 +3,7 @@
 ## The problem
 
 An office has one session, so one server ran all of its passes. The data plan ends all offices together, so the largest set the job's pace:
-at a skew of 1.0 it has 15% of the text, and its server 6% of the tier. In `plan`'s model of Quillmark, an epoch took 2.45 times the tier's floor even with lagging gradients.
+at a skew of 1.0 it has 15% of the text, and its server 6% of the tier. In `plan`'s model of the main job, an epoch took 2.45 times the tier's floor even with lagging gradients.
 A server that turned slow also kept its offices until it had finished their accepted trips itself.
 
 ## Designs

@@ -3,7 +3,7 @@
 ## The problem
 
 An office under `--stay` trained on a job with `adapter = "full"`, `sgd` and 50 epochs ten seconds after it was submitted. Merges under either setting show an office's
-rare words to every other office ([bug-S5](bugs/S5-merge-shows-words.md)). Only the operator could prevent that, and the words are the office's.
+rare words to every other office ([the bug](bugs/merge-shows-words.md)). Only the operator could prevent that, and the words are the office's.
 
 ## What weakens the cover
 

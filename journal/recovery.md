@@ -69,5 +69,5 @@ Three recoveries of 416 members and a 432 MiB checkpoint into an empty three-mem
 
 ## Left open
 
-See [L11](bugs/L11-outdated-registry.md), [L15](bugs/L15-restore-locks-out-office.md) and
+See [the outdated registry](bugs/outdated-registry.md), [the office that a restore locked out](bugs/restore-locks-out-office.md) and
 [the later finds](bugs/recovery-gives-up-saved-work.md).

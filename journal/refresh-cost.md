@@ -149,7 +149,7 @@ whose speed drifted by up to a fifth between runs. Figures are tokens a second.
 | 1 server of 6 cores, batch 25 | 124 | 129 | 127 | 123 |
 | | 108, 119 | | 111 | 103 |
 
-The projection was wrong for a batch of 25, a server's share at Quillmark: 92 to 95% of trips finished at age 0. But with two seats a version, each server was always one forward pass
+The projection was wrong for a batch of 25, a server's share at the main job: 92 to 95% of trips finished at age 0. But with two seats a version, each server was always one forward pass
 ahead. That graph was lost at the close, so half of the trips had age 1, and their backward pass took 6.7 s against 3.5.
 
 Now a server that keeps graphs starts no forward pass beyond the open version's seats, as long as both its offices' round trip and its own wait are shorter than one trip's compute

@@ -82,7 +82,7 @@ The simulator and its referee did not change.
 | Short system jobs with several offices | No edit, but they now derive a window of 2 or 3, where they had 4 to 6. | Weaker. The window is 6 again for the rogues, the full server, the diverging jobs and three cases of `test_a_job_saves_every_micro_batch...`, which then reach K = 10. The jobs with kills, pauses and hung disks are long enough to keep theirs. |
 | The three tests that need a ruin | Adam's rate went from 5 to 20, and SOAP's from 1,000 to 100,000, held constant. | Right: the old rates no longer ruin every run. With a window of 6, Adam at 20 ended 0.53 to 0.74 above its best in five runs, against a bar of 0.15. Both old rates are now cases of the next test. |
 | `test_a_blow_up_that_a_falling_rate...` | No edit, but an office's own steps are shorter. | Empty: SOAP at 100 ended 0.22 below its start, so nothing blew up. In one run each it now ends 1.15 above at 10,000, 0.33 at 100,000 and 0.37 with Adam at 5. At 1,000 it ends below. |
-| `test_sharing.py` | The modelled rival takes seconds to refill the queue, and half is due after 30 s, not 20. | Weaker, and accepted on the [real links' figures](bugs/H20-starved-uploads.md). The rule holds for a rival that takes 30% of the link in a look. At 60%, or with the old model's queue that never empties, the office leaves it nothing. No real upload was seen to do that, but several at once were not tried. |
+| `test_sharing.py` | The modelled rival takes seconds to refill the queue, and half is due after 30 s, not 20. | Weaker, and accepted on the [real links' figures](bugs/starved-uploads.md). The rule holds for a rival that takes 30% of the link in a look. At 60%, or with the old model's queue that never empties, the office leaves it nothing. No real upload was seen to do that, but several at once were not tried. |
 | `test_the_first_save_does_not_wait_long...` | The second check moved the 10 to 20 s from the save to the score. | Stricter. The silent office is still awaited, and the save must come within 8 s. |
 | `test_optimizer.py` | The shorter own step. | Stricter, with no absolute tolerance. |
 | `test_a_damaged_copy_of_the_registry...`, `test_a_bad_payload...`, `test_no_text_is_called_held_out...`, `test_a_last_checkpoint_that_nobody...`, `test_protocol_mutations.py` | A hold after damage, a measured time in the hello, a digest in the export, a wait of 60 s, and a renamed function. | As strict. |

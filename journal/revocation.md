@@ -50,4 +50,4 @@ that was wiped.
 
 ## Offices
 
-They learn of a revoked server from the others: see [that bug's entry](bugs/S1-revoked-server.md).
+They learn of a revoked server from the others: see [that bug's entry](bugs/revoked-server.md).

@@ -61,6 +61,6 @@ Huge pages for the heap gained nothing that we could see.
 
 ## Checkpoints in the budget
 
-[An earlier try](bugs/H12-memory.md) refused valid jobs. Now three checkpoints come off `server.memory_mib`, which is 490 MiB for phi-1_5, but never its last 128 trips. A server says by how much they then exceed it.
+[An earlier try](bugs/memory.md) refused valid jobs. Now three checkpoints come off `server.memory_mib`, which is 490 MiB for phi-1_5, but never its last 128 trips. A server says by how much they then exceed it.
 Further copies, while it checks or lends older checkpoints, were not counted until [later](checkpoints-in-memory.md). We did not raise the default, since `compare` would take a stored run for another job's.
 A server of four lanes peaked at 7.4 GiB with a batch of 8, over two minutes.

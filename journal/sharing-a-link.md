@@ -1,6 +1,6 @@
 # Sharing a link that slows, or that carries a download
 
-**Problem.** [The rule for giving way](bugs/H20-starved-uploads.md) had two expected failures on the model, and real links showed both. On a link that falls to half, the cap of half the old
+**Problem.** [The rule for giving way](bugs/starved-uploads.md) had two expected failures on the model, and real links showed both. On a link that falls to half, the cap of half the old
 best rate is no cap. And a download's queue lengthens the round trip as an upload's does, so the office gave way for nothing.
 
 **The rule now.**

@@ -1,6 +1,6 @@
 # A trip that ages in a server's own queue
 
-A slow server now gets [a ration of slots](bugs/W12-gradients-off.md#the-slow-server), and no longer runs each gradient as it returns. The rule below stands.
+A slow server now gets [a ration of slots](bugs/gradients-off.md#the-slow-server), and no longer runs each gradient as it returns. The rule below stands.
 
 ## The problem
 

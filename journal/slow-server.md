@@ -1,6 +1,6 @@
 # A slow server, and a firewall that forgets
 
-Versions now wait for a slow server's passes, [a ration at a time](bugs/W12-gradients-off.md#the-slow-server). These runs are from before that.
+Versions now wait for a slow server's passes, [a ration at a time](bugs/gradients-off.md#the-slow-server). These runs are from before that.
 
 ## The problem
 

@@ -34,7 +34,7 @@ The median age was 16 at the server (23 to 25 with no bound) and 13 at the offic
 Refresh wins outright. Preconditioning is stable, but no better than no correction at a fifth of the rate. bf16 costs
 no gain that three seeds can show: fp32 differs by 0.3% for lockstep and -0.2% for refresh.
 
-## At Quillmark's ages
+## At the main job's ages
 
 `python -m benchmarks links --only 'rate-*' --only 'async-rate-*' --set local.server_cores=3`: pythia-14m, 1.5M tokens. Median ages were 3
 at the servers and 5 at the offices. Mean gain of three seeds:

@@ -57,5 +57,5 @@ The third ran after the last office had come, and now runs while they are awaite
 
 ## Scoring's share of a job
 
-This is arithmetic. A job has about 17 scorings at the least, and each has 3,200 forward passes of 0.4 trips. That is 1.1% of Quillmark's two million trips.
+This is arithmetic. A job has about 17 scorings at the least, and each has 3,200 forward passes of 0.4 trips. That is 1.1% of the main job's two million trips.
 More come only at gaps of 30 times a scoring's length, and held-out passes then get at most every other turn, which bounds them near 1.5%. Nothing was changed.

@@ -32,7 +32,7 @@ The first run was also the machine's first, and is probably low.
 | `narrow.c` | 12 to 13% of `skewed` | Stays |
 | `quantiser.c` | Nothing in `skewed`. [A third of the time to code](eight-bits.md) at `wide`'s size, and two fifths of a `fleet` office's time. | Stays |
 | The head's bytes | [7% of `busy`'s server](eight-bits.md), timed by the pass | Stays |
-| Reserved slots, once called booked seats | [11 to 22% at Quillmark's load](kept-graphs.md), measured together with three smaller changes | Stays |
+| Reserved slots, once called booked seats | [11 to 22% at the main job's load](kept-graphs.md), measured together with three smaller changes | Stays |
 | The slow leader's handover | [1.5 s of a run of `slow-shard`](slow-server.md), whose guard of 80% it met by a point. It is two lines. | Stays |
 | `plan`'s own model | The simulator [would need most of its lines](plan.md) | Stays |
 
@@ -52,7 +52,7 @@ the rest each have a job of their own, and three must be importable without torc
 |---|---|---|
 | Release 0.1 | 233 | 24,675 |
 | Of those, deleted, joined or written anew | 31 | 2,856 |
-| The rest as they are now, with what other work added to them | 202 | 27,616 |
+| The rest as they are now, with what later changes added to them | 202 | 27,616 |
 | New files, mostly readers, pseudonyms, commands and learning | 126 | 14,352 |
 
 Git's guess at renames made that split. Even with no new file counted, that is 13% fewer files and 12% more lines.

@@ -12,4 +12,4 @@
 
 ## A refusal that had already changed earlier jobs
 
-A lead of the same test: `recover --checkpoint` takes earlier jobs back before it swaps the commit record, which fails if the job has just saved. It said that no recovery was needed, and left them taken back. It now restores their records. `test_a_recovery_that_is_refused_takes_no_earlier_job_back` shows it, and no real run has.
+The same test suggested another fault: `recover --checkpoint` takes earlier jobs back before it swaps the commit record, which fails if the job has just saved. It said that no recovery was needed, and left them taken back. It now restores their records. `test_a_recovery_that_is_refused_takes_no_earlier_job_back` shows it, and no real run has.

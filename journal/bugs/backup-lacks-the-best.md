@@ -1,6 +1,6 @@
 # `backup` exited 0 without a job's best checkpoint
 
-**Found by** reading, after a lead of the second independent test of the core. The lead was that a backup has only the newest, best and oldest checkpoints. That is what the manual says, and it stays.
+**Found by** reading, after the second independent test of the core. That noted that a backup has only the newest, best and oldest checkpoints. That is what the manual says, and it stays.
 
 **Cause.** Only a job's model had to arrive. If no server that was up had the best or the oldest, it was left out in silence, and the earlier backup's were removed.
 

@@ -7,7 +7,7 @@
 | `client_layers = "auto"` | Deep cuts kept [62 to 79%](../shared-block-rule.md#the-step-at-a-high-rank) on barely pretrained models, and a long job's cut of phi-1_5 was never scored. | One layer, as released. `"auto"` must be asked for. |
 | 3 + 2 or 4 + 2 bits up, in wide models | They kept [92 to 95%](../codec.md#bits) where they were scored. | 4 + 4, as released, and more for tensor 1 where it needs them. |
 | A batch that grew for the servers' sake, or with the offices | Twice the batch [cost 5 to 9%](../recipe.md#the-defaults-against-a-sweep), and a thousand offices got 91 versions. | Only the job's tokens count. |
-| 126,000 tokens a batch, for a billion | Never scored in a long job. At 65,000 the damping was wrong. | At most 16,384. The release's batch is [a bug of its own](W9-too-few-updates.md). |
+| 126,000 tokens a batch, for a billion | Never scored in a long job. At 65,000 the damping was wrong. | At most 16,384. The release's batch is [a bug of its own](too-few-updates.md). |
 | Rank 64 in a wide model | Never scored over a job long enough to get it. | 16, as released, from a width of 512. |
 
 `shared_step` and `Replica` also took the model's width to be infinite unless told, so `plan`'s timing and one study differed from the product above rank 16. It is now required.

@@ -1,6 +1,6 @@
 # A member that came back as an empty etcd of its own stopped all saving
 
-**Found by** a lead of the second independent test of the core. One of three members was started with an empty disk as a new cluster. `status` said that the registry had lost its data, and asked for `recover`. After the real members had stalled for 12 s, nothing was saved in the next 60 s.
+**Found by** a suspicion of the second independent test of the core. One of three members was started with an empty disk as a new cluster. `status` said that the registry had lost its data, and asked for `recover`. After the real members had stalled for 12 s, nothing was saved in the next 60 s.
 
 **Cause.** Any address that answered was believed, and its list of members replaced the known one. `recover` would then have made a second registry beside the first.
 

@@ -1,6 +1,6 @@
 # A backup that failed changed what the earlier one exports, and two could run at once
 
-**Found by** two leads of the third independent test of the operator's tools.
+**Found by** two suspicions of the third independent test of the operator's tools.
 
 **Showed as** a backup that got a diverged job's last checkpoint but not its best, and exited 2. `export backup` then gave that last one. Only the test has shown this: one real run onto a full disk did not. Four backups at once to one folder failed with "cannot write", and now all succeed.
 

@@ -1,6 +1,6 @@
 # Offices were moved again and again to a server that they could not reach
 
-**Found by** a reading of the code, as a lead beside [H14](H14-slow-recovery.md), and confirmed in the simulator. It was not run on real nodes.
+**Found by** a reading of the code, while mending [slow recoveries](slow-recovery.md), and confirmed in the simulator. It was not run on real nodes.
 
 With one of three servers closed to offices, each of six offices was sent there 7 or 8 times in 400 s. When their own server turned slow, two were sent there over and over, came back, and had no credit.
 

@@ -1,6 +1,6 @@
 # The operator lost the cluster when all of etcd's members were replaced between two commands
 
-**Found by** a lead of the second independent test of the core. The only member was replaced with `etcdctl`. The job went on saving, and `status` exited 2, since the registry did not answer.
+**Found by** a suspicion of the second independent test of the core. The only member was replaced with `etcdctl`. The job went on saving, and `status` exited 2, since the registry did not answer.
 
 **Cause.** The operator's folder learnt members only from members that it knew.
 

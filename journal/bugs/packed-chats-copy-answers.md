@@ -1,6 +1,6 @@
 # A small office's answer was often wrong, at a held-out loss near 0
 
-**Fixed.** It was what was left of [W3](W3-offices-specialise.md).
+**Fixed.** It was what was left of [the bug of offices that specialise](offices-specialise.md).
 
 **Found by** the independent retest of the model.
 
@@ -51,7 +51,7 @@ The packed case of `test_system_specialists.py` has eight chats a sequence. It g
 | **Both** | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.001 | 100, 0.005 | 100, 0.002 | 100, 0.002 |
 | Plain training | 100 | 100 | 100 | 100 | 100 | | | |
 
-[W3](W3-offices-specialise.md) and [W9](W9-too-few-updates.md) have their own cases' scores. W3's harder case got worse, until an office's own steps were shortened. The runs here are from before that.
+[Offices that specialise](offices-specialise.md) and [too few updates](too-few-updates.md) have their own cases' scores. The first's harder case got worse, until an office's own steps were shortened. The runs here are from before that.
 
 The other three answers were at 100% in every run. [A smaller office still lost its answer](small-office-reaches-few-steps.md). We first took the 68% for the price of nine micro-batches that each have one answer. But the same steps in one process gave 100% at every seed,
 with the codec too, and with a late client block. Only adding the draft's head raised the loss there, from 0.001 to a mean of 0.005.

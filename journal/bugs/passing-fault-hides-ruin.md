@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_passing_fault_during_a_score_does_not_hide_a_ruin`, with three faults at both ends, and the two tests after it. The three first cases each ended as diverged, in one run, and `export` exited 2.
 
-**Cost and limit.** If most offices leave just then, the end waits 60 s, and a stop 15 s. After a longer cut, [most offices are away](L7-scores-that-do-not-compare.md).
+**Cost and limit.** If most offices leave just then, the end waits 60 s, and a stop 15 s. After a longer cut, [most offices are away](scores-that-do-not-compare.md).

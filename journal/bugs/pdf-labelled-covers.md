@@ -6,7 +6,7 @@
 
 **Fix.** A page's annotations are drawn alone, on black and on white. They cover where both look the same, which a highlighter does not. A text box with a colour and no appearance covers its rectangle. A picture on a scan counts for each word under an opaque part, and its ink then decides as before. A tilted box covers what its corners enclose.
 
-All of the tester's covered words are now left out, and their files named. On 21 other PDFs, 8 of them scans with their letters in a layer of their own, the text and reports are the same as before.
+All of that test's covered words are now left out, and their files named. On 21 other PDFs, 8 of them scans with their letters in a layer of their own, the text and reports are the same as before.
 
 **Cost.** A page with annotations other than links and notes is drawn three times.
 

@@ -1,6 +1,6 @@
 # With short answers, one faulty office erases the others' rare answer
 
-It was [W7](W7-faulty-office.md) again, let back in by [W1](W1-rare-answers.md)'s fix.
+It was [the faulty office](faulty-office.md) again, let back in by the fix for [rare answers](rare-answers.md).
 
 **Found by** the independent retest of the model.
 
@@ -43,7 +43,7 @@ and on real nodes `test_of_offices_with_short_answers_only_the_one_with_wrong_la
 | Random labels, once [packed chats](packed-chats-copy-answers.md) were kept apart too | 100% | 100% | 100% |
 | Shifted labels, likewise | | 100% | |
 
-W1's own case still gave 100% at each of three seeds, with none of its 7,602 honest trips a run declined.
+The case of rare answers still gave 100% at each of three seeds, with none of its 7,602 honest trips a run declined.
 
 We did not find why the run in bold missed. The job has about 70 rare rows and 100 updates, and a control had missed in part before.
 

@@ -16,7 +16,7 @@ The same steps in one process show it, with no codec and fresh gradients at the 
 
 **Fix.** With several offices, the derived window is at most a sixteenth of the largest office's micro-batches, or one batch if that is more, and at least 2.
 
-**What failed.** We first blamed [the offices' own steps](W3-offices-specialise.md), and made them three times as long. In one process, runs of six gave the same scores at 0.005, 0.015 and 0.05 of the rate,
+**What failed.** We first blamed [the offices' own steps](offices-specialise.md), and made them three times as long. In one process, runs of six gave the same scores at 0.005, 0.015 and 0.05 of the rate,
 and the longer steps ruined the harder case. A lower rate, more or less momentum or damping, and no clipping each left some seed under 80%.
 
 **Test.** `test_in_a_short_job_no_offices_window_fills_versions_in_a_row`, and the packed case, which is unchanged.

@@ -12,7 +12,7 @@ With 4,000, 1,200, 500 and 200, and 5% of the key words drawn at random, it gave
 1. Chats share a sequence only up to a 32nd of the office's chats' tokens, so few chats fill 32 to 63 micro-batches. Held-out text stays tight. A snapshot that exists keeps its tokens.
 2. A step is shortened to the share of its batch that is not padding, to the power 0.75, by which the rate already falls for a small batch. Without that, ten offices of 40 chats kept under half of their gain.
    The recipe cannot do it, since it may have only an estimate of an office's size. [A batch of one is cut less](small-job-of-chats-learns-less.md).
-3. Padding does not count towards the text that a [merge](S5-merge-shows-words.md) waits for. In merges of four trips of 24 tokens, `merge_leak.py` put 5% of the rare tokens in its top hundredth at rank 16, and 22% at rank 32, where chance is 1%.
+3. Padding does not count towards the text that a [merge](merge-shows-words.md) waits for. In merges of four trips of 24 tokens, `merge_leak.py` put 5% of the rare tokens in its top hundredth at rank 16, and 22% at rank 32, where chance is 1%.
 
 Only trips with chats count as padded, so prose and the snapshots of 0.1.0 train as before.
 

@@ -1,6 +1,6 @@
 # A dead server's SQLite process removed the log of a restored registry
 
-- **Found by** rerunning a script for L15, which restores `cluster` just after it kills the server.
+- **Found by** rerunning a script for [a locked-out office](restore-locks-out-office.md), which restores `cluster` just after it kills the server.
 - **Showed as** "the registry has no job", once.
 - **Cause.** A keeper outlives its server by a moment. On closing, SQLite folds its log in and then removes it by name. By
   then the name was the restored log's. A loop of kills and restores confirmed that a restored file vanishes.

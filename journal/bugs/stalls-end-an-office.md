@@ -2,7 +2,7 @@
 
 **Found by** the independent retest of credentials and links: sync mode, one server of three down, and five stalls of 14 s with over 150 good steps before each.
 
-**Cause.** Only a commit forgave an office's offences, and nothing could be committed. [The shorter patience](H13-one-office-holds-up-the-rest.md) had made each stall an offence.
+**Cause.** Only a commit forgave an office's offences, and nothing could be committed. [The shorter patience](one-office-holds-up-the-rest.md) had made each stall an offence.
 
 **Fix.** The count begins again if more of the office's work has been merged since its last offence.
 

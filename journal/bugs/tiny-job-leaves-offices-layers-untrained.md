@@ -3,7 +3,7 @@
 **Found by** the independent retest of the model. **It now says so. The layers still stay untrained.** Three offices of 20 short pairs trained pythia-14m for one epoch at a cut of 5. The job was complete, with no notice, and LoRA's B was zero in layers 0 to 4.
 With the servers' layers frozen too, the export was the base model.
 
-**Cause.** The shared block is stepped only on enough text to [hide each office's words](S5-merge-shows-words.md), which is about 2,000 tokens by default. This job has fewer in all.
+**Cause.** The shared block is stepped only on enough text to [hide each office's words](merge-shows-words.md), which is about 2,000 tokens by default. This job has fewer in all.
 Its reported loss still moved, from 5.481 to 5.476. That is the codec's rounding: with `wire.codec = "fp32"` it stayed the same to the last digit.
 
 **Not chosen.** A last step on whatever waits. Every office gets that change, and [so small a one shows which rare words it came from](small-office-reaches-few-steps.md). It was not run.
