@@ -1,4 +1,4 @@
-"""An eighth of Quillmark's tier on one machine of 32 cores, with phi-1_5's real weights.
+"""An eighth of the main job's tier on one machine of 32 cores, with phi-1_5's real weights.
 
 It compares versions: run it with the python of each one's environment, from 0.2 on. All train for
 the same time, so the export's gain shows what speed and staleness come to together. For 12 cores,

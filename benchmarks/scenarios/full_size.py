@@ -1,4 +1,4 @@
-"""The 1.3B model on real link rates, and what it projects for Quillmark.
+"""The 1.3B model on real link rates, and what it projects for the main job.
 
 The `gpu-*` arms run only if named. `--set model.name=random` times random weights of that shape.
 """

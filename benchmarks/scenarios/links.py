@@ -1,4 +1,4 @@
-"""Time to quality on Quillmark's links, against lockstep at its own best learning rate."""
+"""Time to quality on the main job's links, against lockstep at its own best learning rate."""
 
 import math
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""Throughput where a tensor takes as long as 2 MiB does at Quillmark.
+"""Throughput where a tensor takes as long as 2 MiB does in the main job.
 
 The small model understates client compute, which at full size is a stage of its own.
 """

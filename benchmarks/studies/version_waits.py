@@ -1,4 +1,4 @@
-"""How busy the lanes of Quillmark's tier are, in `plan`'s model with phi-1_5's pass times.
+"""How busy the lanes of the main job's tier are, in `plan`'s model with phi-1_5's pass times.
 
 python -m benchmarks.studies.version_waits 'max_lag=0,2,6 batch=32,128' 'servers=64 max_lag=6'
 
