@@ -67,4 +67,4 @@ The loss follows the rate times the lag. Adding the last step once more wins bac
 `max_lag` is 0.0025 over the rate. In larger batches phi-1_5 bears that [only with shorter steps](recipe-on-phi.md). At that product pythia-14m loses about 2 points and phi-1_5 about 4, and a point is worth 6% of the tokens. A job pays that much only where it needs the whole lag, and there it ran 1.7 times as fast or more with a lag of 2.
 The doubtful case is a `max_lag` of 1 with no more trips in a batch than lanes: 12 to 14% more speed for about 9% more tokens. An earlier trial of phi-1_5 lost a third of its gain to a lag of 1 at 3e-3, over 24 versions, so short jobs stay exact.
 
-The leader allows a lag only while the servers limit the job. Small models get none, since they keep no graphs and fill their waits with forward passes. Whether it would pay for them on many servers was not measured.
+The leader at first allowed a lag only while the servers seemed to limit the job, [which failed](merges-beside-steps.md). Small models get none, since they keep no graphs and fill their waits with forward passes. Whether it would pay for them on many servers was not measured.

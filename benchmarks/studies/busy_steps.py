@@ -3,7 +3,8 @@
     python -m benchmarks.studies.busy_steps microsoft/phi-1_5 CORPUS --cut 19 --neighbour 0.5
 
 It takes `lane_pace`'s arguments. The last core stands for fifteen other servers, which answer at
-once over TLS. So these are the seconds that this server would make all the others wait.
+once over TLS. Step, merge and a salvage's sums run in turn.
+So these are the seconds that this server would make all the others wait.
 """
 
 import argparse
