@@ -23,12 +23,14 @@ from splitlap.recipe import resolve
 
 MIB, LAYERS, LEARNT_A_RANK, TRIPS = 2**20, 24, 18432, 10**9 // 512
 TENSOR_BYTES, SERVER_GRAPH_BYTES = MIB // 2, 24 * MIB
-# Each real server's hundredths of a second for a trip with one layer at its office, in two runs.
+# Each real server's hundredths of a second for a trip, in three runs.
 PACES = {
-    "real": (135, 303, 148, 128, 107, 139, 133, 141, 90, 120, 119, 103, 97, 106, 116, 160),
+    "one-layer": (135, 303, 148, 128, 107, 139, 133, 141, 90, 120, 119, 103, 97, 106, 116, 160),
     "release": (167, 306, 201, 167, 167, 184, 183, 165, 155, 166, 161, 165, 142, 159, 163, 213),
+    "deep": (63, 59, 57, 54, 64, 71, 62, 53, 71, 50, 66, 81, 41, 58, 56, 58),
     "equal": (1,),
 }
+DRIFT_SECONDS = 20
 RANKS = (0, 1, 2, 3, 10, 20, 50, 100, 200, 400)  # between the groups of offices that are shown
 
 
@@ -41,7 +43,8 @@ class Case:
     lanes: int = 4
     server_layer: float = 0.05  # seconds for a trip from a kept graph, on all its cores
     server_head: float = 0.06
-    paces: str = "real"  # how the servers differ
+    paces: str = "deep"  # how the servers differ
+    drift: float = 0.12  # the deviation of each one's speed over minutes, in a slice
     graphs: int = 1  # whether they keep any
     step: float = 1.3  # on an idle tier, for all layers
     crowded: float = plan.CROWDED
@@ -100,7 +103,7 @@ def set_up(case: Case) -> tuple[Job, plan.Machines, list[plan.Share]]:
 
 def _speed(case: Case, slowness: float) -> Speed:
     int8 = Layer(slowness * case.office_layer, 48 * MIB, 14.2 * MIB)
-    sizes = 96 * MIB, 18.2 * MIB, 1060 * MIB
+    sizes = 96 * MIB, 18.2 * MIB, 945 * MIB
     return Speed(1.5 * int8.seconds, slowness * case.office_head, *sizes, int8=int8)
 
 
@@ -136,6 +139,7 @@ def _epoch(case: Case, job: Job, machines: plan.Machines, shares: list[plan.Shar
 
 def _slice(case: Case, job: Job, machines: plan.Machines, shares: list[plan.Share]) -> str:
     model, counts = plan.Model(job, machines, shares), []
+    drift(model, case.drift, Random(case.seed))
     for until in case.warm_up, case.warm_up + case.seconds:
         while model.clock.now < until:
             model.clock.step()
@@ -149,6 +153,14 @@ def _slice(case: Case, job: Job, machines: plan.Machines, shares: list[plan.Shar
         f"{pace:.1f} trips/s, {_days(pace)} days by the tier and {_days(last)} by the last office, "
         f"{_lanes(model)}\n  of their shares {got}"
     )
+
+
+def drift(model: plan.Model, deviation: float, draws: Random) -> None:
+    """Changes every server's speed, and does so again each `DRIFT_SECONDS`."""
+    for name, server in model.servers.items():
+        kept = (server.slowness / model.slowness[name]) ** 0.8
+        server.slowness = model.slowness[name] * kept * draws.lognormvariate(0, 0.6 * deviation)
+    model.after(DRIFT_SECONDS, drift, model, deviation, draws)
 
 
 def _lanes(model: plan.Model) -> str:

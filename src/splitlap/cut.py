@@ -60,7 +60,7 @@ class Margins(NamedTuple):
 # An epoch waits for its last office, so each must be able to catch up after its owner's work, or
 # with servers that are quicker than they were timed. A link's load is steadier there.
 UNDER_A_LIMIT = Margins(0.8, EFFICIENCY, 1.5, 1, 0.5)
-OVER_AN_EPOCH = Margins(0.65, 0.8, 2, 1.25, 0.8)
+OVER_AN_EPOCH = Margins(0.6, 0.8, 2, 1.25, 0.8)
 
 
 class Choice(NamedTuple):

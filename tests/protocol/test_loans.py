@@ -92,6 +92,12 @@ def test_every_promise_holds_under_random_faults(seeds):
     assert counts["loan"] > 200
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_every_promise_holds_where_borrowers_also_lend(seed, monkeypatch):
+    monkeypatch.setattr(Broker, "_evens_out", property(lambda _: True, lambda *_: None), False)
+    simulate(draw_with_loans(seed))
+
+
 def a_taken_gradient_is_never_named(patch):
     patch.setattr(Borrowing, "note_joined", lambda *_: None)
 

@@ -59,3 +59,11 @@ def test_lenders_take_loans_in_proportion_to_their_speed(monkeypatch):
     trips_by(model_of(offices, 6, slowness), 200)
     seconds = [loans[f"server-{n}"] * slowness[n] for n in range(1, 6)]
     assert 0 < max(seconds) < 1.5 * min(seconds)
+
+
+def test_loans_keep_the_offices_of_a_server_that_has_slowed_at_their_share():
+    model = model_of([(20_000, 3, 1)] * 48, servers=4)
+    model.servers["server-1"].slowness = 1.5
+    trips = trips_by(model, 200)
+    theirs = sum(x.done for x in model.offices if x.server.name == "server-1")
+    assert theirs > 0.9 * sum(trips) / 4

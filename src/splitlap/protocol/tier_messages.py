@@ -171,6 +171,7 @@ class Recall(Message, frozen=True):
 class Lender(Message, frozen=True):
     trips: int  # that it has in hand, but for this borrower's
     seconds: float  # that it takes for each
+    spare: float = 1  # the share of its time that its own offices do not need to keep up
 
 
 class Borrow(Message, frozen=True):

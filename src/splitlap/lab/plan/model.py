@@ -195,8 +195,8 @@ class Server:
         addresses = {each: each for each in names}
         self._whole = PAYLOAD * self.machines.news_a_block
         self.shard = Shard(model.job, self.machines.costs, 1, Record(), self._whole, addresses)
-        self._slowness = model.slowness[name]
-        self._pace = self._slowness * self.machines.pace  # for the mean trip
+        self.slowness = model.slowness[name]
+        self._pace = self.slowness * self.machines.pace  # for the mean trip
         self._unpaced = 0.0  # lane seconds that it does not count yet
         self.shard.set_pace(self._pace)
         self._offices: dict[int, Office] = {}  # by link
@@ -278,7 +278,7 @@ class Server:
         """Delays the passes by other work, unless idle lanes' cores do it first."""
         lanes, now = self.machines.costs.lanes, self.model.clock.now
         left, since, idle = self._other_work
-        left = self._slowness * seconds + max(0, left - (now - since) * idle)
+        left = self.slowness * seconds + max(0, left - (now - since) * idle)
         if left and len(self._ends) == lanes:
             self._ends = {k: v + left for k, v in self._ends.items()}
             self._count(lanes * left)
@@ -332,7 +332,7 @@ class Server:
             seconds = machines.backward.of(count)
         if work.kind == "backward":
             self._note_pace(sum(self.model.cut_of(x.session.client).cost for x in work.trips))
-        self._count(seconds := self._slowness * depth * seconds)
+        self._count(seconds := self.slowness * depth * seconds)
         self._ends[id(task)] = self.model.clock.now + seconds / self._speed
         self._passes[id(task)] = task, [outcome] * count
         self._share_cores()

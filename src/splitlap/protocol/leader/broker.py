@@ -1,9 +1,14 @@
 """Decides which servers may borrow other servers' lanes, and tells them where there is room.
 
 A server borrows if it is slow, or if it is busy with offices that have more than its share of the
-work, and are too large for a move to mend that. No other server ever does.
+work, and are too large for a move to mend that.
+
+Offices with cuts of their own have little room to catch up, and servers' speeds drift sooner than
+moves can follow. So in such a job, if it has a lag, any server with more than its share borrows.
+See journal/shares.md.
 """
 
+from collections import Counter
 from statistics import median_low
 
 from splitlap.protocol.leader.batching import Batching
@@ -12,6 +17,8 @@ from splitlap.protocol.leader.placement import LARGE_SHARE, TOLERANCE, Placement
 from splitlap.protocol.tier_messages import Borrow, Lender
 
 LEAST_BUSY = 0.4  # a server that limits its offices may still wait half the time for versions
+EVEN_TOLERANCE = 0.05
+LEAST_SPARE = 0.005  # so that a borrower has lenders even if none is ahead
 LINGER_SECONDS = 30  # after its last need, so that a server's loans end before they are taken back
 
 
@@ -23,6 +30,8 @@ class Broker:
         self._slow: set[str] = set()
         self._usual_seconds = 0.0
         self._is_unsettled = False
+        self._evens_out = bool(measures.job.model.cuts and measures.job.train.lag_bound)
+        self._spare: dict[str, float] = {}
 
     @property
     def paces(self) -> dict[str, float]:
@@ -49,12 +58,17 @@ class Broker:
             return Borrow()
         tallies, lenders = self._batching.tallies, {}
         unfit = {home, *self._slow, *self._placement.suspects}
+        guests = Counter[str]()
+        for other in self.reach.keys() - {home}:
+            guests.update(tallies[other].lent)
         for server, tally in tallies.items():
-            if server not in unfit and (self.reach.get(server, 1) == 1 or home in self._slow):
-                guests = sum(tallies[x].lent.get(server, 0) for x in self.reach if x != home)
+            # A lender that is left out has its loans taken back, which wastes their passes.
+            may_lend = self._evens_out or self.reach.get(server, 1) == 1 or home in self._slow
+            if may_lend and server not in unfit:
                 own = tally.scheduled + grants.get(server, 0) - sum(tally.lent.values())
                 seconds = self._usual_seconds * self._placement.paces[server]
-                lenders[server] = Lender(max(0, own) + guests, seconds)
+                trips = max(0, own) + guests[server]
+                lenders[server] = Lender(trips, seconds, self._spare.get(server, 1))
         return Borrow(self.reach[home] if lenders else 1, lenders, home in self._slow)
 
     def close_version(self) -> bool:
@@ -72,6 +86,10 @@ class Broker:
         for server, report in reports.items():
             fair = work * speeds[server] / speed
             large = sum(load for load in loads[server] if load > LARGE_SHARE * fair)
-            if large > (1 + TOLERANCE) * fair and report.load.busy_share > LEAST_BUSY:
+            has_too_much = large > (1 + TOLERANCE) * fair
+            if self._evens_out and fair:
+                self._spare[server] = max(LEAST_SPARE, 1 - sum(loads[server]) / fair)
+                has_too_much = sum(loads[server]) > (1 + EVEN_TOLERANCE) * fair
+            if has_too_much and report.load.busy_share > LEAST_BUSY:
                 overloads[server] = sum(loads[server]) / fair
         return overloads

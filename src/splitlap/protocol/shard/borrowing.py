@@ -88,8 +88,9 @@ class Borrowing:
         ours, lenders = self.trips_at(), self.terms.lenders
         able = (name for name in lenders if name not in self._shunned_until)
         if self._is_rationed:  # in turn, or the quickest lenders' own offices would bear it all
-            idle = {x: self._next_number - self._last_loan.get(x, -inf) for x in able}
-            return max(idle, key=lambda x: idle[x] / (lenders[x].seconds or 1), default=None)
+            idle = {x: self._next_number - self._last_loan.get(x, -1) for x in able}
+            claims = {x: idle[x] * lenders[x].spare / (lenders[x].seconds or 1) for x in idle}
+            return max(claims, key=claims.__getitem__, default=None)
         ends = {x: (lenders[x].trips + ours.get(x, 0) + 1) * lenders[x].seconds for x in able}
         return min(ends, key=ends.__getitem__, default=None)
 

@@ -303,13 +303,13 @@ class Pipeline:
 
 
 def _take_most_deserving(queue: list[Trip], most: int, now: float) -> list[Trip]:
-    """Waits are in inverse proportion to an office's work left, so its rate follows its data."""
+    """An office waits in proportion to its window over its work, so its rate follows its data."""
     if not most:
         return []
 
     def claim(trip: Trip) -> tuple[bool, float]:
-        waited = now - trip.waiting_since
-        return waited > LONGEST_PASSED_OVER_SECONDS, waited * trip.session.remaining
+        waited, session = now - trip.waiting_since, trip.session
+        return waited > LONGEST_PASSED_OVER_SECONDS, waited * session.remaining / session.window
 
     taken = nlargest(most, queue, key=claim)
     for trip in taken:
