@@ -182,11 +182,12 @@ Even so, the first eight merges or more each gather, and at phi-1_5's size that 
 A lone death undoes only half a checkpoint's interval, which is not worth that. So a job of over 2^18 weights does neither until it has had a failure, and stops 20 checkpoints later.
 Between failures it still salvages when that is free. Its goodput was not measured.
 
-| the short job, with nine or ten kills | salvages | rollbacks | versions counted as missed | final loss | share of the gain |
+| the short job, with eight to ten kills | salvages | rollbacks | versions counted as missed | final loss | share of the gain |
 |---|---|---|---|---|---|
 | As fast as it recovers | 4, 3 | 5, 3 | not read | 3.653, 3.660 | 99.6%, 99.3% |
 | One every 16 versions | 8 | 1 | 14 | 3.663 | 99.2% |
 | One every 11, from version 66 | 1 | 4 | 8 | 3.664 | 99.2% |
+| With merges beside the steps: one every 15 versions, twice, and as fast as it recovers | 5, 4, 5 | 2, 5, 2 | 16, 8, 17 | 3.637, 3.653, 3.642 | 100.1%, 99.6%, 99.9% |
 
 In the three runs that were traced, each rollback came within the first six versions of its generation, before it had a merge to keep.
 Rolling back at every death keeps 99.4 to 99.8%. In one process, deaths that nearly use up the allowance left this job 99.7 to 100.3% of its gain (three runs), and pythia-14m 100.4% (two).
