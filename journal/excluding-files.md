@@ -78,6 +78,17 @@ So the second row now applies to what the last cannot trace. Its rejection had w
 - A reread needs no guess, since it sees which text is gone. A dealt run makes none, since it could only refuse to resume.
 - This rule allows nothing for a share's clock, or a folder that was copied just before its reading would lose every deleted file. If that clock is behind, an edit within that time of the reading is still only named.
 
+## What a moved file leaves behind
+
+Of 26 stories of moves, each at an office that ran on and at one that restarted, four left excluded text in training with no word in the log. In each, something else passed for the file.
+
+- **An editor's backup** (`a.txt~`, `a.bak`) has the old size and time, so the file counted as found in the open. Now only a file with the same suffix does.
+- **A stub or a new file at the old path** meant that the file was never looked for. Looking for every changed file would withdraw each edited one that an excluded mirror also holds.
+  Notes mostly grow and stubs are short, so only a file that has shrunk is looked for, by size, time and suffix alone. A shortened file with such a mirror is withdrawn, and a larger newcomer still hides a move.
+
+Five other stories withdraw too much once an excluded file has been written: a file that is edited and moved in the open, in either order, a folder that is moved by a copy with new times, and a file or a folder that is away for over a second.
+Tracing those by name would teach a sealed `notes.docx` whenever a new matter got its own, so they stay.
+
 ## Left open
 
 Where it is unsure, the office withdraws. That takes a file that was moved out of a folder which is then excluded, and a renamed one that has a copy of the same size and time in an excluded folder.

@@ -355,6 +355,43 @@ def test_a_file_is_not_withdrawn_for_an_excluded_one_that_only_shares_its_name(d
     assert start("SEALED").manifest == before.manifest
 
 
+@pytest.mark.parametrize("left", ["c.txt", "c.txt~", "c.bak"])
+def test_a_moved_file_is_withdrawn_though_a_stub_or_a_backup_is_left(
+    data, start, monkeypatch, left
+):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    write(data, {"Müller/c.txt": SHARED})
+    watch, path = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"]), data / "Müller/c.txt"
+    if is_backup := left != path.name:
+        path.rename(path.with_name(left))
+        path.write_text(f"{SHARED} It is settled.")
+    assert not watch.finds_any()
+    path.rename(data / "SEALED/c.txt")
+    if not is_backup:
+        path.write_text("Sealed.")
+    assert watch.finds_any()
+    assert start("SEALED").report.read == {"a.txt": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy and an edit")
+def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, start):
+    write(data, {"Müller/c.txt": SHARED})
+    start("SEALED")
+    (data / "Müller/c.txt").rename(data / "SEALED/c.txt")
+    write(data, {"Müller/c.txt": "Another matter. " * 9})
+    assert start("SEALED").report.read == {"a.txt": 1}
+
+
+def test_a_file_that_is_shortened_stays_though_its_backup_is_excluded(data, start, caplog):
+    write(data, {"Müller/c.txt": SHARED})
+    before = start("SEALED", "*.bak")
+    sleep(TICK)
+    (data / "Müller/c.txt").rename(data / "Müller/c.bak")
+    write(data, {"Müller/c.txt": SHARED[:20], "SEALED/c.txt": "Other."})
+    assert start("SEALED", "*.bak").manifest == before.manifest
+    assert "Gone" not in caplog.text
+
+
 @pytest.fixture
 def before(data, start):
     """A snapshot, since which a file in the excluded folder has been written."""

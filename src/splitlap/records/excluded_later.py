@@ -85,11 +85,13 @@ class _Search:
 
     A file that has left its place is any other with its size and time. If there is none, it is any
     with its name that has been written since it was read, or `if_unsure`, any that has been.
+    A smaller file in its place may be a new one or an edit, so then only size and time count.
     """
 
     def __init__(self, files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
         self._paths = _paths(files, data)
+        self._sizes = {name: stamp.size if stamp else 0 for name, stamp in files.items()}
         self._by_folder: dict[str, list[str]] = defaultdict(list)
         self._by_stamp: dict[tuple[int, int], set[str]] = defaultdict(set)
         self._by_name: dict[str, dict[str, int]] = defaultdict(dict)  # with when each was read
@@ -106,7 +108,7 @@ class _Search:
         # The ignore files and folders at which a change may exclude a file.
         self.seen: dict[Path, Signature] = {x / IGNORE_FILE: () for x in folders}
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
-        self._gone, self._named = set[str](), set[str]()
+        self._gone, self._replaced, self._named = set[str](), set[str](), set[str]()
         # Once a file is gone, every folder is listed, for the files there that it may be.
         self._listed: dict[Path, dict[str, tuple[int, int]]] = {}
 
@@ -120,7 +122,9 @@ class _Search:
         near = (name for x in folders for name in self._by_folder.get(x, ()))
         names = set(self._paths if is_broad else near)
         found = {name for name in names if exclusions.excludes(self._paths[name])}
-        gone = {name for name in names - found if not os.path.exists(self._paths[name])}
+        sizes = {name: _size(self._paths[name]) for name in names - found}
+        gone = {name for name in sizes if sizes[name] < self._sizes[name]}
+        self._replaced = (self._replaced - names) | {name for name in gone if sizes[name] >= 0}
         if is_broad or gone - self._gone:  # a file can get a new time with no folder changing
             self._listed.clear()
         self._gone = (self._gone - names) | gone
@@ -133,24 +137,28 @@ class _Search:
 
     def _moved_in(self, exclusions: Exclusions, fresh: set[Path], gone: set[str]) -> set[str]:
         """Finds the excluded among `gone`, and among all that may now be in the `fresh` folders."""
-        unchanged, moved, edited = set[str](), set[str](), set[str]()
+        traced, moved, edited = set(self._replaced), set[str](), set[str]()
         for folder, files in self._listed.items():
             sought = self._gone if folder in fresh else gone
             for file, stamp in files.items():
-                unchanged |= (alike := self._by_stamp.get(stamp, set()) & self._gone)
+                alike = self._by_stamp.get(stamp, set()) & self._gone
+                # With another suffix it is an editor's backup, and the file itself is elsewhere.
+                backed_up = {x for x in alike if self._paths[x].suffix != Path(file).suffix}
+                traced |= alike - backed_up
+                alike -= backed_up & self._replaced
                 read = self._by_name.get(file, {})
                 older = {name for name in read.keys() & sought if read[name] < stamp[1]}
                 if (older or alike & sought) and exclusions.excludes(folder / file):
                     moved |= alike
                     edited |= older
-        untraced = self._gone - unchanged - edited
+        untraced = self._gone - traced - edited
         edited |= self._maybe_rewritten(untraced & gone, self._listed)
         edited |= self._maybe_rewritten(untraced - gone, fresh)
-        untraced = gone - unchanged - edited - self._named
+        untraced = gone - traced - edited - self._named
         if untraced and (self.patterns or any(map(os.path.exists, self._ignore_files()))):
             self._named |= untraced
             _log.warning(UNTRACED, some(untraced))
-        return moved | edited - unchanged
+        return moved | edited - traced
 
     def _maybe_rewritten(self, untraced: set[str], folders: Iterable[Path]) -> set[str]:
         """Finds those that were read before some excluded file in these folders was written."""
@@ -218,6 +226,14 @@ def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
         return data / (name if plain == name or os.path.lexists(data / name) else plain)
 
     return dict.fromkeys(names, data) if os.path.isfile(data) else {x: path(x) for x in names}
+
+
+def _size(path: Path) -> int:
+    """Returns -1 if it is absent."""
+    try:
+        return path.stat().st_size
+    except (OSError, ValueError):
+        return -1
 
 
 def _is_removed(path: Path, since: int) -> bool:
