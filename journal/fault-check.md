@@ -3,6 +3,14 @@
 The tests, the simulator and the audit were written with the code, and share its assumptions. So each
 release gets a checker from someone who wrote none of it. The checkers are kept outside the repository.
 
+## The check for release 0.3.0
+
+### The question for separate machines
+
+Survivors now commit a failed generation's last merge from memory, with the dead server's log lines, and merges run beside the steps. Do those
+checkpoints and lines reach three disks before an office hears that they are saved? A killed process keeps its page cache, so one machine cannot tell.
+The smallest cluster that can has five servers (a salvage needs three survivors, after two deaths too), two machines of offices and one for the operator: 15 cores.
+
 ## The check of many jobs, rereads and deep cuts, for release 0.2.0
 
 **No run lost or repeated a gradient, or a saved step.** But **with a deep cut, a barely pretrained model keeps only 62-79% of the pooled gain**, and faults explain little of that.
