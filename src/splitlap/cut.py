@@ -22,6 +22,7 @@ from splitlap.recipe import (
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
+    resolve,
     suits_a,
     trip_tokens,
 )
@@ -144,6 +145,8 @@ class Pace:
         self.job, self.facts, self.offices = job, facts, _offices(job, facts)
         self.learns_a, self._trips_a_merge = False, TOKENS_A_MERGE / trip_tokens(job)
         self._margins = UNDER_A_LIMIT if job.train.has_limit else OVER_AN_EPOCH
+        shallow = filled(job, {"model.client_layers": 1})
+        self._lockstep_batch = None if job.train.bound else resolve(shallow, facts).train.batch
         self._bears_int8 = all(each.int8 for each in facts.servers)
         self._lanes = sum(each.lanes for each in facts.servers)
         self._paces = {1: self._tier_seconds(1)}
@@ -205,7 +208,10 @@ class Pace:
         rate, cuts = choice
         if not rate:
             return 0
-        pairs = zip(self.offices, cuts, strict=True)
+        pairs = list(zip(self.offices, cuts, strict=True))
+        if self._lockstep_batch:  # servers stand idle while each version waits for its last office
+            waiting = max(self._seconds_away(x, cut) for x, cut in pairs)
+            rate = 1 / (1 / rate + waiting / self._lockstep_batch)
         in_flight = rate * sum(x.share * self._trip_seconds(x, cut) for x, cut in pairs)
         lost = LOST_TURNS * in_flight / max(1, job_trips(self.job, self.facts, rate))
         lost += TOKENS_FOR_ALL_LAYERS[self.learns_a] * max(cuts) / self.facts.layers
@@ -266,12 +272,16 @@ class Pace:
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
     def _trip_seconds(self, office: Office, cut: int, waits: bool = True) -> float:
-        computing, uploading = self._stages(office, cut)
         before = self._paces[cut if self.job.train.has_limit else 1]
         serving = self._lanes * (self._paces[cut] + waits * self._margins.queueing * before)
+        return serving + self._seconds_away(office, cut)
+
+    def _seconds_away(self, office: Office, cut: int) -> float:
+        """Those of a trip that it spends at the office or on its link."""
+        computing, uploading = self._stages(office, cut)
         missed = min(MERGES_A_BLOCK, 1 / (office.share * self._trips_a_merge))
         news = missed * self._change_bytes(cut) / (office.profile.upload_bytes_a_second or inf)
-        return news + computing + 2 * (uploading + office.profile.rtt_seconds) + serving
+        return news + computing + 2 * (uploading + office.profile.rtt_seconds)
 
     def _layer(self, office: Office, cut: int) -> Layer:
         speed = office.profile.speed
