@@ -518,6 +518,21 @@ def test_a_salvage_does_not_hide_a_commit_that_was_never_logged():
     assert story.audit().broken == {"saved"}
 
 
+@pytest.mark.parametrize("was_cut", [True, False])
+def test_a_power_loss_may_take_a_commit_and_the_next_generation_from_the_logs(was_cut):
+    story = Story()
+    story.remove("server-0", "commit", 1)
+    story.record = replace(story.record, generation=3)
+    rejoined = [line("resume", 1, checkpoint=1), line("resume", 2, checkpoint=1), update(2, 1)]
+    for node, log in story.logs.items():
+        at = [each["generation"] for each in log].index(2)
+        between = rejoined if node == "office" else [line("cut", 1, checkpoint=1)] * was_cut
+        log[at:] = between + [each | {"generation": 3} for each in log[at:]]
+    report = story.audit()
+    assert len(report.violations) == (not was_cut)
+    assert ("none of generation 1" in report.describe()) != was_cut
+
+
 def test_a_followers_lost_log_does_not_excuse_a_withdrawal():
     story = Story()
     story.change_ledger(rereads=Rereads(("a",), 1, all_numbers(0, 1, JOB.train.epochs)))

@@ -252,6 +252,8 @@ class History:
         chain = self.chains.get(life.generation)
         if life.checkpoint is None or chain is None or not chain.whole:
             return
+        if self._may_be_unlogged(chain, life.checkpoint):
+            return
         checkpoint = self.checkpoints.get(life.checkpoint)
         if life.checkpoint != chain.start and not (
             checkpoint and checkpoint.generation == chain.number
@@ -260,6 +262,19 @@ class History:
                 f"{life.node} resumed from checkpoint {life.checkpoint}, "
                 f"which is none of generation {chain.number}"
             )
+
+    def _may_be_unlogged(self, chain: Chain, number: int) -> bool:
+        """Whether its servers cut that checkpoint, and their logs then skip a generation.
+
+        A power loss takes every line since the last cut, with any that would show the commit.
+        """
+        following = self.chains.get(chain.number + 1)
+        if (following and following.start is not None) or chain.number == max(self.chains):
+            return False
+        spans = self.evidence.generations[chain.number].spans.values()
+        return any(
+            max(first, chain.start or 0) <= number <= last for x in spans for first, last in x
+        )
 
     def _unsaved(self, what: str) -> None:
         self.report.violate("saved", f"{what}.")
