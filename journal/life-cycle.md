@@ -2,7 +2,7 @@
 
 ## The problem
 
-Some 80 bugs came from stop, resume, hold, backup and `recover`. Their rules lay in five shells, were ordered by wall clocks, and had only been run by hand-written stories.
+Some 80 bugs came from stop, resume, hold, backup and `recover`. Their rules lay in five shells, were ordered by wall clocks, and had only been run by scripted stories.
 Each fix added a branch for its own story.
 
 ## Step 1: move the rules, unchanged

@@ -40,7 +40,7 @@ Each caller had its own compiler flags, so nothing could list the builds. They a
 
 `audit` on a cluster that was still training reported that *saved* was violated, since it read checkpoint 96 and then logs that had reached 99. It refused only a running `run`. It now refuses both.
 
-An independent tester found three more, with real wheels. Being told of an older release erased that one's environment, which was the way back. `install` after an upgrade tied the units to that release.
+An independent test found three more, with real wheels. Being told of an older release erased that one's environment, which was the way back. `install` after an upgrade tied the units to that release.
 And an office that had had no work counted as having kept the release, so a broken one could pass through every wave.
 
 The units have not run under a live systemd: the tests stand in for `systemctl`.

@@ -35,7 +35,7 @@ In eight shorter pairs with no server lost, both designs took the same time.
 | mean cost of a loss | 38 s | 26 s |
 | projected throughput at a loss every 180 s | 79% | 86% |
 
-| like Quillmark: checkpoints every 60 s, 1 loss, 840 s without it | roll back | carry on |
+| like the main job: checkpoints every 60 s, 1 loss, 840 s without it | roll back | carry on |
 |---|---|---|
 | seconds | 947, 1,012, 1,087, 1,006 | 983, 1,063, 980, 984 |
 | trips done twice, of 43,200 | 682, 1,482, 2,314, 2,972 | 244, 280, 310, 172 |
@@ -77,7 +77,7 @@ real processes ended with each micro-batch in each block once.
 ## Wrong guesses
 
 **That the undone work is the cost.** With almost none of it left, a loss still cost 26 s and 163 s.
-One rolled-back run like Quillmark's showed where the time goes:
+One rolled-back run like the main job's showed where the time goes:
 
 - The server's return drained the tier for 90 s, and for half of that only 9 or 10 servers had work.
 - A move took longer than the 10 s for which placement remembered it, so 63 offices piled onto one server.

@@ -1,6 +1,6 @@
 # Trials from the guides alone
 
-Someone who had not read the source installed 0.2.0 and followed the guides, on loopback, on a busy machine. The offices' files were invented: notes from five
+Version 0.2.0 was installed and run from the guides, with the source unread, on loopback, on a busy machine. The offices' files were invented: notes from five
 templates, as chats, CSV, XLSX, DOCX, PDF, RTF, mail and UTF-16 text, with damaged and stray files among them. Each figure is one run.
 
 | trial | result |
