@@ -35,7 +35,7 @@ In eight shorter pairs with no server lost, both designs took the same time.
 | mean cost of a loss | 38 s | 26 s |
 | projected throughput at a loss every 180 s | 79% | 86% |
 
-| like Quillmark: checkpoints every 60 s, 1 loss, 840 s without it | roll back | carry on |
+| like the main job: checkpoints every 60 s, 1 loss, 840 s without it | roll back | carry on |
 |---|---|---|
 | seconds | 947, 1,012, 1,087, 1,006 | 983, 1,063, 980, 984 |
 | trips done twice, of 43,200 | 682, 1,482, 2,314, 2,972 | 244, 280, 310, 172 |
@@ -77,7 +77,7 @@ real processes ended with each micro-batch in each block once.
 ## Wrong guesses
 
 **That the undone work is the cost.** With almost none of it left, a loss still cost 26 s and 163 s.
-One rolled-back run like Quillmark's showed where the time goes:
+One rolled-back run like the main job's showed where the time goes:
 
 - The server's return drained the tier for 90 s, and for half of that only 9 or 10 servers had work.
 - A move took longer than the 10 s for which placement remembered it, so 63 offices piled onto one server.
@@ -182,11 +182,12 @@ Even so, the first eight merges or more each gather, and at phi-1_5's size that 
 A lone death undoes only half a checkpoint's interval, which is not worth that. So a job of over 2^18 weights does neither until it has had a failure, and stops 20 checkpoints later.
 Between failures it still salvages when that is free. Its goodput was not measured.
 
-| the short job, with nine or ten kills | salvages | rollbacks | versions counted as missed | final loss | share of the gain |
+| the short job, with eight to ten kills | salvages | rollbacks | versions counted as missed | final loss | share of the gain |
 |---|---|---|---|---|---|
 | As fast as it recovers | 4, 3 | 5, 3 | not read | 3.653, 3.660 | 99.6%, 99.3% |
 | One every 16 versions | 8 | 1 | 14 | 3.663 | 99.2% |
 | One every 11, from version 66 | 1 | 4 | 8 | 3.664 | 99.2% |
+| With merges beside the steps: one every 15 versions, twice, and as fast as it recovers | 5, 4, 5 | 2, 5, 2 | 16, 8, 17 | 3.637, 3.653, 3.642 | 100.1%, 99.6%, 99.9% |
 
 In the three runs that were traced, each rollback came within the first six versions of its generation, before it had a merge to keep.
 Rolling back at every death keeps 99.4 to 99.8%. In one process, deaths that nearly use up the allowance left this job 99.7 to 100.3% of its gain (three runs), and pythia-14m 100.4% (two).
