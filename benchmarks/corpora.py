@@ -109,30 +109,3 @@ def write_random_phi(corpus: Path, out: Path, **shape: int) -> None:
     model.model.final_layernorm.weight.data /= 4  # or its random logits would outweigh those
     model.save_pretrained(out)
     tokenizer.save_pretrained(out)
-
-
-def wide_model(bench: Bench) -> str:
-    """The setting for a model with phi-1_5's tensors and so little compute that links limit it."""
-
-    def write(draft: Path) -> None:
-        import torch  # seconds of imports
-        from transformers import AutoModelForCausalLM, LlamaConfig
-
-        from splitlap.learning.builtin import byte_tokenizer
-
-        torch.manual_seed(0)
-        tokenizer = byte_tokenizer()
-        config = LlamaConfig(
-            vocab_size=len(tokenizer),
-            hidden_size=2048,
-            intermediate_size=256,
-            num_hidden_layers=2,
-            num_attention_heads=4,
-            head_dim=64,
-            bos_token_id=tokenizer.eos_token_id,
-            eos_token_id=tokenizer.eos_token_id,
-        )
-        AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).save_pretrained(draft)
-        tokenizer.save_pretrained(draft)
-
-    return path_setting("model.name", made(bench.request.out / "wide-model", write))

@@ -48,9 +48,7 @@ def scored_run(job: Job, folder: Path, release: bool = False) -> dict[str, Any]:
     return timed_run(job, folder, release) | {"gain": gain(job, folder / "model")}
 
 
-def timed_run(
-    job: Job, folder: Path, release: bool = False, largest_cores: int = 0
-) -> dict[str, Any]:
+def timed_run(job: Job, folder: Path, release: bool = False) -> dict[str, Any]:
     if release and RELEASE not in os.environ:
         raise UserError(f"set {RELEASE} to the python of an environment that has the release.")
     python = os.environ[RELEASE] if release else sys.executable
@@ -60,7 +58,7 @@ def timed_run(
     if release and job.model.client_layers == "auto":  # which it lacks
         del chosen["model"]["client_layers"]
     started = time.monotonic()
-    command = [python, "-P", Path(__file__).with_name("run_job.py"), folder, str(largest_cores)]
+    command = [python, "-P", Path(__file__).with_name("run_job.py"), folder]
     with watch_footprint(folder) as footprint:
         run = subprocess.run(command, input=msgspec.json.encode(chosen))
         seconds = time.monotonic() - started
