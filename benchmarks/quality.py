@@ -1,4 +1,4 @@
-"""Time to quality: from the start command to an exported model, scored by stock transformers.
+"""Times a job from the start command to its export, and scores that with stock transformers.
 
 Every arm is scored on the same documents, which are taken out of the corpus beforehand. Each is a
 whole command with its own defaults, so that an earlier release can be one of them.
@@ -9,7 +9,6 @@ import os
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -20,7 +19,6 @@ import msgspec
 from benchmarks.bench import Bench, Figures, path_setting, trip_length
 from benchmarks.corpora import RANDOM_SHAPES, made, texts, write_texts
 from benchmarks.footprint import watch_footprint
-from benchmarks.results import Measure, ratio
 from benchmarks.runs import from_logs
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
@@ -29,8 +27,6 @@ RELEASE = "RELEASE_PYTHON"  # an environment in which the release is installed
 HELD_OUT_EVERY = 20
 HELD_OUT_FILE = "held-out.jsonl"
 SCORED_TOKENS = 24_576
-QUALITY = 0.99
-LEAST_GAIN = 0.1
 
 
 def hold_out(bench: Bench) -> str:
@@ -87,32 +83,9 @@ def gain(job: Job, adapter: Path) -> float:
     return float(base.read_text()) - loss(adapter)
 
 
-def time_to_quality(runs: Iterable[Figures], baseline: Figures) -> float:
-    """The quickest of the runs that reached it. Nothing is interpolated."""
-    enough = (run["seconds"] for run in runs if run["gain"] >= QUALITY * baseline["gain"])
-    return min(enough, default=math.nan)
-
-
 def release_run(bench: Bench, name: str, work: Any, *settings: str, **inputs: Any) -> Figures:
     absent = RELEASE not in os.environ
     return bench.arm(name, work, *settings, optional=absent, release=True, **inputs)
-
-
-def against_release(
-    label: str, runs: dict[str, Figures], baseline: Figures, target: float
-) -> Iterator[Measure]:
-    """The rate decays towards a job's end, so each length of job is a run of its own."""
-    lead = ratio(baseline["seconds"], time_to_quality(runs.values(), baseline))
-    yield Measure(f"{label}: time to quality, over the release", lead, "x", target)
-    yield Measure(f"{label}: the release's gain", baseline["gain"], "nats", LEAST_GAIN)
-    yield Measure(f"{label}: the release's time", baseline["seconds"], "s")
-    yield from gains_and_times(runs)
-
-
-def gains_and_times(runs: dict[str, Figures]) -> Iterator[Measure]:
-    for name, run in runs.items():
-        yield Measure(f"{name}: gain", run["gain"], "nats")
-        yield Measure(f"{name}: time", run["seconds"], "s")
 
 
 def _defaults(job: Job) -> Job:
@@ -127,7 +100,7 @@ def _changes(table: dict[str, Any], defaults: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def held_out_rows(name: str, held_out: Path, length: int) -> Any:
+def _held_out_rows(name: str, held_out: Path, length: int) -> Any:
     """Sequences drawn evenly from all the documents, each within one of them."""
     import torch  # seconds of imports
     from transformers import AutoTokenizer
@@ -143,7 +116,7 @@ def _loss(name: str, held_out: Path, length: int, adapter: Path | None) -> float
     from peft import PeftModel
     from transformers import AutoModelForCausalLM
 
-    sample = held_out_rows(name, held_out, length)
+    sample = _held_out_rows(name, held_out, length)
     model: Any = AutoModelForCausalLM.from_pretrained(name, dtype=torch.float32)
     if adapter:
         model = PeftModel.from_pretrained(model, adapter)
