@@ -51,8 +51,6 @@ def timed_run(job: Job, folder: Path, release: bool = False) -> dict[str, Any]:
     chosen = _changes(msgspec.to_builtins(job), msgspec.to_builtins(_defaults(job)))
     chosen["model"]["name"] = job.model.name
     chosen["train"]["sequence_length"] = trip_length(job)
-    if release and job.model.client_layers == "auto":  # which it lacks
-        del chosen["model"]["client_layers"]
     started = time.monotonic()
     command = [python, "-P", Path(__file__).with_name("run_job.py"), folder]
     with watch_footprint(folder) as footprint:
