@@ -35,6 +35,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [How much work a server takes on, and whose](backlog.md)
 - [Larger passes do not bring `fleet` to 85%](pass-size.md)
 - [Lent passes](lent-passes.md)
+- [Each office's share under deep cuts](shares.md)
 - [Offices moved once a minute](needless-moves.md)
 - [A trip that ages in a server's own queue](slow-queue.md)
 - [A slow server, and a firewall that forgets](slow-server.md)
@@ -55,6 +56,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [How far padding may cut the rate](padding-and-the-rate.md)
 - [The client's step size under delay](client-step-size.md)
 - [Merges by versions](merges.md)
+- [Why deep cuts left the lanes idle](merges-beside-steps.md)
 - [The rule for the shared client block](shared-block-rule.md)
 - [Who runs which layers, and when that is decided](cuts.md)
 - [Making deep cuts learn](deep-cuts-learn.md)

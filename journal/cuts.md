@@ -190,3 +190,22 @@ One gap is left. A server with no VNNI that had not reported when the job was re
 
 `"auto"` is the default where it was [scored](recipe-on-phi.md): overlapped jobs of at least 30M tokens of prose, on a model at least 2,048 wide. There it has about twice the pace in the model, had 1.5 to 1.6 times on real machines, and needs at most 1.25 times the tokens.
 Narrower models also skip the timing at the start. Offices in shifts always keep one layer, since under anchors a deep cut kept only 71% of the gain.
+
+## Lockstep
+
+In lockstep the servers stand idle while the last office computes and uploads, which the rule did not know: by `plan`, the main job took 74 hours with `"auto"`, and takes 37 with one layer.
+Each version is now charged its slowest office's time away from the server. Always keeping one layer would have been simpler, but loses where servers are few. In `cut_pace.py`, with equal servers:
+
+| offices, servers, batch | mean cut | trips/s | with one layer |
+|---|---|---|---|
+| 400, 16, 128 | 1 | 10.5 | the same. Eight layers for all would give 11.2 |
+| 100, 4, 128 | 15.4 | 5.6 | 3.1 |
+| 100, 4, 32 | 1 | 2.6 | the same |
+| 25, 1, 8 | 14 | 1.0 | 0.7 |
+
+Charging that time twice gave the second and the last row one layer.
+
+## A late server's precision
+
+A server that had not reported when the cuts were sized ran its own int8 probe, which can fail without VNNI. Its offices then took twice the memory for their layers.
+It now keeps to the verdict in the servers' profiles, and so also spares itself a probe for each cut. Only if the registry is away, or has lost those, does it probe. A key in the job would have closed that too, but is one more stored field.

@@ -142,3 +142,30 @@ So overlap is **2.1 times** as quick as lockstep at its best, against a target o
 These take a trip at one layer to cost a server 0.60 s. The real tier's took 1.0 to 1.3 s, on older code, so the hours may be far too hopeful.
 
 `"auto"` makes lockstep twice as slow, since its rule does not know that servers then stand idle while offices compute. Lockstep gets it only if the job asks.
+
+## Against the real size
+
+`plan` gave the main job 28 to 45 trips a second with deep cuts, and [100 machines made 13.2](real-size.md#the-whole-job-with-deep-cuts). Their logs gave these reasons, largest first.
+
+1. **The leader had turned the lag off** in most versions, since the offices' reports made them look like the limit. That halved the pace. The model's offices sent no reports, so it could not see this. With reports, one of two cases fell to 11.0.
+2. **The timing machine's cores were quicker.** Scaled from three of them, a server's trip with 16 layers at its office took 0.24 s. The rented servers' passes took about 0.46.
+3. **Contributions and news cost a server nothing.** They were in the ratios between offices, but not in the total. Charging them took 26.2 to 24.1, beyond what a first form charged. That form skipped whatever arrived between two passes, which a test on paper caught.
+4. **A step and a merge took 5 to 10 s beside full lanes,** against 1.8 on an idle tier. The model now has that factor, of 3.5. It was not measured again once merges ran beside steps.
+5. **The slice held a regrouping.** With all sixteen servers in, it made 14.5.
+
+The model now also has unequal servers, servers that measure their own pace, and offices that move. `cut_pace.py` gives it each run's measured pass times:
+
+| steady stretches, trips/s | real | model | lanes busy, real; model | the model's limit |
+|---|---|---|---|---|
+| The release | 4.39 | 4.2 | 50%; 47% | versions |
+| One layer | 13.2 | 12.9 | | servers |
+| Deep cuts with the lag off | 12.9 | 11.2 | 68% over the slice; 60% | versions |
+| Deep cuts with the lag on, on other machines | 26.6 | 24 to 31 | 100%; 94 to 97% | servers |
+
+The first three were known when the model was changed, so they are a fit. For the last, 24 to 26 was worked out beforehand with the earlier servers, and 31 afterwards with more equal ones and cuts half a layer deeper.
+With that run's own cuts, passes had to be 15% longer than assumed to give its 0.57 s a trip, and so its pace.
+
+The second reason cannot be mended from another machine. `plan` still gives 13 hours from those three cores, where the tier's real pace came to 20. It now calls a scaled time "at best", and says how far off one has been.
+A server is also timed with all its lanes busy, by the same code in `plan` and in a job. The rented ones then reported 0.047 and 0.051 s a layer, which is what their passes took.
+
+**Moves stay out of the miniature.** With them an epoch of 50,000 trips made 21.7 trips a second, and 25.6 in its middle. Near an end the loads drift apart, and each move holds the data plan's clock for half a minute, which scaling turns into hours.

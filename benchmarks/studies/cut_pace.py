@@ -8,10 +8,14 @@ are for a billion tokens.
 
 import sys
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import cycle, islice, pairwise
+from pathlib import Path
 from random import Random
 from statistics import fmean, harmonic_mean
 
+from msgspec import convert, structs
+
+from benchmarks.runs import events
 from benchmarks.slices import last_office_pace
 from splitlap.cut import MERGING_SECONDS, choose_cut
 from splitlap.job import Job, Model, with_settings
@@ -58,6 +62,7 @@ class Case:
     seconds: int = 240
     epoch: int = 0  # trips of a whole job in miniature, to run in place of a slice
     seed: int = 0
+    run: str = ""  # a real run's folder, whose logged timings the cuts are then chosen from
     keys: str = "train.batch=128"  # of the job, between commas
 
 
@@ -83,6 +88,7 @@ def set_up(case: Case) -> tuple[Job, plan.Machines, list[plan.Share]]:
     )
     server = Speed(case.server_layer, case.server_head, lanes=case.lanes, int8=Layer())
     facts = Facts(2048, LAYERS, LEARNT_A_RANK, profiles, (server,) * case.servers)
+    facts = _as_logged(facts, Path(case.run)) if case.run else facts
     job = resolve(choose_cut(job, facts), facts)
 
     def serving(cut: int) -> float:
@@ -99,6 +105,20 @@ def set_up(case: Case) -> tuple[Job, plan.Machines, list[plan.Share]]:
     mean = round(fmean([job.cut_of(name).layers for name in sizes], list(sizes.values())))
     machines = _machines(job, case, mean, case.lanes * serving(mean))
     return job, machines, [share(number, name) for number, name in enumerate(sizes)]
+
+
+def _as_logged(facts: Facts, run: Path) -> Facts:
+    sizes, offices, servers = {x.name: x.per_epoch for x in facts.offices}, [], []
+    for each in (x for x in events(run, "server-*") if x["event"] == "profile"):
+        int8 = {k.removeprefix("int8_"): v for k, v in each.items() if k.startswith("int8_")}
+        speed = convert(each | {"int8": int8 or None}, Speed)
+        if "client" in each:
+            link = each["upload_bytes_a_second"], each["rtt_seconds"]
+            offices.append(OfficeProfile(sizes[each["client"]], speed, *link, each["client"]))
+        else:
+            servers.append(speed)
+    speeds = tuple(islice(cycle(servers), len(facts.servers)))
+    return structs.replace(facts, offices=tuple(offices), servers=speeds)
 
 
 def _speed(case: Case, slowness: float) -> Speed:
