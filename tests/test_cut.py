@@ -63,9 +63,32 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
     assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
 
 
-def test_one_layer_is_the_default_even_where_auto_would_cut_deep():
-    model = chosen(job=Job(Model("any"))).model
-    assert (model.client_layers, model.cuts) == (1, None) and chosen().model.cut > 1
+def test_auto_is_the_default_for_a_long_job_of_prose_on_a_wide_model():
+    job = chosen(job=Job(Model("any")))
+    assert job == chosen() and job.model.cut > 1
+
+
+def with_offices(**fields):
+    return {"offices": tuple(replace(each, **fields) for each in facts_of().offices)}
+
+
+@pytest.mark.parametrize(
+    ("settings", "facts"),
+    [
+        (["train.max_tokens=20000000"], {}),
+        (["train.max_seconds=1800"], {}),
+        (["train.optimizer=adam"], {}),
+        (["model.learns_a=false"], {}),
+        ([], {"width": 1024}),
+        ([], {"assistant": True}),
+        ([], with_offices(per_epoch=100)),
+        ([], with_offices(per_epoch=5000, tokens=5000 * 200)),
+    ],
+)
+def test_any_other_job_must_ask_for_it(settings, facts):
+    jobs = (with_settings(job, settings) for job in (Job(Model("any")), AUTO))
+    default, asked = (choose_cut(job, replace(facts_of(), **facts)).model for job in jobs)
+    assert (default.client_layers, default.cuts) == (1, None) and asked.cut > 1
 
 
 def test_offices_work_in_shifts_if_no_hour_in_any_zone_has_nearly_all_of_the_text():

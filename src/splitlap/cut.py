@@ -1,4 +1,4 @@
-"""Chooses `model.client_layers` where it is "auto": the cuts that reach a good model soonest.
+"""Chooses `model.client_layers`, unless it is a number: the cuts that reach a good model soonest.
 
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
@@ -14,7 +14,7 @@ from math import ceil, inf
 from statistics import median_high, median_low
 from typing import NamedTuple
 
-from splitlap.job import MOST_WINDOW, Job, OwnCut, filled
+from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import with_lengths
 from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
@@ -22,12 +22,16 @@ from splitlap.recipe import (
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
+    learnt_an_epoch,
     resolve,
     suits_a,
     trip_tokens,
 )
 
 NARROWEST = 512  # a server batches a narrower model's passes, which makes them cheaper there
+# A job that leaves the key unset gets "auto" only if it is as wide and as long as these, and this
+# share of its tokens has a loss. Others are unscored, or gain little: see journal/recipe-on-phi.md.
+SCORED_WIDTH, LONG_TOKENS, LONG_SECONDS, PROSE_SHARE = 2048, 30e6, 3600, 0.9
 TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by whether A learns
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 TIMING_ERROR = 2  # by which an office may seem too slow, since all are timed at once
@@ -70,8 +74,24 @@ class Choice(NamedTuple):
 
 def has_choice(job: Job, width: int, layers: int) -> bool:
     """Tells whether the machines must be timed. Whole layers are too large to merge often."""
-    is_open = job.model.client_layers == "auto"
+    asked = job.model.client_layers
+    is_open = asked == "auto" or (asked is None and _may_be_scored(job.train, width))
     return is_open and job.model.adapter == "lora" and width >= NARROWEST and layers > 2
+
+
+def _may_be_scored(train: Train, width: int) -> bool:
+    """Tells whether the job's keys allow for the kind of job that `_is_scored` looks for."""
+    is_short = (train.max_tokens or inf) < LONG_TOKENS or (train.max_seconds or inf) < LONG_SECONDS
+    has_recipe = train.bound > 0 and train.refreshes and train.optimizer in (None, "soap")
+    return has_recipe and width >= SCORED_WIDTH and not is_short
+
+
+def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
+    """Tells whether deep cuts are known to win: in a long job of prose."""
+    size, trips = trip_tokens(job), sum(each.per_epoch for each in facts.offices)
+    is_prose = learnt_an_epoch(job, facts) >= PROSE_SHARE * size * trips
+    is_long = pace.learns_a and pace.trips * size >= LONG_TOKENS
+    return is_long and is_prose and not facts.assistant
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
@@ -82,7 +102,7 @@ def choose_cut(job: Job, facts: Facts) -> Job:
     job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
     pace = Pace(job, facts)
     (rate, cuts), common = pace.best()
-    if max(cuts) == 1:
+    if max(cuts) == 1 or not (job.model.client_layers or _is_scored(job, facts, pace)):
         return filled(job, {"model.client_layers": 1})
     own = pace.own_cuts(Choice(rate, cuts), unlisted=common)
     chosen = {

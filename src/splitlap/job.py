@@ -100,8 +100,6 @@ class Taught(Section, frozen=True, array_like=True):
 class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
-    # "auto" spares busy servers, by up to 1.5x on four. It is off because sixteen gained nothing
-    # that we could show. Turn it on for a few slow servers. See journal/real-size.md.
     client_layers: Count | Literal["auto"] | None = None
     cuts: tuple[OwnCut, ...] | None = None
     adapter: Literal["lora", "full"] = "lora"
