@@ -83,8 +83,8 @@ So the second row now applies to what the last cannot trace. Its rejection had w
 Of 26 stories of moves, each at an office that ran on and at one that restarted, four left excluded text in training with no word in the log. In each, something else passed for the file.
 
 - **An editor's backup** (`a.txt~`, `a.bak`) has the old size and time, so the file counted as found in the open. Now only a file with the same suffix does.
-- **A stub or a new file at the old path** meant that the file was never looked for. Looking for every changed file would withdraw each edited one that an excluded mirror also holds.
-  Notes mostly grow and stubs are short, so only a file that has shrunk is looked for, by size, time and suffix alone. A shortened file with such a mirror is withdrawn, and a larger newcomer still hides a move.
+- **A stub or a new file at the old path** meant that the file was never looked for. Taking every changed file for a new one would withdraw each edited one that an excluded mirror also holds.
+  Notes mostly grow and stubs are short, so only a file that has shrunk is withdrawn, if it is found by size, time and suffix. That takes a shortened file with such a mirror too. Any other that may have moved is named.
 
 Five other stories withdraw too much once an excluded file has been written: a file that is edited and moved in the open, in either order, a folder that is moved by a copy with new times, and a file or a folder that is away for over a second.
 Tracing those by name would teach a sealed `notes.docx` whenever a new matter got its own, so they stay.

@@ -382,6 +382,21 @@ def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, sta
     assert start("SEALED").report.read == {"a.txt": 1}
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_moved_file_is_named_once_if_a_larger_one_takes_its_place(
+    data, start, monkeypatch, caplog, is_edited
+):
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    write(data, {"Müller/c.txt": SHARED})
+    watch, path = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"]), data / "Müller/c.txt"
+    sleep(TICK)
+    (save(path, "Edited.") if is_edited else path).rename(data / "SEALED/c.txt")
+    for more in 9, 10:
+        save(path, "Another matter. " * more)
+        assert not watch.finds_any()
+        assert caplog.text.count("like it: Müller/c.txt. If one was moved there, exclude") == 1
+
+
 def test_a_file_that_is_shortened_stays_though_its_backup_is_excluded(data, start, caplog):
     write(data, {"Müller/c.txt": SHARED})
     before = start("SEALED", "*.bak")

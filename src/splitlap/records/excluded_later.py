@@ -26,6 +26,10 @@ UNTRACED = (
     "Gone from the folder, and still trained on: %s. If one was excluded under a new name, exclude "
     "its old name too, or start `client` with --reread."
 )
+MAYBE_MOVED = (
+    "Changed, and still trained on, though an excluded file is like it: %s. If one was moved "
+    "there, exclude its old name too, or start `client` with --reread."
+)
 
 Files = dict[str, Stamp | None]  # release 0.1.0 kept no stamps
 Signature = tuple[int, ...]
@@ -85,13 +89,14 @@ class _Search:
 
     A file that has left its place is any other with its size and time. If there is none, it is any
     with its name that has been written since it was read, or `if_unsure`, any that has been.
-    A smaller file in its place may be a new one or an edit, so then only size and time count.
+    A changed file in its place may be a new one. That is assumed only if it is smaller, and the old
+    one is found by its size and time.
     """
 
     def __init__(self, files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
         self._paths = _paths(files, data)
-        self._sizes = {name: stamp.size if stamp else 0 for name, stamp in files.items()}
+        self._stamps = {name: stamp[:2] for name, stamp in files.items() if stamp}
         self._by_folder: dict[str, list[str]] = defaultdict(list)
         self._by_stamp: dict[tuple[int, int], set[str]] = defaultdict(set)
         self._by_name: dict[str, dict[str, int]] = defaultdict(dict)  # with when each was read
@@ -108,8 +113,9 @@ class _Search:
         # The ignore files and folders at which a change may exclude a file.
         self.seen: dict[Path, Signature] = {x / IGNORE_FILE: () for x in folders}
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
-        self._gone, self._replaced, self._named = set[str](), set[str](), set[str]()
-        # Once a file is gone, every folder is listed, for the files there that it may be.
+        self._gone, self._named, self._doubted = set[str](), set[str](), set[str]()
+        self._altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
+        # Once a file is gone or altered, every folder is listed, for the files that it may be.
         self._listed: dict[Path, dict[str, tuple[int, int]]] = {}
 
     def after(self, changed: dict[Path, Signature]) -> set[str]:
@@ -122,43 +128,62 @@ class _Search:
         near = (name for x in folders for name in self._by_folder.get(x, ()))
         names = set(self._paths if is_broad else near)
         found = {name for name in names if exclusions.excludes(self._paths[name])}
-        sizes = {name: _size(self._paths[name]) for name in names - found}
-        gone = {name for name in sizes if sizes[name] < self._sizes[name]}
-        self._replaced = (self._replaced - names) | {name for name in gone if sizes[name] >= 0}
+        stamps = {name: _size_and_time(self._paths[name]) for name in names - found}
+        gone = {name for name, now in stamps.items() if not now}
+        self._altered = {name: now for name, now in self._altered.items() if name not in names}
+        self._altered |= {k: x for k, x in stamps.items() if x and x != self._stamps.get(k, x)}
         if is_broad or gone - self._gone:  # a file can get a new time with no folder changing
             self._listed.clear()
         self._gone = (self._gone - names) | gone
-        if self._gone or self._listed:
+        if self._gone or self._altered or self._listed:
             fresh = self._list(changed.keys() & self._listed if self._listed else [self.top])
-            found |= self._moved_in(exclusions, fresh, gone)
+            found |= self._moved_in(exclusions, fresh, gone) | self._replaced(exclusions)
         if not found:
             self.seen |= changed
         return found
 
     def _moved_in(self, exclusions: Exclusions, fresh: set[Path], gone: set[str]) -> set[str]:
         """Finds the excluded among `gone`, and among all that may now be in the `fresh` folders."""
-        traced, moved, edited = set(self._replaced), set[str](), set[str]()
+        unchanged, moved, edited = set[str](), set[str](), set[str]()
         for folder, files in self._listed.items():
             sought = self._gone if folder in fresh else gone
             for file, stamp in files.items():
                 alike = self._by_stamp.get(stamp, set()) & self._gone
-                # With another suffix it is an editor's backup, and the file itself is elsewhere.
-                backed_up = {x for x in alike if self._paths[x].suffix != Path(file).suffix}
-                traced |= alike - backed_up
-                alike -= backed_up & self._replaced
+                unchanged |= self._with_suffix(alike, file)
                 read = self._by_name.get(file, {})
                 older = {name for name in read.keys() & sought if read[name] < stamp[1]}
                 if (older or alike & sought) and exclusions.excludes(folder / file):
                     moved |= alike
                     edited |= older
-        untraced = self._gone - traced - edited
+        untraced = self._gone - unchanged - edited
         edited |= self._maybe_rewritten(untraced & gone, self._listed)
         edited |= self._maybe_rewritten(untraced - gone, fresh)
-        untraced = gone - traced - edited - self._named
+        untraced = gone - unchanged - edited - self._named
         if untraced and (self.patterns or any(map(os.path.exists, self._ignore_files()))):
             self._named |= untraced
             _log.warning(UNTRACED, some(untraced))
-        return moved | edited - traced
+        return moved | edited - unchanged
+
+    def _replaced(self, exclusions: Exclusions) -> set[str]:
+        """Finds those that were excluded and left a stub. Names the others that may have been."""
+        moved, doubted = set[str](), set[str]()
+        for folder, files in self._listed.items() if self._altered else ():
+            for file, stamp in files.items():
+                alike = self._altered.keys() & self._by_stamp.get(stamp, ())
+                read = self._by_name.get(file, {}) if stamp not in self._by_stamp else {}
+                older = {x for x in read.keys() & self._altered.keys() if read[x] < stamp[1]}
+                if (alike or older - self._doubted) and exclusions.excludes(folder / file):
+                    alike = self._with_suffix(alike, file)
+                    moved |= {name for name in alike if self._altered[name][0] < stamp[0]}
+                    doubted |= alike | older
+        if unnamed := doubted - moved - self._doubted:
+            self._doubted |= unnamed
+            _log.warning(MAYBE_MOVED, some(unnamed))
+        return moved
+
+    def _with_suffix(self, names: set[str], file: str) -> set[str]:
+        """Keeps those with the file's suffix. For the others it is only an editor's backup."""
+        return {name for name in names if self._paths[name].suffix == Path(file).suffix}
 
     def _maybe_rewritten(self, untraced: set[str], folders: Iterable[Path]) -> set[str]:
         """Finds those that were read before some excluded file in these folders was written."""
@@ -228,12 +253,12 @@ def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
     return dict.fromkeys(names, data) if os.path.isfile(data) else {x: path(x) for x in names}
 
 
-def _size(path: Path) -> int:
-    """Returns -1 if it is absent."""
+def _size_and_time(path: Path) -> tuple[int, int] | None:
     try:
-        return path.stat().st_size
+        seen = path.stat()
     except (OSError, ValueError):
-        return -1
+        return None
+    return seen.st_size, seen.st_mtime_ns
 
 
 def _is_removed(path: Path, since: int) -> bool:
