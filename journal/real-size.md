@@ -111,3 +111,8 @@ Only sixteen servers show the exchange, and only offices with their own cores ca
 
 The audit was clean, and all 16 servers were in from the start. These were other machines, and the release did not run on them. So our guess that the exchange bound the last run was mostly wrong.
 Cores were still 12 to 40% idle under busy lanes, with the GIL held for 34 to 44% of the time.
+
+## The final design
+
+What is left to ask is its pace against the release and lockstep **on the same servers,** whether the last office keeps up over a longer slice, and what a death now costs.
+Only deep cuts need more than 30 machines, so the other 70 are held for that slice alone.
