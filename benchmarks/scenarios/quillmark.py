@@ -11,13 +11,13 @@ from benchmarks.bench import Bench, Figures
 from benchmarks.corpora import equal_data
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import endure, train
-from benchmarks.scenarios.full_size import DAY, TOKENS
 from benchmarks.slices import last_office_pace, slice_measures
 from benchmarks.stages import batch_tokens
 from splitlap.errors import UserError
 from splitlap.lab.faults.plan import Fault, FaultPlan
 
 SEEDS = (1,)
+TOKENS, DAY = 1e9, 24 * 3600
 TURNS, TURN_SECONDS = 10, 30
 
 
