@@ -129,7 +129,7 @@ The model also gave a pass one lane's cores even when it ran alone, which was un
 
 An office's trial held a whole window of graphs beside the loaded server. With one graph, and the heap trimmed between the timings, phi-1_5's plan peaks at 5,106 MiB on two cores, from 10,004.
 
-Quillmark's billion tokens on phi-1_5, with offices of 4 cores and the largest at 28 Mbit/s. **All are scaled from two cores,** one run each:
+The main job's billion tokens on phi-1_5, with offices of 4 cores and the largest at 28 Mbit/s. **All are scaled from two cores,** one run each:
 
 | | layers | hours | bottleneck | servers busy |
 |---|---|---|---|---|

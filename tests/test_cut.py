@@ -1,4 +1,4 @@
-"""Which cuts `client_layers = "auto"` comes to, for machines like Quillmark's and phi-1_5."""
+"""Which cuts `client_layers = "auto"` comes to, for machines like the main job's and phi-1_5."""
 
 from functools import partial
 from random import Random

@@ -1,4 +1,4 @@
-"""The cuts that "auto" gives Quillmark, and their pace in `plan`'s model with phi-1_5's sizes.
+"""The cuts that "auto" gives the main job, and their pace in `plan`'s model with phi-1_5's sizes.
 
 python -m benchmarks.studies.cut_pace 'skew=0.7' 'skew=1 cut=1' 'epoch=40000'
 
