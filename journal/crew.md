@@ -38,7 +38,7 @@ The int8 loop makes 408 billion multiply-adds a second on a core whose peak is 4
 |---|---|---|
 | **A thread spins for 0.3 ms before it sleeps** | 447 | 902 |
 | For 0.03 ms; for 5 ms | 426; 438 | 822; 869 |
-| One more helper than cores; two more | 411; 419 | 870; 848 |
+| One more helping thread than cores; two more | 411; 419 | 870; 848 |
 
 SmolLM2-360M gained nothing that we could see: 699 and 793 ms before on 4 cores, and 762 and 773 after. Two lanes took 667, so its four queue for the interpreter.
 One of its layers takes 71 ms on one core, against a floor of 43.

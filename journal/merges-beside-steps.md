@@ -94,9 +94,9 @@ The event loop's TLS and copies held the interpreter nearly as long as the four 
 | products a second, on six cores | with the sleeps | without |
 |---|---|---|
 | Three lanes | 136, and 130 in another run | 204 |
-| One more helper than cores; two more (34972f3c) | 132; 129 | 203; 199 |
+| One more helping thread than cores; two more (34972f3c) | 132; 129 | 203; 199 |
 | Two more with long time slices; at idle priority | 129; 126 | 185; 190 |
 | Five lanes | 161 | |
 
-A queueing model had promised 22% from more helpers. They gave nothing, and we do not know why. More lanes do gain, but each adds to the budget and to a trip's time,
+A queueing model had promised 22% from more helping threads. They gave nothing, and we do not know why. More lanes do gain, but each adds to the budget and to a trip's time,
 and the last office now binds the job. So that is the next thing to try on real machines, for servers whose offices have deep cuts.
