@@ -32,9 +32,9 @@ QUILLMARK_CUTS = (
 
 def measure(bench: Bench) -> Iterator[Measure]:
     cases = {
-        "16": (16, (), 0.95),
+        "16": (16, (), 0.97),
         "100": (100, (), 0.97),
-        "400": (400, (), 0.91),
+        "400": (400, (), 0.95),
         "100-frozen": (100, ("train.server_learning_rate=0",), 0.9),
         "100-cuts": (100, QUILLMARK_CUTS, None),
         "100-random": (100, (builtin_model(bench),), 0.9),
