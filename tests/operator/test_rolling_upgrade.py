@@ -151,9 +151,10 @@ def test_a_box_keeps_the_last_release_that_trained(tmp_path):
     """Its releases skip the slow imports, since no client runs here."""
     quick = ("cli/main.py", "if words[:1] == [name]:", "if False:")
     unusable = ("cli/main.py", 'f"splitlap.cli.{name}"', '"missing"')
-    first = build_wheel(tmp_path, "9.0", quick)
+    unused = "client", "lab", "operator", "protocol", "records", "storage", "wire"
+    first = build_wheel(tmp_path, "9.0", quick, without=unused)
     for release, change in ("8.0", quick), ("9.1", unusable), ("9.2", quick), ("9.3", quick):
-        last = build_wheel(tmp_path, release, change)
+        last = build_wheel(tmp_path, release, change, without=unused)
     box = Box(tmp_path / "box", first, tmp_path)
     report = box.root / "upgrade-report"
 

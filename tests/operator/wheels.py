@@ -10,10 +10,14 @@ from splitlap.wire.connect import RELEASE
 ROOT = Path(__file__).parents[2]
 
 
-def build_wheel(folder, release, *changes, kernels=False):
-    """Each change is a module's path, some text in it, and what replaces that."""
+def build_wheel(folder, release, *changes, kernels=False, without=()):
+    """Each change is a module's path, some text in it, and what replaces that.
+
+    `without` names packages to leave out, since an installation compiles every module.
+    """
     tree = folder / f"tree-{release}"
-    shutil.copytree(ROOT / "src", tree / "src", ignore=shutil.ignore_patterns("__pycache__"))
+    left_out = shutil.ignore_patterns("__pycache__", *without)
+    shutil.copytree(ROOT / "src", tree / "src", ignore=left_out)
     for name in "pyproject.toml", "hatch_build.py", "README.md", "LICENSE":
         shutil.copy(ROOT / name, tree)
     changes = [(f"src/splitlap/{path}", *rest) for path, *rest in changes]
