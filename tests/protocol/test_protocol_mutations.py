@@ -17,6 +17,7 @@ from splitlap.protocol.shard.session import Session
 from splitlap.protocol.shard.trips import Trips
 
 SEEDS = range(400)
+LIKELY_SEED = {"fresh": 150}  # where the search begins, if few seeds break that promise
 
 
 def nothing_is_a_duplicate(patch):
@@ -95,7 +96,8 @@ UNLOGGED = [
 
 
 def first_to_break(promise):
-    for seed in SEEDS:
+    first = LIKELY_SEED.get(promise, 0)
+    for seed in (*SEEDS[first:], *SEEDS[:first]):
         try:
             World(draw(seed)).run()
         except Violation as violation:
