@@ -4,6 +4,7 @@ import os
 import platform
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import sysconfig
@@ -15,6 +16,7 @@ from test_deployment import launcher, site, whole_status_once  # noqa: F401
 from wheels import ROOT, build_wheel
 
 from splitlap.cli.main import main
+from splitlap.lab.forkserver import Launch
 from splitlap.protocol.rollout import Progress
 from splitlap.protocol.status import Sighting
 from splitlap.service.upgrader import FAILURE, RESTART, SKIP
@@ -70,14 +72,14 @@ def restart(site):
     """Starts a node with some release's command, once it has ended in good order."""
     running = {}
 
-    def restart(name, *command, **environment):
+    def restart(name, *command):
         if name in running:
             running[name].terminate()
             running[name].wait()
         office = ["client", f"--data={site.data.get(name)}", "--proxy=none", "--keep-names"]
         words = [*office, "--model=model"] if name in site.data else ["server"]
         words += [f"{name}.invite", f"--dir=cluster/nodes/{name}", "--cores=1"]
-        running[name] = subprocess.Popen([*command, *words], env=os.environ | environment)
+        running[name] = subprocess.Popen([*command, *words])
         return running[name]
 
     yield restart
@@ -87,10 +89,15 @@ def restart(site):
 
 
 @pytest.mark.timeout(900)
-def test_a_job_trains_through_a_broken_release_to_a_sound_one(site, restart, capsys):
+def test_a_job_trains_through_a_broken_release_to_a_sound_one(site, launcher, restart, capsys):
     def serve(release):
         for name in "s0", "s1":
-            restart(name, sys.executable, "-m", "splitlap", PYTHONPATH=f"{site.folder}/{release}")
+            if name in site.nodes:
+                site.nodes[name].send(signal.SIGTERM)
+                site.nodes[name].exit_code.result()
+            words = ["server", f"{site.folder / name}.invite", f"--dir={site.cluster}/nodes/{name}"]
+            words, log = [f"{site.folder / release}", *words, "--cores=1"], site.folder / name
+            site.nodes[name] = launcher.start(Launch("other_release:start", words, f"{log}.log"))
             whole_status_once(site, lambda status, name=name: serves(status, name, release))
 
     def serves(status, name, release):
@@ -144,6 +151,7 @@ def test_a_job_trains_through_a_broken_release_to_a_sound_one(site, restart, cap
     subprocess.check_call([box.command, "upgrade", "cluster", "--finish"])
     assert main(["resume", "cluster"]) == 2
     assert "the formats of release 9.2" in capsys.readouterr().err
+    site.nodes["s0"].kill()
     assert restart("s0", sys.executable, "-m", "splitlap").wait() == 2
 
 
