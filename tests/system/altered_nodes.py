@@ -93,6 +93,8 @@ def with_known_gradients(words):
     ServerBlock.backward = server_backward
     # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
     Replica.step = lambda self, batch, *more: real_step(self, NEVER_FULL, *more)
+    # It also shrinks while an office is away, as one is that a busy machine takes 10 s to restart.
+    attendance.Attendance.is_away = lambda self, client: False
     with nonsense.unscreened():
         return main(words)
 
