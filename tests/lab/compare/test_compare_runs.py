@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from functools import partial
 from unittest.mock import patch
 
 import msgspec
@@ -11,6 +12,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 from peft import PeftModel
+from system.whole_job import NODE_ENTRY, BorrowedLauncher
 from transformers import AutoModelForCausalLM
 
 import splitlap
@@ -19,6 +21,7 @@ from splitlap.cli.main import main
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.compare.runs import clear_unless_same_job, require_same_job, starts
 from splitlap.lab.compare.scoring import fair_sample
+from splitlap.lab.launcher import Launcher
 from splitlap.operator.runs import RECORD, Record
 from splitlap.records.snapshot import Snapshot
 
@@ -64,7 +67,16 @@ def test_a_run_that_recorded_the_former_defaults_is_kept(tmp_path, given):
             require_same_job(with_settings(job, [change]), run, {})
 
 
-def test_a_comparison_from_start_to_export(tmp_path, capsys):
+@pytest.fixture
+def one_fork_server(monkeypatch):
+    """So that torch is not imported anew for each run."""
+    with Launcher() as shared:
+        borrowed = partial(BorrowedLauncher, shared, NODE_ENTRY)
+        monkeypatch.setattr("splitlap.lab.run.Launcher", borrowed)
+        yield
+
+
+def test_a_comparison_from_start_to_export(tmp_path, capsys, one_fork_server):
     write_demo(tmp_path)
     for office in ("client-2", "client-3"):
         shutil.rmtree(tmp_path / "offices" / office)
