@@ -26,6 +26,10 @@ UNTRACED = (
     "Gone from the folder, and still trained on: %s. If one was excluded under a new name, exclude "
     "its old name too, or start `client` with --reread."
 )
+MAYBE_MOVED = (
+    "Changed, and still trained on, though an excluded file is like it: %s. If one was moved "
+    "there, exclude its old name too, or start `client` with --reread."
+)
 
 Files = dict[str, Stamp | None]  # release 0.1.0 kept no stamps
 Signature = tuple[int, ...]
@@ -85,11 +89,14 @@ class _Search:
 
     A file that has left its place is any other with its size and time. If there is none, it is any
     with its name that has been written since it was read, or `if_unsure`, any that has been.
+    A changed file in its place may be a new one. That is assumed only if it is smaller, and the old
+    one is found by its size and time.
     """
 
     def __init__(self, files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
         self._paths = _paths(files, data)
+        self._stamps = {name: stamp[:2] for name, stamp in files.items() if stamp}
         self._by_folder: dict[str, list[str]] = defaultdict(list)
         self._by_stamp: dict[tuple[int, int], set[str]] = defaultdict(set)
         self._by_name: dict[str, dict[str, int]] = defaultdict(dict)  # with when each was read
@@ -106,8 +113,9 @@ class _Search:
         # The ignore files and folders at which a change may exclude a file.
         self.seen: dict[Path, Signature] = {x / IGNORE_FILE: () for x in folders}
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
-        self._gone, self._named = set[str](), set[str]()
-        # Once a file is gone, every folder is listed, for the files there that it may be.
+        self._gone, self._named, self._doubted = set[str](), set[str](), set[str]()
+        self._altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
+        # Once a file is gone or altered, every folder is listed, for the files that it may be.
         self._listed: dict[Path, dict[str, tuple[int, int]]] = {}
 
     def after(self, changed: dict[Path, Signature]) -> set[str]:
@@ -120,13 +128,16 @@ class _Search:
         near = (name for x in folders for name in self._by_folder.get(x, ()))
         names = set(self._paths if is_broad else near)
         found = {name for name in names if exclusions.excludes(self._paths[name])}
-        gone = {name for name in names - found if not os.path.exists(self._paths[name])}
+        stamps = {name: _size_and_time(self._paths[name]) for name in names - found}
+        gone = {name for name, now in stamps.items() if not now}
+        self._altered = {name: now for name, now in self._altered.items() if name not in names}
+        self._altered |= {k: x for k, x in stamps.items() if x and x != self._stamps.get(k, x)}
         if is_broad or gone - self._gone:  # a file can get a new time with no folder changing
             self._listed.clear()
         self._gone = (self._gone - names) | gone
-        if self._gone or self._listed:
+        if self._gone or self._altered or self._listed:
             fresh = self._list(changed.keys() & self._listed if self._listed else [self.top])
-            found |= self._moved_in(exclusions, fresh, gone)
+            found |= self._moved_in(exclusions, fresh, gone) | self._replaced(exclusions)
         if not found:
             self.seen |= changed
         return found
@@ -137,7 +148,8 @@ class _Search:
         for folder, files in self._listed.items():
             sought = self._gone if folder in fresh else gone
             for file, stamp in files.items():
-                unchanged |= (alike := self._by_stamp.get(stamp, set()) & self._gone)
+                alike = self._by_stamp.get(stamp, set()) & self._gone
+                unchanged |= self._with_suffix(alike, file)
                 read = self._by_name.get(file, {})
                 older = {name for name in read.keys() & sought if read[name] < stamp[1]}
                 if (older or alike & sought) and exclusions.excludes(folder / file):
@@ -151,6 +163,27 @@ class _Search:
             self._named |= untraced
             _log.warning(UNTRACED, some(untraced))
         return moved | edited - unchanged
+
+    def _replaced(self, exclusions: Exclusions) -> set[str]:
+        """Finds those that were excluded and left a stub. Names the others that may have been."""
+        moved, doubted = set[str](), set[str]()
+        for folder, files in self._listed.items() if self._altered else ():
+            for file, stamp in files.items():
+                alike = self._altered.keys() & self._by_stamp.get(stamp, ())
+                read = self._by_name.get(file, {}) if stamp not in self._by_stamp else {}
+                older = {x for x in read.keys() & self._altered.keys() if read[x] < stamp[1]}
+                if (alike or older - self._doubted) and exclusions.excludes(folder / file):
+                    alike = self._with_suffix(alike, file)
+                    moved |= {name for name in alike if self._altered[name][0] < stamp[0]}
+                    doubted |= alike | older
+        if unnamed := doubted - moved - self._doubted:
+            self._doubted |= unnamed
+            _log.warning(MAYBE_MOVED, some(unnamed))
+        return moved
+
+    def _with_suffix(self, names: set[str], file: str) -> set[str]:
+        """Keeps those with the file's suffix. For the others it is only an editor's backup."""
+        return {name for name in names if self._paths[name].suffix == Path(file).suffix}
 
     def _maybe_rewritten(self, untraced: set[str], folders: Iterable[Path]) -> set[str]:
         """Finds those that were read before some excluded file in these folders was written."""
@@ -218,6 +251,14 @@ def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
         return data / (name if plain == name or os.path.lexists(data / name) else plain)
 
     return dict.fromkeys(names, data) if os.path.isfile(data) else {x: path(x) for x in names}
+
+
+def _size_and_time(path: Path) -> tuple[int, int] | None:
+    try:
+        seen = path.stat()
+    except (OSError, ValueError):
+        return None
+    return seen.st_size, seen.st_mtime_ns
 
 
 def _is_removed(path: Path, since: int) -> bool:
