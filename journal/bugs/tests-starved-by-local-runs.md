@@ -16,3 +16,6 @@ The fifth test, a rolling upgrade, took 329 s alone on one core, since each new 
 | Compiling the source first. Not kept. | 5.9 s to import a server | 6.3 s |
 
 These are single runs on a busy machine.
+
+**Still open.** In the next whole run those five passed, and three others timed out while making progress: a comparison, `test_one_enrolment_serves_many_jobs`, and the upgrade from 0.1.0.
+The first two take about a minute alone, and local runs no longer get more than their share. Three more workers ran beside the last two. The comparison's runs now share one fork server. The others need splitting.
