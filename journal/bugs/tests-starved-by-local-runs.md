@@ -17,5 +17,12 @@ The fifth test, a rolling upgrade, took 329 s alone on one core, since each new 
 
 These are single runs on a busy machine.
 
-**Still open.** In the next whole run those five passed, and three others timed out while making progress: a comparison, `test_one_enrolment_serves_many_jobs`, and the upgrade from 0.1.0.
-The first two take about a minute alone, and local runs no longer get more than their share. Three more workers ran beside the last two. The comparison's runs now share one fork server. The others need splitting.
+**Still open.** In the next whole run those five passed, but nine others failed, all in its last third, when every worker was running whole jobs. Those no longer get more than their share, so the sessions may only have moved the timeouts.
+Three more workers ran beside all but the first two, so this run was the harsher one.
+
+| test | failure | since |
+|---|---|---|
+| A comparison | Timeout | Its runs share one fork server. |
+| Lagging gradients | [An office took 12 s to restart](an-office-waits-at-a-server-that-sits-out.md). | The count allows for that. |
+| Many jobs on one enrolment, the upgrade from 0.1.0, quarters, a large job's deaths, specialists, and seeded faults with etcd | Timeouts | Nothing. They need splitting. |
+| A job that diverges | A node logged a resumption at a later checkpoint than the best. | Nothing |
