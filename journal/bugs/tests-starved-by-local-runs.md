@@ -25,4 +25,4 @@ Three more workers ran beside all but the first two, so this run was the harsher
 | A comparison | Timeout | Its runs share one fork server. |
 | Lagging gradients | [An office took 12 s to restart](an-office-waits-at-a-server-that-sits-out.md). | The count allows for that. |
 | Many jobs on one enrolment, the upgrade from 0.1.0, quarters, a large job's deaths, specialists, and seeded faults with etcd | Timeouts | Nothing. They need splitting. |
-| A job that diverges | A node logged a resumption at a later checkpoint than the best. | Nothing |
+| A job that diverges | One office connected after checkpoint 24. The servers had resumed from the best, 20. | Nothing. The test counts offices too. |
