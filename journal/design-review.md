@@ -109,7 +109,7 @@ The life cycle with its shells, the top level of `records/` and about half of it
 
 **Left as it is.**
 
-- `operator/control.py` has status, commands and the reading of checkpoints. `look` (poll) and `news` (delta) keep their names.
+- `look` (poll) and `news` (delta) keep their names. Both were in use by other work.
 - `lane_pace.py` and `leak.py` share only the shape of an argument parser.
 - `records/` stays at about 13,950 lines, against a target of 10,700. About ten lines were redundant. What was read of the rest decides how some file is read, or opens a stored snapshot.
 - Every branch for an earlier release reads stored data, but one: the status 426, without which an office of 0.1.0 would give up and not wait for its upgrade.
