@@ -103,6 +103,7 @@ The life cycle with its shells, the top level of `records/` and about half of it
 |---|---|
 | A server could give out a model that was held for approval. | [Fixed](bugs/held-model-fetched-from-a-stale-server.md). |
 | `client/node.py`, `records/snapshot.py`, `server/watch.py` and `operator/folders.py` each had two jobs. | `client/session.py`, `records/batches.py`, `server/witness.py`, `protocol/lifecycle/choice.py` |
+| `operator/control.py` had status, commands and the reading of checkpoints. | `operator/status.py` and `checkpoints.py`, with `opening.py` for what all three share |
 | These stood twice: the codec's default bits, the test of an approval, an office's pace, a point of the loss curve, and two studies' job and sweep. | Each stands once. The studies print what they did. |
 | `read_with_places`, the local etcd's namespaces and one offset in a frame had no use. | Deleted. vulture finds only hooks and names that are looked up. |
 | About 200 docstrings in `protocol/`, `server/` and `storage/` opened with a reason, an argument or a fragment. | They open with what the thing does. A knock is now a probe, and a server's word its report. |
@@ -117,15 +118,14 @@ The life cycle with its shells, the top level of `records/` and about half of it
 ## Is any rule of the life cycle left in a shell?
 
 Yes, a few. Apart from `init`, only `apply` and `plan_recovery` decide what the commit record becomes, and only `may_delete` lets a good copy go. No modules import each other in a circle, and `operator/` imports nothing of `lab/`.
-But these decisions are still the shells', so no simulated seed runs them. The leak above was in the first.
+Four more decisions have since moved there: who may fetch the model, where the leak above was, who holds an ended job's copies, what a salvage pins, and which strays a revocation would strand.
+Tests check them, but no simulated seed runs them yet. These are still the shells', each a comparison between two reads or calls:
 
 | rule | where |
 |---|---|
-| Whether an office may fetch the model, and whether its hello is from before a recovery | `server/node.py` |
+| Whether an office's hello is from before a recovery | `server/node.py` |
 | Whether a stop came during a `resume`, and which settings that may change | `operator/control.py` |
-| Whether `revoke` would strand a last copy | `operator/holdings.py` |
-| That every server copies an ended job's checkpoints | `server/upkeep.py` |
-| Which checkpoints a salvage pins | `server/committer.py` |
+| Whether `revoke` would strand a listed checkpoint's last copy | `operator/holdings.py` |
 | Whether a server was away, and whether its settings are as new as its orders | `server/witness.py`, `server/watch.py` |
 
 ## Tests that had been changed
