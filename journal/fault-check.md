@@ -5,11 +5,75 @@ release gets a checker from someone who wrote none of it. The checkers are kept 
 
 ## The check for release 0.3.0
 
+**No run lost or repeated a gradient or a saved step, and no office got a model that it should not have.** Under faults, exports kept 98 to 101% of a clean run's gain.
+The one find was [a false violation in `audit`](#findings-for-030) after a power loss, which is fixed.
+
+### Method for 0.3.0
+
+A wrapper recorded each office's decrypted messages, and copied each event at once to a disk that kept its power. A checker that imports nothing from splitlap tested that record against
+the six promises. It caught each of ten doctored records. Jobs had six offices and four to six servers, and terms for crashes were cut to 0.5 s, so that kills hit members.
+
+| jobs | what more they show |
+|---|---|
+| Known gradients | Each micro-batch adds 1 to a known weight of the server block and of every shared layer, whoever runs it. Every checkpoint's weights must equal its ledger. Loans and kept graphs were forced on in async mode. |
+| pythia-14m, on 411,000 tokens of opinions with a canary | The export is scored in stock transformers, on 64,000 tokens of other opinions. |
+| Own cuts in lockstep, with SGD | Stock peft redoes the surviving versions with no split, and must arrive at the export. |
+| Deployed with `init` and `invite` | The model is held for approval, and a seventh office is left out of `clients.only`. It and a member ask for the model every few seconds, with their own checks off. |
+
 ### The question for separate machines
 
 Survivors now commit a failed generation's last merge from memory, with the dead server's log lines, and merges run beside the steps. Do those
 checkpoints and lines reach three disks before an office hears that they are saved? A killed process keeps its page cache, so one machine cannot tell.
 The smallest cluster that can has five servers (a salvage needs three survivors, after two deaths too), two machines of offices and one for the operator: 15 cores.
+
+**They do.** At b79c6a4b three jobs shared those machines, three etcd members and the faults, with offices behind 80 ms and 0.3% loss. In five minutes one server lost power seven times, and all did four times,
+each 5 to 10 s after one of those. One of the four took the offices too, and one had disks capped at 150 operations a second. The tier was also split in two for 22 s, and a machine of offices lost power.
+
+| job | saved | salvages | rollbacks | checkpoints with exact weights |
+|---|---|---|---|---|
+| Known, own cuts, K = 4, a lag of 2 | 10,406 of 10,406 | 8 | 4 | 93 of 93 |
+| Known, own cuts, sync | 2,838 of 2,838 | 7 | 5 | 290 of 290 |
+| pythia-14m, one layer | 3,210 of 3,210 | 3 | 9 | |
+
+In all 12 cases of a job losing every server, three or more disks had the same bytes of its newest checkpoint before any server started. Five of those were salvages.
+Of 714 requests for a model, three were granted: the member's, after each approval, with the same bytes as the export.
+
+### One machine, for 0.3.0
+
+Faults were kills of leaders, followers, two servers and all, pauses, one-way cuts, the tier split in two, empty, old and full disks, etcd paused, rolling SIGTERMs, and killed and wiped offices.
+Three jobs with known gradients had 68 generations, 20 salvages and 17 rollbacks, and all 94 checkpoints were exact. In one, merges waited for 24 micro-batches, as they may with SOAP.
+
+The base model's loss is 4.308. Each figure is one run.
+
+| pythia-14m | clean | with faults | gain kept |
+|---|---|---|---|
+| Async, one layer, with a join and a death during a scoring | 4.097, 4.097 | 4.097 | 100% |
+| That job on the machines that lost power | | 4.097 | 100% |
+| Sync, one layer | 4.107 | 4.104 | 101% |
+| Own cuts of 1 to 4, a lag of 2 | 4.120, 4.122 | 4.125, 4.124 | 98%, 99% |
+| A cut of 4 for all, a lag of 2 | 4.122 | | |
+
+On the first, smaller test text of 15,000 tokens, the runs with own cuts kept 96% and 98%. On the offices' own held-out text both lay between the clean runs.
+
+With own cuts and three deaths, each layer's change was within 2.2e-7 of unsplit training's in the built-in model, and within 6e-4 in pythia-14m.
+
+Two runs with 400 offices and 16 servers had no recorder, so their logs were checked against their three newest ledgers. Both held: 7,018 steps with no fault, and 2,124 with a death and a salvage, on earlier code.
+
+### Findings for 0.3.0
+
+| finding | outcome |
+|---|---|
+| A power loss took a commit's line, and all of the next short generation, from every server's log. `audit` then said that three offices had resumed from an unsaved checkpoint. The record showed the commit. | Fixed in b983b1a3. A checkpoint that servers cut just before such a gap is no violation. |
+| After such a gap, `audit` lists much of the job as not checked. | Open. Syncing the log as a generation begins should close it, but would add a wait for the disk to each regrouping. Not tried. |
+
+These looked like faults, and were the checker's:
+
+- 112 micro-batches counted for 0.52 to 0.84. Half of the offices were restarting, so [the rate was cut](../docs/absent-offices.md). Later jobs with known gradients turned that off.
+- Six checkpoints lacked a few gradients of served layers. Those were in the checkpoint's waiting sum, which the checker had left out.
+- 17 steps seemed never to have been applied. The full disk had stopped the recorder too, and the product's own logs had them.
+- pythia-14m was 20% from unsplit training. Stock attention's fp32 gradients are that wrong for this model, so the reference moved to fp64. At ten times the rate, and with `max_tokens`, it was still 2% off, and 14% in the last layer. That was not traced.
+
+Not checked: a recorder on 400 offices, a death among 16 servers on the final code, wide models, GPUs, rereads, shifts and captured packets.
 
 ## The check of many jobs, rereads and deep cuts, for release 0.2.0
 
@@ -37,7 +101,7 @@ A wrapper recorded each office's decrypted messages, the tokens of each step, it
 gradient that was summed, 24 values of it and of the tier's sum, and each copy once it was written. The checker reads no event log, and imports nothing from splitlap.
 It rebuilds each checkpoint's history from those sums, and compares it with the ledger. Every paragraph had a mark of its own, so it also follows the text, whatever its step's number.
 
-| promise, from the brief and [the manual](../docs/promises.md) | checked |
+| promise, from the requirements and [the manual](../docs/promises.md) | checked |
 |---|---|
 | once | No trip or contribution is twice in any checkpoint's history, or in an office's own steps. What is summed was sent. The tier's count and sum are those of the passes. A trip has one answer. |
 | fresh | The age of a pass's weights, the versions for which an office had a trip, and ages in own steps and in merges. |
@@ -522,7 +586,7 @@ the server's layers, and not beyond. The recorder slows the nodes, so none of th
 
 ## The check before eeb21a4
 
-This checker was written from the brief, the manual, `protocol/messages.py` and `wire/channel.py`. It
+This checker was written from the requirements, the manual, `protocol/messages.py` and `wire/channel.py`. It
 imports nothing from splitlap, and is kept outside the repository.
 
 **At ac0952a every check held**, with 400 offices on one machine and 152 on separate ones. Updates
