@@ -83,6 +83,20 @@ Both ran before the mend. The second has the main job's 70 or 80 tokens for each
 
 So where A learns, the cut rule charges 25% more tokens for all the layers: phi-1_5's four points. Without A it keeps 50%.
 
+## At the real job's own cuts and lateness
+
+The [first run in which deep cuts kept their lanes busy](real-size.md) had cuts of 2 to 23 layers, a mean lag of 1.16, a merge for every 2.2 versions, and contributions 2.5 merges late. That is later than the arms above.
+So we ran the deep arm again with those 400 cuts and `train.merge_every=2 --late 4 7 --lags 1 1 2 1 0 1 2 1 1`, at df909bf7. Each is one seed.
+
+| | versions | gain |
+|---|---|---|
+| One layer | 48 | 0.457 |
+| Deep cuts | 48 | 0.427 |
+| One layer, in the same time at half of the pace | 24 | 0.346 |
+
+Deep cuts keep 93.4% at equal tokens, where the arm above had kept 99%. Between the two rows of one layer, by the logarithm of the tokens, that costs 1.2x the tokens. At 6% for each point it costs 1.4x.
+They had twice the pace, so they win in time to quality by either count, and are the default for such jobs again. The first seven of these versions see no merge, which a job of 15,000 would not notice.
+
 ## The leak
 
 `merge_leak.py` ran on phi-1_5 with two layers, the long job's rule, and 22 merges of 3,072 tokens: the fewest that the rule allows at this length. Of 4,256 rare tokens, its best attack on B put 1.0% in the top hundredth, and 0.8% of the control's.
