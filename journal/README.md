@@ -22,6 +22,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Landing version 0.2.0](landing.md)
 - [The figures of 0.1](first-release-figures.md)
 - [The figures before the fixes](figures-before-the-fixes.md)
+- [The figures of 0.3](figures-of-0.3.md)
 
 ## Versions, credit and placement
 
