@@ -59,17 +59,34 @@ With own cuts and three deaths, each layer's change was within 2.2e-7 of unsplit
 
 Two runs with 400 offices and 16 servers had no recorder, so their logs were checked against their three newest ledgers. Both held: 7,018 steps with no fault, and 2,124 with a death and a salvage, on earlier code.
 
+### The repeat at 088e7796
+
+Every promise held in the record, and `audit` was clean, in each of these. The power losses were not repeated.
+
+| job | outcome |
+|---|---|
+| Known gradients, async with loans, on etcd, 12 faults | 47 of 47 checkpoints exact |
+| Known gradients, sync, 7 faults | 27 of 27 |
+| Known gradients, deployed, with every node upgraded while it trained, to the same code under a later number | 48 of 48, and no rollback. One of 110 requests for the model was granted, after approval. |
+| pythia-14m with own cuts and a lag, 8 faults | 4.123, or 99% of the gain |
+| Own cuts against unsplit training, three deaths | Within 2.3e-7 |
+| 400 offices and 16 servers with no fault, by the logs alone, and without `audit` | 18,902 steps, each once in each block |
+
+Two earlier upgrades do not count: the stand-in release lacked its entry points, so upgraded servers exited 2.
+
 ### Findings for 0.3.0
 
 | finding | outcome |
 |---|---|
 | A power loss took a commit's line, and all of the next short generation, from every server's log. `audit` then said that three offices had resumed from an unsaved checkpoint. The record showed the commit. | Fixed in b983b1a3. A checkpoint that servers cut just before such a gap is no violation. |
 | After such a gap, `audit` lists much of the job as not checked. | Open. Syncing the log as a generation begins should close it, but would add a wait for the disk to each regrouping. Not tried. |
+| In the upgrade, each half of the offices restarted in turn, within a job of four minutes. The job took them for two shifts, and ended with its model in doubt, since it held nothing out to balance on. | By the [rules for shifts](../docs/absent-offices.md#hours-that-never-overlap). Nothing was lost, and `approve` released it. |
 
 These looked like faults, and were the checker's:
 
 - 112 micro-batches counted for 0.52 to 0.84. Half of the offices were restarting, so [the rate was cut](../docs/absent-offices.md). Later jobs with known gradients turned that off.
 - Six checkpoints lacked a few gradients of served layers. Those were in the checkpoint's waiting sum, which the checker had left out.
+- One ending said that the offices' layers were untrained. SGD counts no steps, and waits for text only under the checker's patch.
 - 17 steps seemed never to have been applied. The full disk had stopped the recorder too, and the product's own logs had them.
 - pythia-14m was 20% from unsplit training. Stock attention's fp32 gradients are that wrong for this model, so the reference moved to fp64. At ten times the rate, and with `max_tokens`, it was still 2% off, and 14% in the last layer. That was not traced.
 
