@@ -116,3 +116,18 @@ Cores were still 12 to 40% idle under busy lanes, with the GIL held for 34 to 44
 
 What is left to ask is its pace against the release and lockstep **on the same servers,** whether the last office keeps up over a longer slice, and what a death now costs.
 Only deep cuts need more than 30 machines, so the other 70 are held for that slice alone.
+
+They ran in this order, and every audit was clean.
+
+| | slice | trips/s | days by the tier; by the last office | lanes busy | mean age | a server's MiB | first update; `stop` |
+|---|---|---|---|---|---|---|---|
+| Release 0.2 | 241 s | 5.74 | 3.94; 4.12 | 62% | 0.17 | 10,404 | 86 s; 49 s |
+| Lockstep at 619bcf71, with one layer and its derived window | 234 s | 10.92 | 2.07; 2.11 | 70% | 0 | 6,796 | 88 s; 26 s |
+| 94ae7aaf at defaults, with 1 to 22 layers | 600 s | 30.42 | 0.74; 0.84 | 99.8% | 1.22 | 7,630 | 81 s; 42 s |
+| The same, with a server killed half-way | 301 s | 15.91 | | 90% | 1.19 | 7,641 | 76 s; 40 s |
+
+- The defaults give 5.3x the release, and 2.8x lockstep. Lockstep gains from the quicker passes too, and was not tuned beyond its derived settings.
+- The last office made 88% of the tier's pace, against 73% in the run before. That run was shorter and on other machines, so this does not isolate [the changes to shares](shares.md).
+- [What deep cuts lose](recipe-on-phi.md#at-the-real-jobs-own-cuts-and-lateness) brings it to 3.8 to 4.4x, and 1.0 to 1.2 days. No office replaced names, which would take some of the cores that its layers now use.
+- **The death rolled back.** A large job gathers nothing for a salvage until it has had a failure, so the 103 s since the last cut were lost: 3,217 trips. The next update came after 8 s, and the server was back after 50.
+  In all it cost 147 s, or 0.2% of a day. A second death, which would have been salvaged, was not tried.
