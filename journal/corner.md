@@ -42,3 +42,25 @@ A job that starts on one server stays exact when more are added, until `train.ma
 - We expected a low `learning_rate` alone to give a lag of 2. By the recipe's arithmetic, 1.2e-3 gets a `steady_boost` of 2 here, and so a lag of 1.
 - We expected a batch of 2 always to get a lag. The derived rate moved between 2.0e-3 and 2.9e-3, across the rule's threshold, and differed even between the two jobs of 45 s.
 - Not run: a real Zen 3, 81419f9 itself, 24 offices, two servers, and the release at a batch of 2 with AVX-512. So this does not show that e93fc32 cured the Zen 3's slowness.
+
+## Repeats with real weights
+
+Single runs could not tell a gain from noise, so the release and d87dd111 ("Now") took turns on the same 8 cores, with AVX-512 and bf16:
+
+    python -m benchmarks corner --corpus opinions.jsonl.gz --out DIR --seed N \
+        --set local.servers=1 --set local.server_cores=5 --set local.clients=4
+
+The release ran under the benchmarks of 061cd83. Each job trained for 120 s at a batch of 2, and Now derived a lag of 0. All eight passed their audits.
+The scenario's own scoring in fp32 was too slow, so each export was scored between runs on the same 24 held-out rows of 512 tokens, in stock transformers and peft in bf16. The base scores 3.250.
+The rows are in the order of running.
+
+| seed | code | rate | trips/s | lanes busy | tokens | export's gain | job's own gain | first update, s | whole command, s | server, MiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Release | 2.2e-3 | 0.493 | 85% | 33,280 | 0.202 | 0.271 | 88 | not kept | 5,929 |
+| 1 | Now | 1.7e-3 | 0.626 | 77% | 44,013 | 0.215 | 0.303 | 67 | 218 | 4,860 |
+| 2 | Release | 1.9e-3 | 0.452 | 91% | 29,696 | 0.189 | 0.248 | 76 | 220 | 6,027 |
+| 2 | Now | 1.6e-3 | 0.268 | 65% | 20,992 | 0.152 | 0.208 | 91 | 280 | 4,778 |
+| 3 | Release | 2.2e-3 | 0.257 | 93% | 18,432 | 0.160 | 0.205 | 135 | 281 | 5,979 |
+| 3 | Now | 1.9e-3 | 0.434 | 72% | 31,744 | 0.202 | 0.266 | 83 | 247 | 4,883 |
+| 4 | Release | 1.9e-3 | 0.429 | 91% | 28,672 | 0.202 | 0.245 | 84 | 228 | 6,006 |
+| 4 | Now | 1.6e-3 | 0.421 | 80% | 31,744 | 0.192 | 0.247 | 80 | 242 | 4,706 |
