@@ -1,4 +1,4 @@
-# phi-1_5's real weights on one server, against the release
+# `corner` against the release
 
 ## The problem
 
@@ -64,3 +64,30 @@ The rows are in the order of running.
 | 3 | Now | 1.9e-3 | 0.434 | 72% | 31,744 | 0.202 | 0.266 | 83 | 247 | 4,883 |
 | 4 | Release | 1.9e-3 | 0.429 | 91% | 28,672 | 0.202 | 0.245 | 84 | 228 | 6,006 |
 | 4 | Now | 1.6e-3 | 0.421 | 80% | 31,744 | 0.192 | 0.247 | 80 | 242 | 4,706 |
+
+Three other busy processes shared the offices' cores throughout the first row, which is why there is a fourth pair. Its benchmark was stopped after the job had ended, and its audit was repeated by hand.
+In the other rows, a sample every 10 s found no other program running on these cores. But the machine's other 24 were crowded, with a 15-minute load average of 97 near the end.
+
+- **On one small server, neither a higher pace nor more learning shows.** The median pace is 0.43 against the release's 0.44, and the median gain 0.197 against 0.195.
+- **Each version's pace varied about twofold**, so the 10% of the single runs above is neither confirmed nor refuted. The two slowest runs came one after the other, which points to the machine, but that was not tested.
+- **Now trained on 17% more tokens in all, for the same gain.** Tokens include trips that ended after the limit. Its derived rate was lower in every pair; we did not test whether that is the cause.
+- **A server needs 20% less memory.**
+
+## Two servers on a quiet machine, with random weights
+
+The whole scenario (two servers of 8 cores, 24 offices, a batch of 4) ran with `--set model.name=random` on an AMD EPYC virtual machine of 32 cores that ran nothing else, and could not get the real weights.
+The release (as 061cd83) and d87dd111 took turns, all at seed 1. All six passed their audits. The pace is the plain one, which both print.
+
+| turn | code | trips/s | slice, s | trips saved | lanes busy | mean age | highest age | first update, s | whole command, s | server, MiB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Release | 0.396 | 81 | 52 | 91% | 0.00 | 0 | 100 | 276 | 9,387 |
+| 1 | Now | 0.701 | 108 | 100 | 85% | 1.04 | 3 | 74 | 251 | 5,127 |
+| 2 | Release | 0.420 | 95 | 55 | 79% | 0.05 | 1 | 85 | 269 | 9,462 |
+| 2 | Now | 0.764 | 123 | 113 | 97% | 1.77 | 2 | 79 | 249 | 6,024 |
+| 3 | Release | 0.406 | 89 | 56 | 65% | 0.00 | 0 | 90 | 276 | 10,032 |
+| 3 | Now | 0.822 | 119 | 121 | 99% | 1.96 | 6 | 83 | 250 | 6,086 |
+
+- **The median pace is 1.88 times the release's**, 0.764 against 0.406, and the ranges are far apart. A server needs 36% less memory.
+- **This is pace, not learning.** Now's gradients were one to two versions old on average, and the release's were fresh. Random weights cannot show what that costs, and a lag cost much in the short jobs above.
+  These jobs had only 25 to 30 versions, so we had expected no lag. Their derived settings were not kept.
+- Not run: two servers with real weights. Not recorded: whether this processor has AVX-512.
