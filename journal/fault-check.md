@@ -71,6 +71,7 @@ Every promise held in the record, and `audit` was clean, in each of these. The p
 | pythia-14m with own cuts and a lag, 8 faults | 4.123, or 99% of the gain |
 | Own cuts against unsplit training, three deaths | Within 2.3e-7 |
 | 400 offices and 16 servers with no fault, by the logs alone, and without `audit` | 18,902 steps, each once in each block |
+| The same with a death | 5,528 steps, each once. It rolled back, which undid 3,217 applied steps, or 103 s of work. |
 
 Two earlier upgrades do not count: the stand-in release lacked its entry points, so upgraded servers exited 2.
 
@@ -90,7 +91,7 @@ These looked like faults, and were the checker's:
 - 17 steps seemed never to have been applied. The full disk had stopped the recorder too, and the product's own logs had them.
 - pythia-14m was 20% from unsplit training. Stock attention's fp32 gradients are that wrong for this model, so the reference moved to fp64. At ten times the rate, and with `max_tokens`, it was still 2% off, and 14% in the last layer. That was not traced.
 
-Not checked: a recorder on 400 offices, a death among 16 servers on the final code, wide models, GPUs, rereads, shifts and captured packets.
+Not checked: a recorder on 400 offices, wide models, GPUs, rereads, shifts and captured packets.
 
 ## The check of many jobs, rereads and deep cuts, for release 0.2.0
 
