@@ -115,3 +115,5 @@ The election, the registry and the disks have since joined the simulation: see [
 708,846 accepted micro-batches, 70,817 commits and 462 leaders that stood down. 7,889 jobs ended complete, 1,338 at a limit, 733 incomplete and 40 as diverged.
 
 At 1d74a5b1, seeds 0 to 4,999 pass, and so do as many of the life cycle's. Shortly before, so did 1,000 with `--lag` and 500 with `--loans` (8d2b1a29), and 600 with `--membership` and 300 with `--deaths` (01c5291c).
+
+On the source of release 0.3, at cd9d86d5, seeds 0 to 4,999 pass again, with 1,500 of `--deaths` and 1,000 each of `--loans` and `--lag`.
