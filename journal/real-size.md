@@ -125,7 +125,9 @@ They ran in this order, and every audit was clean.
 | Lockstep at 619bcf71, with one layer and its derived window | 234 s | 10.92 | 2.07; 2.11 | 70% | 0 | 6,796 | 88 s; 26 s |
 | 94ae7aaf at defaults, with 1 to 22 layers | 600 s | 30.42 | 0.74; 0.84 | 99.8% | 1.22 | 7,630 | 81 s; 42 s |
 | The same, with a server killed half-way | 301 s | 15.91 | | 90% | 1.19 | 7,641 | 76 s; 40 s |
+| 94ae7aaf with one layer | 241 s | 15.18 | 1.49; 1.51 | 100% | 0.87 | 6,905 | 79 s; 36 s |
 
+- One layer gives 2.6x the release, and deep cuts by themselves 2.0x more.
 - The defaults give 5.3x the release, and 2.8x lockstep. Lockstep gains from the quicker passes too, and was not tuned beyond its derived settings.
 - The last office made 88% of the tier's pace, against 73% in the run before. That run was shorter and on other machines, so this does not isolate [the changes to shares](shares.md).
 - [What deep cuts lose](recipe-on-phi.md#at-the-real-jobs-own-cuts-and-lateness) brings it to 3.8 to 4.4x, and 1.0 to 1.2 days. No office replaced names, which would take some of the cores that its layers now use.

@@ -43,6 +43,7 @@ def start(words, then=main):
             except FileExistsError:
                 return
             last_act()
+            now["log"]._writing.acquire()  # no thread may write between the cut and the kill
             os.truncate(folder / "events.jsonl", now["synced"])  # as a power cut would
             os.kill(os.getpid(), signal.SIGKILL)
 
@@ -50,7 +51,7 @@ def start(words, then=main):
         real(self, begun, *more)
         self.log.sync()
         now.update(merges=0, leads=folder.name == next(iter(begun.members)), is_member=True)
-        now["synced"] = self.log.path.stat().st_size
+        now.update(log=self.log, synced=self.log.path.stat().st_size)
         now["fate"] = next_death()  # so that two deaths in exchanges end two generations
 
     def close(self, real=Member.close):
