@@ -91,3 +91,16 @@ The release (as 061cd83) and d87dd111 took turns, all at seed 1. All six passed 
 - **This is pace, not learning.** Now's gradients were one to two versions old on average, and the release's were fresh. Random weights cannot show what that costs, and a lag cost much in the short jobs above.
   These jobs had only 25 to 30 versions, so we had expected no lag. Their derived settings were not kept.
 - Not run: two servers with real weights. Not recorded: whether this processor has AVX-512.
+
+## Why those jobs had a lag
+
+Servers are timed only when the cut is open. Untimed ones are taken to keep up with the offices, so a job with `max_seconds` expected far more versions than it made.
+Two jobs with real weights then ran side by side, each with two servers of 5 cores, 8 offices and a batch of 4. Each is one audited run of 31 versions, with the job's own held-out loss.
+
+| `max_lag` | trips/s | lanes busy | job's own gain |
+|---|---|---|---|
+| 1, derived | 0.898 | 85% | 0.224 |
+| 0 | 0.877 | 70% | 0.257 |
+
+The lag bought 2% of the pace, and cost 13% of the gain. So for the lag alone, an untimed version now counts as 10 s.
+Timing the servers of every job with a limit would be more exact, but would also change its batch, rate and window, which have not been scored that way. The alternating runs above were not repeated.

@@ -89,7 +89,8 @@ These looked like faults, and were the checker's:
 - Six checkpoints lacked a few gradients of served layers. Those were in the checkpoint's waiting sum, which the checker had left out.
 - One ending said that the offices' layers were untrained. SGD counts no steps, and waits for text only under the checker's patch.
 - 17 steps seemed never to have been applied. The full disk had stopped the recorder too, and the product's own logs had them.
-- pythia-14m was 20% from unsplit training. Stock attention's fp32 gradients are that wrong for this model, so the reference moved to fp64. At ten times the rate, and with `max_tokens`, it was still 2% off, and 14% in the last layer. That was not traced.
+- pythia-14m was 20% from unsplit training. Stock attention's fp32 gradients are that wrong for this model, so the reference moved to fp64. At ten times the rate, and with `max_tokens`, it was still 2% off, and 14% in the last layer. That is rounding, which training at that rate amplifies. With `max_tokens` at the low rate, the error was at most 4e-4. Without it at the high rate, it was 3 to 4%, and 20% in the last layer.
+  There, changing the starting weights by one part in a million moved the fp64 reference itself by 0.5 to 0.6%, and 3.7% in the last layer.
 
 Not checked: a recorder on 400 offices, wide models, GPUs, rereads, shifts and captured packets.
 

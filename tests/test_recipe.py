@@ -257,3 +257,9 @@ def test_a_lag_needs_several_servers_and_enough_versions():
     lags = [resolved(*slow, offices=16, trips=32 * n).train.max_lag for n in (16, 100, 1000)]
     assert lags == [0, 1, 2]
     assert resolved(*slow, offices=1).train.max_lag == 0
+
+
+def test_a_short_time_limit_gets_no_lag_though_the_servers_were_not_timed():
+    slow = "train.batch=4", "train.learning_rate=1e-3", "train.steady_boost=1"
+    jobs = [resolved(*slow, f"train.max_seconds={n}", offices=24) for n in (120, 3600)]
+    assert [job.train.max_lag for job in jobs] == [0, 2]

@@ -59,6 +59,7 @@ UNCORRECTED_AGE = (
 LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md
 LAG_HEADROOM = 2  # the longest lag over that mean. Twice this where the server block is one layer
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
+UNTIMED_VERSION_SECONDS = 10  # as with a 1.3B model and one layer. See journal/corner.md.
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
 FEWEST_MERGES = 16
@@ -249,7 +250,10 @@ def _max_lag(job: Job, facts: Facts) -> int:
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
     borne = LAG_HEADROOM * (1 + _depth(job, facts)) * _harmless_lag(job)
-    lag = int(min(STALENESS, borne, _versions(job, facts) / LAGGED_VERSIONS))
+    versions = _versions(job, facts)
+    if job.train.max_seconds and _tier_rate(job, facts) == inf:
+        versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
+    lag = int(min(STALENESS, borne, versions / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
 
 
