@@ -7,7 +7,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [The main job at its real size](real-size.md)
 - [Measuring the main job](main-job.md)
 - [Full size: phi-1_5 at 512 tokens](full-size.md)
-- [phi-1_5's real weights on one server, against the release](corner.md)
+- [`corner` against the release](corner.md)
 - [Timing the 1.3B job in slices](slices.md)
 - [Where processors are the limit: `busy` and federated LoRA](busy.md)
 - [The baseline, and the headline figure](baseline.md)

@@ -117,3 +117,4 @@ The election, the registry and the disks have since joined the simulation: see [
 At 1d74a5b1, seeds 0 to 4,999 pass, and so do as many of the life cycle's. Shortly before, so did 1,000 with `--lag` and 500 with `--loans` (8d2b1a29), and 600 with `--membership` and 300 with `--deaths` (01c5291c).
 
 On the source of release 0.3, at cd9d86d5, seeds 0 to 4,999 pass again, with 1,500 of `--deaths` and 1,000 each of `--loans` and `--lag`.
+Seed 729 of `--membership` never ended. The scenario waited for a mended server to link to the leader, but that server had become the leader, and all five were training. It now allows for that.

@@ -86,7 +86,7 @@ def _sick_server(seed: int, rng: Random) -> Result:
     most = 3 * tries + 1 if seconds == 4 else tries + 2
     require(hits <= most, "cost", "{} failed {} times as a member in {} s", sick, hits, lasts)
     run_for(world, 10)
-    while not (tier.generation and sick in tier.generation.host.rules.lineup.linked):
+    while not ((led := tier.generation) and sick in {led.name, *led.host.rules.lineup.linked}):
         clock.step()
     tier.restart(sick, 1)  # the operator has mended it
     run_for(world, 5)
