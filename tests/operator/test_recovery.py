@@ -355,7 +355,7 @@ def test_a_recovery_that_is_cut_short_and_run_again_keeps_the_jobs_settings(clus
 
 def test_a_leader_of_the_last_job_can_commit_nothing(cluster):
     commit(cluster, write(S0, 1), final=ENDED)
-    watch = Watch(open_server(S0.with_suffix(".invite")), S0)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0.resolve())
     asyncio.run(watch.take_commit())
     next_job(cluster, 2)
     with pytest.raises(GenerationOver):
@@ -608,7 +608,7 @@ def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cl
     look(S1)
     commit(cluster, write(S0, 2), final=ENDED)  # restored from an image
     next_job(cluster, 2)
-    watch = Watch(open_server(S0.with_suffix(".invite")), S0)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0.resolve())
     recovered(S1)
     with suppress(JobChanged):  # on which it starts afresh
         asyncio.run(watch.look())
@@ -1007,7 +1007,7 @@ def test_a_running_server_learns_of_a_hold_that_a_recovery_gives_an_earlier_job(
     look(S1)
     cluster.registry.put("job", msgspec.json.encode(JOB))
     next_job(cluster, 2)
-    watch = Watch(open_server(S0.with_suffix(".invite")), S0)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0.resolve())
     recovered(S1)
     with pytest.raises(JobChanged):
         asyncio.run(watch.look())
@@ -1323,7 +1323,7 @@ def test_a_restore_does_not_undo_a_stop_that_saved_nothing_new(cluster, monkeypa
     back_up(monkeypatch, S0)
     snapshot = {} if is_empty else cluster.shared.scan("")
     control.request_stop(Path("cluster"))
-    leader = Watch(open_server(S0.with_suffix(".invite")), S0)
+    leader = Watch(open_server(S0.with_suffix(".invite")), S0.resolve())
     asyncio.run(leader.take_commit())
     asyncio.run(leader.apply(End(replace(ENDED, ending="stopped"), JOB)))
     leader._disk.shutdown()
