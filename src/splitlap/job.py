@@ -170,6 +170,11 @@ class Train(Section, frozen=True):
     answer_tokens: Annotated[int, Meta(ge=0, le=2**27)] | None = None  # see answer_weights.py
 
     @property
+    def has_anchors(self) -> bool:
+        """They act on the server block, and plain SGD's weights must be the gradients' sum."""
+        return self.server_learning_rate != 0 and self.optimizer != "sgd"
+
+    @property
     def longest(self) -> int:
         """The most tokens in a sequence. Only one that is a single chat has more than `length`."""
         return self.sequence_length or max(SEQUENCE_LENGTH, self.prose_length or 0)

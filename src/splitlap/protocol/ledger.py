@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.shifts import Balance, Shifts
+from splitlap.protocol.turns import Turns
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
@@ -131,8 +131,7 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
     absent_seconds: dict[str, float] = {}
     same_as: int = 0  # the checkpoint that first had these weights, if this one took in no work
     history: History = field(default_factory=History)
-    shifts: Shifts = field(default_factory=Shifts)
-    balance: Balance = field(default_factory=Balance)
+    turns: dict[str, Turns] = {}
     missed_versions: int = 0  # by the optimizers' moments, in all salvages so far
 
     @property

@@ -25,8 +25,8 @@ from splitlap.job import Train
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.leader.checkpointing import newly_merged
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.shifts import Shifts
 from splitlap.protocol.tier_messages import Close, Merged
+from splitlap.protocol.turns import Turns, in_doubt
 
 WITNESSES = 2
 MOST_LINE_BYTES = 2**24  # compressed: about 200,000 trips since the last commit
@@ -86,7 +86,7 @@ class Unsaved(Generic[T]):
         self.is_doubted = False
         self._missed_versions = 0
         self._accounts: dict[str, Account] = {}  # those that this generation has changed
-        self._shifts = Shifts(), Shifts()
+        self._turns: dict[str, Turns] = {}  # likewise
         self._told: deque[Merged] = deque()
         self._stepped: deque[tuple[T | None, int]] = deque()
         self._lines: list[dict[str, bytes] | None] = []  # by merge. None: there were too many
@@ -120,8 +120,8 @@ class Unsaved(Generic[T]):
             return None
         if not _may_miss(self._missed_versions, merged.version):
             return None
-        new, (shifts, seen) = newly_merged(base.accounts, accounts), self._shifts
-        taught = {client for client, each in accounts.items() if each.client_set.edges}
+        new, turns = newly_merged(base.accounts, accounts), base.turns | self._turns
+        steps = {client: len(each.saved) for client, each in accounts.items()}
         record = Record(
             number=number,
             generation=origin[0],
@@ -132,9 +132,8 @@ class Unsaved(Generic[T]):
             accounts=accounts,
             merged=new,
             absent_seconds={x: away for x, away in base.absent_seconds.items() if x not in new},
-            history=replace(base.history, unbalanced=seen.apart(taught)),
-            shifts=shifts,
-            balance=base.balance,
+            history=replace(base.history, unbalanced=in_doubt(turns, steps)),
+            turns=turns,
             missed_versions=self._missed_versions,
         )
         return record if record.version > base.version and record.work != base.work else None
@@ -144,7 +143,7 @@ class Unsaved(Generic[T]):
             return
         merged = self.merged = self._told.popleft()
         self.tensors, self._missed_versions = self._stepped.popleft()
-        self._shifts = merged.shifts or self._shifts
+        self._turns.update(merged.turns)
         self._accounts.update(merged.accounts)
         self._lines.append(merged.lines)
         self._line_bytes += _size(merged.lines)

@@ -3,17 +3,20 @@
 These links are ordered and lose nothing: if one breaks, the generation ends.
 """
 
+from typing import Any
+
 from msgspec import field
 
 from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
-from splitlap.protocol.shifts import Blend, Shifts
 from splitlap.protocol.status import ClientLoad, ServerLoad
+from splitlap.protocol.turns import Turns
 from splitlap.protocol.waits import Waits
 
 Sketch = tuple[float, ...]  # a few channels of a trip's mean output, if the job has a limit
+Retired = Any  # a field that only keeps its place, for servers of release 0.3.0 in the same tier
 
 # From a server.
 
@@ -71,6 +74,8 @@ class Tally(Message, frozen=True):
     folded: int = 0  # micro-batches in this generation's contributions, or retired
     folded_tokens: int = 0
     lent: dict[str, int] = field(default_factory=dict)  # trips with a pass or graph, by lender
+    # Each office's micro-batches left, and whether it can send any now, if either has changed.
+    work: dict[str, tuple[int, bool]] = field(default_factory=dict)
 
 
 class Closed(Message, frozen=True):
@@ -153,6 +158,7 @@ class Plan(Message, frozen=True):
     most_credit: int | None = None  # for each server until the next plan, near `max_tokens`
     most_work: int = 0  # as in a Tally, of the whole tier
     draining: bool = False  # training has stopped, so scoring may have the whole budget
+    waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
 
 
 class Weigh(Message, frozen=True):
@@ -164,8 +170,8 @@ class Weigh(Message, frozen=True):
 
 class Recall(Message, frozen=True):
     client: str
-    shift: int
-    share: float  # of that shift's text
+    shift: Retired = 0
+    share: Retired = 0.0
 
 
 class Lender(Message, frozen=True):
@@ -191,14 +197,18 @@ class Close(Message, frozen=True):
     progress: float
     merge: bool  # step the shared client block too
     cut: int | None  # and write both blocks as the checkpoint of this number
-    share: float = 1  # of the rate
-    shift: int | None = None  # whose turn it is, if there are two
-    blend: Blend | None = None  # applied to both blocks first
-    absent: float | None = None  # the other shift's text over that at work. None: keep no anchors
+    share: Retired = 1.0
+    shift: Retired = None
+    blend: Retired = None
+    absent: Retired = None
     withdrawn: tuple[str, ...] = ()  # offices that took text back or left, whose anchors must go
     trips: int = 0  # in this version, as far as the leader has heard
     settles: bool = False  # the servers first tell each other which lent gradients they took
     beside_merge: bool = False  # some server has yet to finish the last merge
+    anchored: dict[str, float] = field(default_factory=dict)  # this server's part of the crew's
+    anchors: int = 0  # that this server may run
+    probes: bool = False  # the crew is small, so the drift of every idle office is looked at
+    slows_offices: bool = False  # anchors cannot hold the shared block
 
 
 class Merged(Message, frozen=True):
@@ -211,9 +221,10 @@ class Merged(Message, frozen=True):
     is_cut: bool
     may_save: bool  # no verdict or score forbade a cut here
     score_in_seconds: float
-    shifts: tuple[Shifts, Shifts] | None  # those in force and those seen, if either has changed
+    shifts: Retired = None
     accounts: dict[str, Account] = field(default_factory=dict)  # those that have changed
     lines: dict[str, bytes] = field(default_factory=dict)  # by server
+    turns: dict[str, Turns] = field(default_factory=dict)  # those that have changed
 
 
 class Committed(Message, frozen=True):
@@ -228,7 +239,6 @@ class StartEvaluation(Message, frozen=True):
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
     kept: int = 0  # or those of this kept checkpoint
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
-    blend: Blend | None = None  # of the weights of `kept`, which is then the newest
 
 
 ToLeaderMessage = (

@@ -24,8 +24,8 @@ from splitlap.learning.tokenizer import is_assistant
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
-from splitlap.protocol.shifts import LEAST_ANCHORED
 from splitlap.protocol.status import Sighting, Status
+from splitlap.protocol.turns import LITTLE
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
 from splitlap.server.watch import GenerationOver, Watch
@@ -203,7 +203,7 @@ def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting], awai
                 if (minute + sighting.utc_offset // 60) % WEEK not in sighting.hours:
                     absent[minute] += office.per_epoch
     least, unknown = min(absent.values()), any(absent.values()) * awaited * total / len(offices)
-    return least + unknown >= LEAST_ANCHORED * (total - least)
+    return least + unknown >= LITTLE * (total - least)
 
 
 def _needs_fine_bits(base: Base, job: Job, interrupt: Interrupt = None) -> bool:

@@ -48,7 +48,7 @@ SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until t
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
 # So that a server which fills its pipeline, or scores, does not look slow.
-SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25, "anchor": 1}
+SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25, "anchor": 1, "target": 0.25}
 SHARE_WITH_GRAPH = 0.5  # of either pass
 WARM_UP_KIB = 2**18
 HUNG_FACTOR = 20  # times the longest that such a pass has lately taken

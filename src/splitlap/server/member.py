@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from functools import cache, partial
@@ -33,7 +33,6 @@ from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Pass
-from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.waits import Waits
 from splitlap.server.checksums import Term, change, checksum, step_event
@@ -46,7 +45,7 @@ from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
 from splitlap.server.shared_block import PartialMerge, SharedBlock
-from splitlap.server.turns import BEGAN, Turns
+from splitlap.server.stand_ins import StandIns
 from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import EventLog
@@ -127,7 +126,7 @@ class Member:
         self._hang_ups: dict[int, s.HangUp] = {}
         self._releases: dict[Channel, Release] = {}
         self._links = itertools.count()
-        self._turns = Turns(start.optimizer)
+        self._stand_ins = StandIns(lanes, self._item, start.record.version)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -195,11 +194,6 @@ class Member:
             cut, self.at_cut = self.at_cut.result(), None
             weights = cut.weights.to(self.replica.weights, copy=True)
             self._saved_weights = self._for_passes(cut.client, weights)
-        elif isinstance(message, t.StartEvaluation) and message.blend:
-            blend = message.blend
-            above = self._tier.submit(lambda: self._turns.blended(blend, self.replica.weights))
-            self._run(self._merger, partial(self._score, message), self._blended, blend, above)
-            return
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
             return
@@ -219,16 +213,8 @@ class Member:
             self.to_leader(t.Scored())
             return
         weights = self._for_passes(start.client, start.server.to(self.replica.weights, copy=True))
-        self._score(order, (weights, self._whole_block(start)))
-
-    def _blended(self, blend: Blend, above: Future[Tensor]) -> tuple[Tensor, bytes]:
-        client, server = self._shared.result().blended(blend), above.result()
-        return self._for_passes(client, server), self.sizes.codec.encode_block(client)
-
-    def _score(self, order: t.StartEvaluation, model: tuple[Tensor, bytes]) -> None:
-        """`model` is the weights for this server's passes, and the offices' coded block."""
-        self._scored_weights, block = model
-        self.shard.start_scoring(order, block)
+        self._scored_weights = weights
+        self.shard.start_scoring(order, self._whole_block(start))
         self.poller.soon()
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
@@ -450,11 +436,7 @@ class Member:
         if close.merge:
             self._start_merge(step)
         terms, self._version_terms = self._version_terms, []
-        items = [
-            replace(self._item(x.office, x.activation), mask=x.mask, weight=x.weight)
-            for x in step.anchors
-        ]
-        given = terms, items, self._served, close
+        given = terms, step.idle, self._served, close
         before = self._tier.submit(self._or_leave, self._step_server, *given)
         # Passes may trail by one merge where K leaves room for that beyond their lag. Exact ones
         # wait for a merge that they may run on, or one so large that it would stall them.
@@ -484,15 +466,17 @@ class Member:
         return self._shared.result().held
 
     def _step_server(
-        self, terms: list[Term], anchors: list[Item], shared: Future[Tensor], close: t.Close
+        self, terms: list[Term], idle: list[s.StandIn], shared: Future[Tensor], close: t.Close
     ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
-        before = self.replica.weights = self._turns.before_step(close, self.replica.weights)
-        if anchors:
-            for gradient in self._pull_back(anchors, shared.result()):
-                self.replica.accumulate(gradient, 0, 0)
-                terms.append(Term(checksum(gradient)))
-        self.replica.step(close.batch, close.progress, close.share)
+        before = self.replica.weights
+        if idle:
+            weights = self._for_passes(shared.result(), before)
+            for gradient in self._stand_ins.gradients(idle, weights, close):
+                own = gradient[len(gradient) - len(before) :]
+                self.replica.accumulate(own, 0, 0)
+                terms.append(Term(checksum(own)))
+        self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
         return before
 
@@ -502,19 +486,6 @@ class Member:
         predicted = before.lerp(weights, 2) if self.job.train.lag_bound else weights
         has_both = self.job.model.serves_shared_block
         return self._for_passes(shared.result(), predicted) if has_both else predicted
-
-    def _pull_back(self, anchors: list[Item], shared: Tensor) -> Iterator[Tensor]:
-        """Yields the server block's gradients for these anchors."""
-        weights = self._for_passes(shared, self.replica.weights)
-        began = self._for_passes(shared, self._turns.state[BEGAN].to(weights))
-        size = min(self.costs.pass_size, -(-len(anchors) // self.lanes.count))
-        passes = [
-            self.lanes.submit(Task("anchor", anchors[at : at + size], teacher=began), weights)
-            for at in range(0, len(anchors), size)
-        ]
-        while passes:
-            if (gradient := passes.pop(0).result().gradient) is not None:
-                yield gradient[len(gradient) - len(self.replica.weights) :]
 
     def _log_step(self, side: str, terms: list[Term], replica: Replica) -> None:
         fields = step_event(
@@ -687,19 +658,17 @@ class Member:
 
     def _server_at_merge(self, keeping: Keeping) -> Taken:
         """Takes the server block as it is now. Steps replace it, so it is not copied."""
-        server, turns = self.replica, self._turns
-        if keeping.gathers:
-            return server.weights, self._state(server, turns)
-        return server.weights, server.unstepped_state() | turns.state
+        server = self.replica
+        return server.weights, self._state(server) if keeping.gathers else server.unstepped_state()
 
     def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | None:
         (weights, above), shared, unstepped = server.result(), self._shared.result(), None
         if keeping.gathers:
-            self._gathered = above, self._state(shared.replica, shared.turns)
+            self._gathered = above, self._state(shared.replica)
         elif shared.replica.holds_sums and not keeping.may_exchange:
             return None
         else:
-            unstepped = above, shared.replica.unstepped_state() | shared.turns.state
+            unstepped = above, shared.replica.unstepped_state()
         blocks = weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped)
 
@@ -710,10 +679,10 @@ class Member:
         above, below = self._gathered  # by this merge
         return AtCut(blocks["server"], above, blocks["client"], below, digest)
 
-    def _state(self, replica: Replica, turns: Turns) -> dict[str, Tensor]:
+    def _state(self, replica: Replica) -> dict[str, Tensor]:
         if len(self._begin.members) == 1:  # so nothing is gathered
-            return self._in_room(replica.optimizer_state() | turns.state)
-        return replica.optimizer_state(self._room) | self._in_room(turns.state)
+            return self._in_room(replica.optimizer_state())
+        return replica.optimizer_state(self._room)
 
     def _in_room(self, tensors: dict[str, Tensor]) -> dict[str, Tensor]:
         return in_room(tensors, self._room)

@@ -19,7 +19,6 @@ from splitlap.protocol import failover_messages as f
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.server.peers import Begin
 from splitlap.server.replica import WAITING
-from splitlap.server.turns import TURN
 from splitlap.storage.commit import Commit, restore_mark
 from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import event_line
@@ -64,7 +63,7 @@ def earlier_moments(state: dict[str, Tensor]) -> dict[str, Tensor]:
     return {
         key: torch.zeros_like(tensor) if key.endswith("/momentum") else tensor
         for key, tensor in state.items()
-        if not key.startswith((WAITING, TURN))
+        if not key.startswith(WAITING)
     }
 
 

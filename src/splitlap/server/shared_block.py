@@ -7,16 +7,15 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.layout import Learnt, is_a
-from splitlap.protocol.shifts import ANCHORED_RATE, Blend
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Replica, no_layer_counts
-from splitlap.server.turns import Turns
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
 
 LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
+ANCHORED_RATE = 1 / 64  # anchors are this block's old outputs, so its steps outdate them
 
 
 @dataclass(slots=True)
@@ -66,19 +65,14 @@ class SharedBlock:
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.cut
-        self.has_blown_up, self.turns = False, Turns(state)
+        self.has_blown_up = False
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
-
-    def blended(self, blend: Blend) -> Tensor:
-        """Returns the whole block as this blend would leave it, but for the news' rounding."""
-        return self._learnt.put(self.held, self.turns.blended(blend, self.replica.weights).cpu())
 
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
-        self.replica.weights = self.turns.before_step(close, self.replica.weights)
         self.replica.accumulate(
             part.gradient,
             part.tokens,
@@ -89,7 +83,7 @@ class SharedBlock:
             part.padding,
             part.prose_padding,
         )
-        share = close.share * (ANCHORED_RATE if close.absent else 1)
+        share = ANCHORED_RATE if close.slows_offices else 1
         weights = self.replica.step(close.batch, close.progress, share).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)

@@ -56,14 +56,13 @@ class Item(Struct, array_like=True):
 
 
 class Task(Struct, array_like=True):
-    kind: Literal["forward", "backward", "held out", "anchor"]
+    kind: Literal["forward", "backward", "held out", "anchor", "target"]
     items: list[Item]
     spare_bytes: int = 0
     replay: bool = False
     aged: bool = False  # the weights have changed since a forward pass
     draft: bool = False
     screened: bool = True  # all but the made-up tensors of a timing
-    teacher: Any = None  # the weights whose predictions an anchor holds the model to
 
 
 class Done(Struct, array_like=True):
@@ -144,7 +143,8 @@ class Sizes:
             pass_size=self.pass_size,
             lanes=lanes,
             checkpoint_bytes=saved * self._saved_bytes,
-            anchor_bytes=first + mask_bytes,
+            anchor_bytes=first + mask_bytes + self.held_out_codec.size(2, self.longest),
+            input_bytes=first,
         )
 
 
@@ -193,12 +193,15 @@ class Worker(Sizes):
 
     def _alike(self, task: Task) -> list[dict[int, Item]]:
         """Groups the items, with their places, by cut and length. Each long chat runs alone."""
-        codec = self.held_out_codec if task.kind == "held out" else self.codec
+        codec = self._codec_of(task)
         groups: dict[object, dict[int, Item]] = {}
         for at, item in enumerate(task.items):
             length = codec.length_of(1, item.activation)
             groups.setdefault(at if length > self.shape[1] else (item.cut, length), {})[at] = item
         return [*groups.values()]
+
+    def _codec_of(self, task: Task) -> Codec:
+        return self.held_out_codec if task.kind == "held out" else self.codec
 
     def _own(self, gradient: Tensor) -> Tensor:
         """Returns the server block's part of a gradient."""
@@ -212,11 +215,11 @@ class Worker(Sizes):
         return (self._forward if task.kind == "forward" else self._evaluate)(task, weights), None
 
     def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
-        """Returns the gradient of the divergence from the teacher, on the tokens with a loss."""
+        """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
         block, items, cut = self.block, task.items, task.items[0].cut
         activations = self.codec.decode(1, [item.activation for item in items], self.device)
         mask, opens = self._mask(items), self._opens(items)
-        taught, _ = block.forward(task.teacher, activations, False, cut, opens)
+        taught = self.held_out_codec.decode(2, [item.output for item in items], self.device)
         graph = block.trace(weights, activations, cut, opens=opens)
         drift, target = torch.zeros_like(taught), block.head.target(taught[mask])
         drift[mask] = block.head.drift(graph.outputs.detach()[mask], target)
@@ -226,12 +229,12 @@ class Worker(Sizes):
         return block.backward(weights, activations, weighted, mask, None, graph)[0]
 
     def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
-        codec, payloads = self.held_out_codec, [item.activation for item in task.items]
+        codec, payloads = self._codec_of(task), [item.activation for item in task.items]
         activations = codec.decode(1, payloads, self.device)
         cut, opens = task.items[0].cut, codec.opens(payloads)
         outputs, _ = self.block.forward(weights, activations, False, cut, opens)
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
-        return [Outcome(each) for each in codec.encode(2, finite)]
+        return [Outcome(each) for each in self.held_out_codec.encode(2, finite)]
 
     def _each(self, tensor: Tensor) -> Tensor:
         return tensor.view(-1, self.shape[0], *tensor.shape[-2:])

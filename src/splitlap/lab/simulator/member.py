@@ -234,7 +234,7 @@ class Member:
     def _poll(self) -> float | None:
         for effect in self.shard.poll(self.clock.now):
             self._carry_out(effect)
-        anchors = sum(len(each.anchors) for each in self.shard.anchors.kept.of(0, 1))
+        anchors = len(self.shard.anchors.kept)
         trips = len(self._accepted) + sum(self._unflushed.values()) + anchors
         costs, budget = self.scenario.costs, self.shard.budget
         held = trips * costs.trip_bytes + len(self._asked) * costs.contribution_bytes

@@ -31,8 +31,7 @@ REVOKE_SECONDS = 16  # that the command waits for any server that it cannot tell
 
 def _is_draining(leader: Leader) -> bool:
     """The last evaluation stops no training."""
-    awaits_scores = leader.evaluator.scoring or leader.balancer.is_due
-    is_last_evaluation = leader.measures.ending() and awaits_scores
+    is_last_evaluation = leader.measures.ending() and leader.evaluator.scoring
     return not (leader.plan.admitting or leader.measures.started_at is None or is_last_evaluation)
 
 

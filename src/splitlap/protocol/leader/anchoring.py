@@ -1,7 +1,8 @@
-"""Has offices send their anchors again when the servers have lost them.
+"""Knows which server has each office's anchors, and has the office send new ones when it must.
 
-Only a server's memory may hold anchors. Until an absent shift's are back, `Attendance` keeps the
-other from training: a restart then costs a turn, and never what that shift has taught.
+Only a server's memory may hold anchors, so a restart loses them. They are outputs of the offices'
+layers, so they also go out of date while those learn. Either way the office is *recalled* once it
+is idle: it sends tensor 1 of some learnt passages again.
 """
 
 from collections.abc import Sequence
@@ -12,8 +13,8 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.measures import Measures
 
-# A first turn keeps the end of its hours for the recall.
-CLOSING_SHARE, LONGEST_CLOSING_SECONDS = 1 / 3, 1200
+# An office keeps the end of its hours for the recall.
+CLOSING_SHARE, LONGEST_CLOSING_SECONDS = 1 / 3, 60
 
 
 class Anchoring:
@@ -21,65 +22,65 @@ class Anchoring:
         self, core: Core, servers: Sequence[str], directory: Directory, measures: Measures
     ) -> None:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
-        self.is_used = measures.job.train.server_learning_rate != 0  # they act on the server block
-        self._held: dict[str, frozenset[str]] = {}  # by server
+        self.holders: dict[str, str] = {}  # by office
+        self.outdated = set(measures.record.accounts)
         self.asked: set[str] = set()
-        self._renewed: set[str] = set()
-        measures.attendance.is_closing = self._is_closing
-        measures.attendance.has_anchors = self.is_used
+        self._held: dict[str, frozenset[str]] = {}  # by server
+        self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
+        self._closing: set[str] = set()
+
+    def closing(self) -> set[str]:
+        """Names the offices that have stopped work for a recall, as their hours are nearly over."""
+        self._closing.update(filter(self._is_closing, self.outdated & self.directory.owners.keys()))
+        return self._closing
 
     def _is_closing(self, office: str) -> bool:
         came_at, seconds = self.directory.stays.get(office, (0, None))
         if seconds is None:
             return False
         left = came_at + seconds - self.measures.now
-        return left <= min(CLOSING_SHARE * seconds, LONGEST_CLOSING_SECONDS)
+        return 0 <= left <= min(CLOSING_SHARE * seconds, LONGEST_CLOSING_SECONDS)
 
-    def take(self, server: str, report: t.Anchored) -> bool:
-        """Returns whether this completes the generation's first reports."""
-        is_last = server not in self._held and len(self._held) == len(self.servers) - 1
-        self._held[server] = report.offices
+    def take(self, server: str, report: t.Anchored) -> None:
+        """An office's newest anchors stand for it, and those at any other server go."""
+        before, self._held[server] = self._held.get(server, frozenset()), report.offices
+        for office in before - report.offices:
+            if self.holders.get(office) == server:
+                del self.holders[office]
+        for office in report.offices - before | report.offices & {report.recalled}:
+            if (other := self.holders.get(office, server)) != server:
+                self._withdrawn[other].add(office)
+            self.holders[office] = server
         self.asked.discard(report.recalled)
-        self._renewed.add(report.recalled)
-        self.measures.attendance.outdated_anchors.discard(report.recalled)
-        return is_last
+        self.outdated.discard(report.recalled)
+        self.measures.crew.is_outdated = True
 
     def note_release(self, office: str) -> None:
         self.asked.discard(office)
+        self._closing.discard(office)
 
-    def lacking(self) -> set[str]:
-        """Returns the shifts' offices for which no server's anchors stand."""
-        shifts = self.measures.attendance.shifts
-        if shifts.at_work is None or len(self._held) < len(self.servers) or not self.is_used:
-            return set()
-        return (shifts.of.keys() & self.measures.roster).difference(*self._held.values())
+    def note_step(self) -> None:
+        crew = self.measures.crew
+        members = crew.note_step()
+        if not crew.slows_offices:
+            self.outdated.update(members)
 
-    def renew(self) -> None:
-        """Recalls the offices of a first turn when it first can go no further, and as it closes.
+    def withdraw(self, office: str) -> None:
+        """Has every server drop the anchors of an office that took text back, or left."""
+        for offices in self._withdrawn.values():
+            offices.add(office)
 
-        The shared block has learnt all through that turn, so few of its trips would still serve.
-        """
-        attendance = self.measures.attendance
-        if (
-            self.is_used
-            and attendance.keep
-            and not (attendance.anchored or attendance.shifts.are_two)
-        ):
-            closing = set(filter(self._is_closing, self.directory.owners))
-            renewed = self._renewed - (closing & attendance.outdated_anchors)
-            self._ask(attendance.shifts.of.keys() - renewed)
+    def orders_for(self, server: str) -> tuple[dict[str, float], tuple[str, ...]]:
+        """Returns that server's `Close.anchored` and `Close.withdrawn`."""
+        anchored, held = self.measures.crew.anchored, self._held.get(server, frozenset())
+        withdrawn, self._withdrawn[server] = self._withdrawn[server], set()
+        own = {x: weight for x, weight in anchored.items() if self.holders.get(x) == server}
+        return own, tuple(sorted(withdrawn | held - self.measures.roster))
 
     def recall(self) -> None:
-        attendance = self.measures.attendance
-        outdated = attendance.outdated_anchors if attendance.anchored else set()
-        self._ask(self.lacking() | (outdated & attendance.shifts.of.keys()))
-
-    def _ask(self, offices: set[str]) -> None:
-        """Asks those of them that are here, each for its share of its shift's anchors."""
-        shifts, directory = self.measures.attendance.shifts, self.directory
-        for office in sorted(offices & directory.owners.keys() - self.asked):
-            shift, accounts = shifts.of[office], directory.accounts
-            text = sum(accounts[each].size(1) for each in shifts.members(shift) & accounts.keys())
-            order = t.Recall(office, shift, min(1, max(0, accounts[office].size(1)) / max(1, text)))
-            self.asked.add(office)
-            self.core.emit(ToShard(directory.owners[office], order))
+        crew, owners = self.measures.crew, self.directory.owners
+        self._closing = set(filter(self._is_closing, self._closing))  # its clock may be wrong
+        for office in sorted(crew.resting & owners.keys() - self.asked) if crew.has_anchors else ():
+            if office in self.outdated or office not in self.holders:
+                self.asked.add(office)
+                self.core.emit(ToShard(owners[office], t.Recall(office)))

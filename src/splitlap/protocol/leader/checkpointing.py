@@ -10,7 +10,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.shifts import Shifts
+from splitlap.protocol.turns import Turns
 
 USUAL_CHECKPOINT_SECONDS = 30
 SHORTEST_CURVE_SECONDS, CURVE_STEP = 1, 0.1  # the second is a share of the time so far
@@ -51,7 +51,7 @@ class OpenCheckpoint:
     cut_at: float
     accounts: dict[str, Account]
     tokens: int  # grows as the servers answer the cut
-    shifts: Shifts = field(default_factory=Shifts)
+    turns: dict[str, Turns] = field(default_factory=dict)
     digests: dict[str, str] = field(default_factory=dict)
     record: Record | None = None
 
@@ -68,12 +68,10 @@ class OpenCheckpoint:
             merged=merged,
             absent_seconds=measures.attendance.save(merged),
             history=history,
-            shifts=self.shifts,
-            balance=measures.balance,
+            turns=self.turns,
             missed_versions=measures.record.missed_versions,
         )
-        is_blended = measures.balance.is_applied and measures.balance != measures.record.balance
-        if self.record.work == measures.record.work and not is_blended:
+        if self.record.work == measures.record.work:
             self.record = replace(self.record, same_as=measures.record.weights_from)
         return self.record
 

@@ -26,7 +26,6 @@ from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.anchoring import Anchoring
 from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
-from splitlap.protocol.leader.balancer import Balancer
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.broker import Broker
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, commit_fields
@@ -42,16 +41,16 @@ from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
-from splitlap.protocol.ledger import Account, Record, oldest_before_merge
+from splitlap.protocol.ledger import Account, Record, count_unsent, oldest_before_merge
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.session import LARGE_SHARE
-from splitlap.protocol.shifts import Blend
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
 LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
+ANCHORS_A_TRIP = 1 / 4  # an anchor's pass costs a server about as much as a trip
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
@@ -90,13 +89,16 @@ class Leader(Core):
         self.batching = Batching(servers, job.train.lag_bound)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
+        if resumed:  # those that had finished were told of an ending, and may have exited
+            done = (
+                x for x, own in record.accounts.items() if not count_unsent(own, job.train.epochs)
+            )
+            self.measures.attendance.anchor_seconds = dict.fromkeys(done, self._gather_seconds)
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
-        self.balancer = Balancer(self.evaluator)
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
-        self._withdrawn: set[str] = set()  # for the next `Close`
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
         self._merge_ledger = MergeLedger(servers, record.accounts)
@@ -131,7 +133,8 @@ class Leader(Core):
 
     @property
     def batch(self) -> int:
-        return self.job.train.batch or max(1, len(self.measures.roster))
+        whole = self.job.train.batch or len(self.measures.roster)
+        return max(1, round(whole * self.measures.crew.batch_share))
 
     @property
     def laggards(self) -> list[str]:
@@ -169,12 +172,14 @@ class Leader(Core):
         match message:
             case t.Tally():
                 self.batching.tallies[server] = message
+                self.measures.crew.take(message.work)
             case t.Closed(tally, accounts):
                 if self.open is not None and self.open.version == self.version:
                     self.open.tokens += tally.folded_tokens
                     self._work_at_cut += tally.results + tally.folded
                 self._note_accounts(server, accounts)
                 self.batching.tallies[server] = tally
+                self.measures.crew.take(tally.work)
                 self.batching.closing.discard(server)
                 if merged := self._merge_ledger.closed(server, message):
                     self._broadcast(merged)
@@ -186,32 +191,28 @@ class Leader(Core):
                 self.directory.confirm(message, now)
                 self.placement.arrived(message.client)
                 self.evaluator.note_arrival(message.client)
-                self.anchoring.recall()
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self._merge_ledger.note(server, {client: account})
                 self.evaluator.note_release(client, now)
-                self.balancer.note_release(client)
+                self.measures.crew.is_outdated = True
                 self.anchoring.note_release(client)
                 self.directory.release(message, now)
             case t.Copied(digest) if self.open is not None:
                 digests = self.open.digests
                 digests[server] = digest
                 if len(digests) == len(self.servers):
-                    self.balancer.note_doubt(self.open.accounts)
+                    self._note_doubt(self.open.accounts)
                     record = self.open.assemble(self.generation, self.measures, self.history)
                     self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
             case t.BlownUp():
                 self._block_blew_up = True
                 if self.open is not None and self.open.record is None:
                     self.open = None  # its ledger may have steps that its block lacks
-            case t.Scored() if self.balancer.asked:
-                self.balancer.take(server, message)
             case t.Scored():
                 self.evaluator.take(server, message, now)
             case t.Anchored():
-                if self.anchoring.take(server, message) and self.anchoring.lacking():
-                    self._take_attendance(0)
+                self.anchoring.take(server, message)
             case t.Report():
                 if self.plan.admitting:
                     self._weighting.count(message.sketches)
@@ -220,7 +221,8 @@ class Leader(Core):
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
         self.measures.attendance.dismissed = dismissed
         if clients != self.measures.roster:
-            self._withdrawn |= self.measures.roster - clients
+            for client in self.measures.roster - clients:
+                self.anchoring.withdraw(client)
             self.measures.roster = clients
             self.measures.count_work()
 
@@ -273,8 +275,7 @@ class Leader(Core):
         self.now = self.measures.now = now
         while self.directory.reread:
             self.evaluator.forget(client := self.directory.reread.pop())
-            self.balancer.forget(client)
-            self._withdrawn.add(client)
+            self.anchoring.withdraw(client)
             self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
         if now - self._swept_at >= self.measures.sweep_seconds:
@@ -284,7 +285,7 @@ class Leader(Core):
         if not self._has_results and self.batching.total("results"):
             self._has_results = True
             self._sweep()
-        if not (self.finished or self.balancer.asked):
+        if not self.finished:
             self.evaluator.advance(now)
             self._advance()
         return self.take_effects()
@@ -296,7 +297,7 @@ class Leader(Core):
         paused = max(0, elapsed - self.measures.sweep_seconds - LATEST_SWEEP_SECONDS)
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
-        may_train = not (is_halted or self.measures.attendance.owing_anchors)
+        may_train = not (is_halted or self.measures.crew.owing_anchors)
         self.measures.run_clock(bool(self.directory.owners) and may_train, paused)
         self._take_attendance(0 if is_halted else elapsed - paused)
         self._servers_limit = servers_limit(
@@ -324,12 +325,19 @@ class Leader(Core):
 
     def _take_attendance(self, elapsed: float) -> None:
         present = {*self.directory.owners, *self._moving()}
-        attendance = self.measures.attendance
-        attendance.lacking_anchors = self.anchoring.lacking()
-        owing = self.balancer.owing() | attendance.owing_anchors
-        self.measures.count_absence(present, owing, elapsed)
+        self.measures.count_absence(present, elapsed)
         self.measures.count_work()
-        self.anchoring.recall()
+
+    def _follow_crew(self) -> None:
+        directory, anchoring = self.directory, self.anchoring
+        present = {*directory.owners, *self._moving(), *directory.between_parts(self.now)}
+        anchors = anchoring.closing(), anchoring.holders, anchoring.outdated
+        self.measures.crew.follow(*self.measures.work_in_hand(), present, *anchors)
+        if self.plan.admitting:
+            anchoring.recall()
+
+    def _note_doubt(self, accounts: dict[str, Account]) -> None:
+        self.evaluator.history = self.measures.with_doubt(self.history, accounts)
 
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
@@ -385,6 +393,8 @@ class Leader(Core):
             self._finish("diverged")
             return
         admitting = started and not (ending or self.measures.reaches_limit())
+        if self.measures.crew.is_outdated:
+            self._follow_crew()
         if batching.closing:
             self._send_plan(admitting, collecting=False)
             return
@@ -482,11 +492,12 @@ class Leader(Core):
             measures.progress,
             self.batch,
             active,
-            measures.attendance.keep,
+            1 if measures.crew.is_held else measures.attendance.keep,
             self._servers_limit,
             self._most_credit(),
             max((tally.most_work for tally in tallies), default=0),
             draining=not admitting and measures.started_at is not None,
+            waiting=measures.crew.waiting,
         )
         self._plan_at = now
         renews = admitting and plan.most_credit  # each plan does
@@ -523,30 +534,28 @@ class Leader(Core):
         trips = (train.max_tokens - measures.tokens) / measures.tokens_a_trip
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
-    def _close(self, merge: bool, cut: bool = False, blend: Blend | None = None) -> None:
-        if not self.directory.owners.keys().isdisjoint(self.measures.attendance.absent):
-            self._take_attendance(0)  # or the first steps of one that is back would lack its share
+    def _close(self, merge: bool, cut: bool = False) -> None:
+        self._follow_crew()
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
         self._version_seconds = self.now - self.cadence.closed_at
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
-        share, shifts = self.measures.attendance.share, self.measures.attendance.shifts
-        absent = self.measures.attendance.anchored if self.anchoring.is_used else None
-        withdrawn, trips = tuple(sorted(self._withdrawn)), self.batching.total("done")
-        turn = shifts.at_work, blend, absent, withdrawn, trips
-        close = t.Close(self.batch, self.progress, merge, number, share, *turn)
-        settles, is_merging = self.broker.close_version(), self.batching.is_merging()
-        self._broadcast(replace(close, settles=settles, beside_merge=is_merging))
-        self._withdrawn.clear()
+        self._send_close(merge, number)
         self.batching.close(self.batch)
         if merge:
             self._merge_ledger.close(self._merged(cut), self.directory.accounts)
         if number is not None:
             accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
             self.open = OpenCheckpoint(
-                number, self.version, self.merges, self.now, accounts, tokens, shifts
+                number,
+                self.version,
+                self.merges,
+                self.now,
+                accounts,
+                tokens,
+                dict(self.measures.crew.turns),
             )
             self._next_checkpoint += 1
             self._start_unscored &= self.measures.started_at is None
@@ -554,30 +563,47 @@ class Leader(Core):
             self.evaluator.note_cut(self.now)
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
 
+    def _send_close(self, merge: bool, cut: int | None) -> None:
+        crew, trips = self.measures.crew, self.batching.total("done")
+        if trips:
+            self.anchoring.note_step()
+        by_limit = 1 - self.measures.limit_left(self.tokens)
+        close = t.Close(
+            self.batch,
+            self.progress if crew.progress is None else max(crew.progress, by_limit),
+            merge,
+            cut,
+            trips=trips,
+            settles=self.broker.close_version(),
+            beside_merge=self.batching.is_merging(),
+            probes=crew.batch_share < 1,
+            slows_offices=crew.slows_offices,
+        )
+        total = sum(crew.anchored.values())
+        for server in self.servers:
+            anchored, withdrawn = self.anchoring.orders_for(server)
+            anchors = round(ANCHORS_A_TRIP * trips * sum(anchored.values()) / (total or 1))
+            own = replace(close, anchored=anchored, anchors=anchors, withdrawn=withdrawn)
+            self.emit(ToShard(server, own))
+
     def _merged(self, is_cut: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""
         measures, evaluator, now = self.measures, self.evaluator, self.now
         must_score = evaluator.is_at_scored_start or not measures.record.trained
         owes_score = evaluator.holds_up_cut(now) or (self._start_unscored and must_score)
-        is_balancing = measures.balance != measures.record.balance
         return t.Merged(
             self.version,
             self.merges,
             measures.tokens_before,
             measures.seconds,
             is_cut,
-            not (owes_score or is_balancing or self.has_diverged),
+            not (owes_score or self.has_diverged),
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
-            (measures.attendance.shifts, measures.attendance.seen),
+            turns=dict(measures.crew.turns),
         )
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
         record = self.measures.record
-        if self.balancer.is_due:
-            if not self._request:
-                self._balance()
-                return
-            ending = self._request
         if ending == "regroup" or not (
             self._awaits_offices() or self.evaluator.score_last(record, self.now)
         ):
@@ -586,20 +612,12 @@ class Leader(Core):
                 self.evaluator.loss_rose, ending = True, "diverged"
             self._finish(ending)
 
-    def _balance(self) -> None:
-        """Gets the blends scored, saves those scores while it waits for more, and cuts the best."""
-        balancer = self.balancer
-        if not balancer.owing():
-            self._close(merge=True, cut=True, blend=balancer.choose(self._next_checkpoint))
-        elif not balancer.ask() and (balancer.is_unsaved or self.measures.attendance.needs_saving):
-            self._close(merge=True, cut=True)
-
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished = True
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
-        self.balancer.note_doubt(self.measures.record.accounts)
+        self._note_doubt(self.measures.record.accounts)
         last, history = self.measures.record.number, self.history
         candidate = self.measures.record.candidate
         if ending == "diverged":

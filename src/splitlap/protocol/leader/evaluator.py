@@ -15,7 +15,6 @@ from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.scorecard import Scorecards, scorecards
-from splitlap.protocol.shifts import SETTLED
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -25,6 +24,7 @@ BASE_AWAITED_SECONDS = 5  # by the first checkpoint
 MOST_TRIES = 3  # for an office's score that no later evaluation could make up for
 RETURN_SECONDS, LAST_RETURN_SECONDS = 15, 60  # for offices that have lost their connection
 ARRIVAL_SECONDS = 5  # for a moved office. If it takes longer, it scores in a round of its own
+SETTLED = 0.1  # of an office's work: a rise that outlasts this is not from the others' turn
 KEEP_SWEEPS = 3  # of an evaluation, that a crash may cost
 EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longer gaps
 
@@ -37,7 +37,7 @@ class Evaluator:
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
         self._rose_at: Candidate | None = None  # the first of this turn's scores that rose
-        self.loss_rose = self.history.diverged and not measures.attendance.shifts.are_two
+        self.loss_rose = self.history.diverged and not measures.crew.takes_turns
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
         self.due_at = self._began_at = self._kept_at = self._rests_until = measures.now
@@ -75,17 +75,16 @@ class Evaluator:
     def _is_ruin(self, scored: Candidate) -> bool:
         """Tells whether the job has diverged.
 
-        A shift's loss also rises in the other's turn. So with two shifts, a rise counts only if the
-        other has not trained since the best, or if it outlasts a tenth of the work of those who see
-        it.
+        Where offices take turns, their loss also rises in the others' turn. So a rise then counts only
+        if the others have not trained since the best, or if it outlasts a tenth of their own work.
         """
-        shifts, history, first = self.measures.attendance.shifts, self.history, self._rose_at
+        history, first = self.history, self._rose_at
         self._rose_at = None
-        if not (history.diverged and shifts.are_two):
+        if not (history.diverged and self.measures.crew.takes_turns):
             return history.diverged
-        other = min(map(shifts.members, (0, 1)), key=lambda x: len(x & scored.scores.keys()))
+        other = scored.steps.keys() - scored.scores.keys()
         self._rose_at = scored if not first or scored.steps_since(first, other) else first
-        own = scored.scores.keys() - other
+        own = scored.scores.keys()
         work = sum(scored.steps.get(x, 0) + scored.left.get(x, 0) for x in own)
         has_lasted = scored.steps_since(self._rose_at, own) >= max(1, SETTLED * work)
         return has_lasted or not scored.steps_since(Candidate(0, steps=history.best_steps), other)

@@ -1,17 +1,22 @@
 """How far the job has come, and whether it is over."""
 
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Mapping
 from functools import cache
 from statistics import median_low
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from splitlap.job import Job
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.claims import believed_left
+from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
+from splitlap.protocol.turns import in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
@@ -54,7 +59,7 @@ class Measures:
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
         self.attendance = Attendance(job.clients.grace_seconds, record)
-        self.balance = record.balance
+        self.crew = Crew(job.train, record, self.attendance)
         self._running_since: float | None = None
         self.tokens_before, self._saved_before = record.tokens_saved, record.saved
         self._seconds_before = record.seconds
@@ -153,10 +158,26 @@ class Measures:
         running = is_training and (self.record.number or self.batching.total("results"))
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 
-    def count_absence(self, present: set[str], owing_scores: set[str], seconds: float) -> None:
-        self.attendance.present = present
-        self.attendance.count((self.unfinished | owing_scores) - present, seconds)
-        self.attendance.count_stays(0 if self.started_at is None else seconds)
+    def count_absence(self, present: set[str], seconds: float) -> None:
+        self.attendance.count((self.unfinished | self.crew.owing_anchors) - present, seconds)
+
+    def work_in_hand(self) -> tuple[dict[str, tuple[int, int]], int]:
+        """Returns the work of the offices with text, and how many more may yet come."""
+        remaining = self.remaining(())
+        known = (self._live.of(x, each) for x, each in self.accounts.items())
+        work = {
+            client: each.work
+            for client, each in zip(self.accounts, known, strict=True)
+            if each.total and client in remaining
+        }
+        return work, len(remaining - self.accounts.keys())
+
+    def with_doubt(self, history: History, accounts: Mapping[str, Account]) -> History:
+        """Records whether a checkpoint with these accounts may have forgotten some offices."""
+        own = {client: each for client, each in accounts.items() if client in self.roster}
+        is_complete = not any(count_unsent(each, self.job.train.epochs) for each in own.values())
+        steps = {client: len(each.saved) for client, each in own.items()}
+        return replace(history, unbalanced=in_doubt(self.crew.turns, steps, is_complete))
 
     def count_work(self) -> None:
         saved = self.record.accounts
@@ -184,6 +205,7 @@ class Measures:
         unseen = (len(work) - len(sizes)) * median_low(sizes)
         self._claims = sum(sizes) + unseen, max(sizes)
         self.attendance.weigh(work, self.limit_left(self.tokens))
+        self.crew.is_outdated = True
         given_up = (each[0] for c, each in work.items() if each and self.attendance.has_departed(c))
         self._expected = self.micro_batches - sum(given_up)
 

@@ -6,14 +6,14 @@ from msgspec.structs import replace
 
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.shifts import Shifts
+from splitlap.protocol.turns import Turns
 
 
 class MergeLedger:
     def __init__(self, servers: Sequence[str], accounts: Mapping[str, Account]) -> None:
         self._servers = servers
         self._told = dict(accounts)  # the directory's, at the last merge
-        self._shifts: tuple[Shifts, Shifts] | None = None
+        self._turns: dict[str, Turns] = {}
         self._closing: t.Merged | None = None
         self._awaited: set[str] = set()
 
@@ -21,9 +21,9 @@ class MergeLedger:
         """Begins a merge's message, with the directory's accounts that are new since the last."""
         told, self._told = self._told, dict(accounts)
         changed = {name: each for name, each in accounts.items() if each is not told.get(name)}
-        shifts = None if merged.shifts == self._shifts else merged.shifts
-        self._closing = replace(merged, accounts=changed, shifts=shifts, lines={})
-        self._shifts, self._awaited = merged.shifts, set(self._servers)
+        turns = {name: x for name, x in merged.turns.items() if x != self._turns.get(name)}
+        self._closing = replace(merged, accounts=changed, turns=turns, lines={})
+        self._turns, self._awaited = merged.turns, set(self._servers)
 
     def note(self, server: str, accounts: Mapping[str, Account]) -> None:
         """Adds what a server reports, up to its answer to the close."""

@@ -25,7 +25,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
     before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
-    doubt = f"{_doubt(leader)} {_imbalance(leader)}".strip()
+    doubt = f"{_doubt(leader)} {_forgotten(leader)}".strip()
     servers = [
         ServerStatus(
             server,
@@ -109,23 +109,18 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
         status.state, status.grace_seconds_left = "departed", 0
     elif leader.measures.started_at is None:
         status.state = "ready"
-    elif not has_work and leader.measures.attendance.keep and status.saved:
+    elif not has_work and (name in leader.plan.waiting or (leader.plan.keep and status.saved)):
         status.state = "waiting"
     return status
 
 
-def _balancing(leader: Leader) -> str:
-    if (owing := sorted(leader.measures.attendance.owing_anchors)) and not leader.finished:
-        return (
-            f"The servers have no anchors of {_some(owing)}, so the other shift waits for "
-            "those offices to send some. `splitlap dismiss` ends the wait."
-        )
-    if owing := sorted(leader.balancer.owing()):
-        return (
-            "Training is over. To balance the model between two shifts of offices, the job waits "
-            f"for held-out scores from {_some(owing)}. `splitlap dismiss` ends the wait."
-        )
-    return ""
+def _lost_anchors(leader: Leader) -> str:
+    if leader.finished or not (owing := sorted(leader.measures.crew.owing_anchors)):
+        return ""
+    return (
+        f"The servers have no anchors of {_some(owing)}, so the others wait for "
+        "those offices to send some. `splitlap dismiss` ends the wait."
+    )
 
 
 def _notice(leader: Leader) -> str:
@@ -149,7 +144,7 @@ def _notice(leader: Leader) -> str:
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
     goes_back = leader.history.better_than(measures.record.weights_from) is not None
     parts = [
-        _balancing(leader),
+        _lost_anchors(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
@@ -192,11 +187,8 @@ def _shortfall(leader: Leader) -> str:
     if is_worse:
         return f"The held-out loss is higher than before training ({scorers})."
     is_unjudged = history.is_unchecked or (history.latest_is_open and history.judged != last)
-    # Both shifts have scored a blend, and only a checkpoint that beat it is still kept.
-    is_chosen = leader.balancer.is_done and history.to_keep <= {0, weights}
     if (
         is_unjudged
-        and not is_chosen
         and 0 < last == leader.evaluator.scored_last
         and history.points
         and history.batches
@@ -238,18 +230,14 @@ def _model(leader: Leader) -> int:
     return history.better_than(last.weights_from) or last.number
 
 
-def _imbalance(leader: Leader) -> str:
+def _forgotten(leader: Leader) -> str:
     if not (leader.finished and leader.history.unbalanced and (model := _model(leader))):
         return ""
-    one, other = (_some(list(shift)) for shift in leader.history.unbalanced)
-    cause, cure = "the model has not been balanced between them", "score held-out text"
-    if leader.balancer.is_done:
-        cause, cure = "their anchors may not have held", "train for longer"
     return (
-        f"Checkpoint {model} is not handed over: {one} took turns with {other}, and {cause}, "
-        "so it may have forgotten what one shift taught. To tell, "
-        f"use `export --checkpoint {model}`, and `evaluate` it on each shift's questions. "
-        f"`approve` then releases it. Or `resume`, so that both shifts can {cure}."
+        f"Checkpoint {model} is not handed over: offices took turns, so it may have forgotten what "
+        f"{_some(list(leader.history.unbalanced[0]))} taught. To tell, "
+        f"use `export --checkpoint {model}`, and `evaluate` it on those offices' questions. "
+        "`approve` then releases it. Or `resume`, so that they can teach again."
     )
 
 

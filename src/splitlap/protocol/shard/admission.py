@@ -21,8 +21,9 @@ class Costs:
     contribution_bytes: int
     pass_size: int  # micro-batches in the largest pass
     lanes: int = 1  # passes that can run at once
-    anchor_bytes: int = 0  # if fewer than a trip's
+    anchor_bytes: int = 0  # with its target, if not a trip's
     checkpoint_bytes: int = 0  # at most
+    input_bytes: int = 0  # of the longest tensor 1
 
     @property
     def sum_bytes(self) -> int:

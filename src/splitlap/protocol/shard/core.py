@@ -77,7 +77,9 @@ class Shard(Core):
         self.idle = Idle()
         self.desk = CreditDesk(self, budget, costs, sessions, self.idle.awake, job.train, self.feed)
         self.collection = Collection(self, budget, costs, job.train, self.idle.awake, record)
-        self.anchors = Anchors(self, budget, costs, job, anchors or Kept())
+        kept = Kept() if anchors is None else anchors
+        kept.follow(record.accounts)
+        self.anchors = Anchors(self, budget, costs, job, kept)
         self.trips = Trips(
             self, self.pipeline, budget, costs, self.desk, self.collection, self.anchors
         )
@@ -217,7 +219,7 @@ class Shard(Core):
             case t.Recall(client):
                 for session in self._sessions_of(client):
                     self.feed.catch_up(session)
-                    self.anchors.recall(session, message)
+                    self.anchors.recall(session)
             case t.Committed():
                 self._announce_saved(message)
             case t.StartEvaluation():

@@ -65,8 +65,9 @@ class CreditDesk:
             self._changed.update(self._paced)
         if plan.most_work > self.plan.most_work:  # which shortens every smaller office's lead
             self._changed.update(self._room)
-        keep, self.plan, self._allowance = self.plan.keep, plan, plan.most_credit
-        for session in self.sessions if plan.keep != keep else ():
+        old, self.plan, self._allowance = self.plan, plan, plan.most_credit
+        is_same = (plan.keep, plan.waiting) == (old.keep, old.waiting)
+        for session in () if is_same else self.sessions:
             waited, session.reserve = session.is_down_to_reserve, self._reserve_of(session)
             if waited and not session.is_down_to_reserve:  # the clock has run on without it
                 session.lead = 0
@@ -75,7 +76,8 @@ class CreditDesk:
 
     def _reserve_of(self, session: Session) -> int:
         account, epochs = session.account, self.train.epochs
-        return max(0, int(self.plan.keep * account.size(epochs)) - account.deferred(epochs))
+        keep = 1 if session.client in self.plan.waiting else self.plan.keep
+        return max(0, int(keep * account.size(epochs)) - account.deferred(epochs))
 
     def grant(self, slots: int | None, paused: bool, version: int, now: float) -> tuple[int, int]:
         """Returns the credit that lacked only a slot, and the number of clients that still wait.

@@ -25,13 +25,19 @@ class HangUp(Effect):
     last_words: m.Message | None = None
 
 
-class Anchor(NamedTuple):
+@dataclass(slots=True)
+class Anchor:
     """Tensor 1 of an earlier trip, and which of its places had a loss."""
 
-    office: str
     activation: bytes
     mask: bytes
-    weight: float = 1
+    target: bytes = b""  # its tensor 2 when the office fell idle. The shell fills that in
+
+
+class StandIn(NamedTuple):
+    office: str
+    weight: float  # in trips
+    anchors: tuple[Anchor, ...]
 
 
 @dataclass(slots=True)
@@ -43,7 +49,7 @@ class Step(Effect):
 
     close: t.Close
     ages: int  # in versions, summed over the micro-batches in this server's part of the merge
-    anchors: list[Anchor]  # whose gradients join the step
+    idle: list[StandIn]  # some of whose anchors join the step
     settlements: dict[str, Settlement]  # for each server, if the close settles loans
 
 

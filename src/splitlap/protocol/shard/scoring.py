@@ -44,7 +44,7 @@ class Scoring:
     def _is_shown(self) -> bool:
         """Whether the scores are shown.
 
-        Those of a blend or a kept checkpoint only help to choose one.
+        Those of a kept checkpoint only help to choose one.
         """
         return self._order is not None and not self._order.kept
 

@@ -101,6 +101,7 @@ class Session:
     anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
     deferred: int = 0  # work that it is still preparing, which the plan counts as left
     boost: float = 1  # how far the other clients were behind that clock
+    tallied: tuple[int, bool] | None = None  # see `Tally.work`
     wake: Callable[["Session"], None] = lambda _: None  # see idle.py
 
     @property

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Collection
 from math import ceil
 
+from msgspec.structs import replace
+
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.ledger import Account
@@ -50,14 +52,20 @@ class Tallying:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = 0
         active, most_work, most_left = self.idle.sums()
+        changes = {}
         for session in self.idle.awake:
             # `Session.open_trips` and `remaining`, written out because this loop is hot.
             in_flight = session.granted - session.used + len(session.trips)
             all_open += in_flight
-            if now - session.heard_at > LEAST_STALL_SECONDS and session.is_stalled(now):
+            remaining = session.wanted - session.granted + in_flight
+            is_stalled = now - session.heard_at > LEAST_STALL_SECONDS and session.is_stalled(now)
+            is_ready = not is_stalled and bool(remaining or not session.deferred)
+            news = remaining + session.deferred, is_ready
+            if news != session.tallied and session.confirmed:
+                changes[session.client] = session.tallied = news
+            if is_stalled:
                 continue
             waiting += not session.confirmed
-            remaining = session.wanted - session.granted + in_flight
             if in_flight or remaining > session.reserve:
                 active += 1
                 open_trips += in_flight
@@ -91,6 +99,7 @@ class Tallying:
             most_left=most_left,
             most_work=most_work,
             lent=self._lent(),
+            work=changes,
             **trips.collection.tally(now),
         )
         if self.closed is not None:
@@ -102,7 +111,7 @@ class Tallying:
             self.core.emit(Send(tally))
         else:
             return
-        self.last, self._counted_at, self.closed = tally, now, None
+        self.last, self._counted_at, self.closed = replace(tally, work={}), now, None
 
     def _most_scheduled(self) -> int:
         """Returns how many slots last until more come.
