@@ -51,7 +51,7 @@ class Engine:
         self.shape = describe(folder, job)
         self._loaded_for = job
         self._took_part_in = 0
-        self._anchors, self._anchored_for = Kept(), job
+        self.anchors, self._anchors_wire = Kept(), job.wire
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -107,9 +107,9 @@ class Engine:
         replica = await asyncio.to_thread(
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )
-        if self._anchored_for != job or not record.number:
-            self._anchors, self._anchored_for = Kept(), job
-        parts = self.sizes, replica, self.lanes, self._anchors
+        if self._anchors_wire != job.wire:
+            self.anchors, self._anchors_wire = Kept(), job.wire
+        parts = self.sizes, replica, self.lanes, self.anchors
         member = Member(begin, start, *parts, log, to_leader, earlier, room)
         log.write(
             "resume",

@@ -174,6 +174,7 @@ class Tier:
 
     def _poll(self, now: float) -> None:
         self._rules.view = self._view()
+        self._engine.anchors.keep_only(self.watch.offices)  # even while no generation runs
         for effect in self._rules.poll(now):
             self._carry_out(effect)
 

@@ -90,9 +90,8 @@ class Leader(Core):
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         if resumed:  # those that had finished were told of an ending, and may have exited
-            done = (
-                x for x, own in record.accounts.items() if not count_unsent(own, job.train.epochs)
-            )
+            epochs = job.train.epochs
+            done = (x for x, own in record.accounts.items() if not count_unsent(own, epochs))
             self.measures.attendance.anchor_seconds = dict.fromkeys(done, self._gather_seconds)
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
@@ -409,8 +408,6 @@ class Leader(Core):
         unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
         if can_cut and idle and not (unsaved or ending) and self.measures.attendance.take_note():
             self.emit(KeepScores())
-        if can_cut and idle and admitting and not has_work:
-            self.anchoring.renew()
         wants_cut = can_cut and (short or (idle and unsaved) or (full and due))
         wants_merge = full and self.version + 1 - self._merged_at >= (
             self.job.train.merge_every or 1

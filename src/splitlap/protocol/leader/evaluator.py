@@ -75,7 +75,7 @@ class Evaluator:
     def _is_ruin(self, scored: Candidate) -> bool:
         """Tells whether the job has diverged.
 
-        Where offices take turns, their loss also rises in the others' turn. So a rise then counts only
+        Where offices take turns, their loss also rises in the others' turn. A rise then counts only
         if the others have not trained since the best, or if it outlasts a tenth of their own work.
         """
         history, first = self.history, self._rose_at

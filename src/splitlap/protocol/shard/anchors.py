@@ -57,7 +57,7 @@ class Kept:
             self.offices -= gone
 
     def keep_only(self, offices: Collection[str]) -> None:
-        self.drop(self.samples.keys() - offices)
+        self.drop([office for office in self.samples if office not in offices])
 
     def follow(self, accounts: Mapping[str, Account]) -> None:
         """Drops those of text that has changed, as it may have while this server sat out."""
@@ -90,9 +90,9 @@ class Anchors:
             sample.was_used = False
         self._add(sample, Anchor(trip.activation, trip.mask))
         sample.offered += 1
-        if session.client not in kept.offices:
-            if sample.offered >= min(ENOUGH, len(session.server_set)):
-                kept.offices |= {session.client}
+        has_enough = sample.offered >= min(ENOUGH, len(session.server_set))
+        if has_enough and session.client not in kept.offices:
+            kept.offices |= {session.client}
 
     def close_version(self, close: t.Close) -> list[StandIn]:
         """Returns the anchors from which this version draws."""
