@@ -54,3 +54,14 @@ def test_a_gradient_that_may_lag_is_damped_though_it_is_steady_and_warms_up_for_
     exact, may_lag, lagging = steady_steps(0, 0), steady_steps(1, 0), steady_steps(1, 1)
     assert exact[-1] > 2 * may_lag[-1] > 4 * lagging[-1]
     assert exact[0] > 3 * may_lag[0]
+
+
+@pytest.mark.parametrize("optimizer", ["sgd", "adam", "soap"])
+def test_a_micro_batch_has_the_same_weight_in_a_version_of_any_size(optimizer):
+    job = Job(Model("unused"), train=Train(learning_rate=1e-9, optimizer=optimizer, max_lag=3))
+
+    def weight(count):
+        step = server_step(job, 0, 64 * count, count / 4)
+        return float(BlockOptimizer(LAYOUT, job).change(count * GRADIENT, step).norm()) / count
+
+    assert [weight(count) / weight(4) for count in (1, 5, 16)] == pytest.approx([1] * 3, rel=0.01)

@@ -40,7 +40,7 @@ def test_each_gradient_is_that_of_the_weights_which_its_logged_lag_names(lab):
                 batch = reference.snapshots[line["client"]].batch(0, line["index"])
                 _, _, gradient, count = reference.pass_over(reference.shared, batch)
                 total, tokens = total + gradient, tokens + count
-            change = -RATE * total / max(1, tokens) * min(1, len(lines) / job.train.batch)
+            change = -RATE * total / max(1, tokens) * len(lines) / job.train.batch
             weights = weights + change
             predicted.append(weights + change)
         return relative_error(load_checkpoint(lab.out).server - first, weights - first)

@@ -64,13 +64,16 @@ class Step:
 
 
 def server_step(job: Job, progress: float, tokens: float, batches: float, lag: float = 0) -> Step:
-    """The sum has `tokens`, and is `batches` of a batch. A short version takes a step as short."""
+    """The sum has `tokens`, and is `batches` of a batch.
+
+    The step is that long, so a micro-batch has the same weight in a version of any size.
+    """
     own = job.train.server_learning_rate
     rate = job.rate if own is None else own
     noisy = min(tokens / batches, NOISY_TOKENS * (1 + lag) ** 2)
-    damping = STIFFNESS * rate * noisy if job.train.optimizer == "soap" else 0
+    damping = STIFFNESS * rate * max(1, batches) * noisy if job.train.optimizer == "soap" else 0
     rate *= share_for_lag(job, lag)
-    return Step(1 / tokens, rate * schedule(job.train, progress) * min(1, batches), damping)
+    return Step(1 / tokens, rate * schedule(job.train, progress) * batches, damping)
 
 
 def shared_step(
@@ -249,7 +252,7 @@ class BlockOptimizer:
         self._decay = job.train.weight_decay
         self._levels = shared and job.model.adapter == "lora"
         has_a = self._levels and any(map(is_a, layout.names))
-        self._rare = RareSteps(job, layout, self.layout, device) if has_a else None
+        self.rare = RareSteps(job, layout, self.layout, device) if has_a else None
         self._frozen = set(first_layers_a(layout) if has_a else ())
         soap = shared or job.train.optimizer == "soap"
         self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
@@ -272,7 +275,7 @@ class BlockOptimizer:
         if self._decay:  # decoupled, and not of norms and biases, as is usual for AdamW
             moved = self.layout.views(change)
             for name, view in self.layout.views(weights).items():
-                if view.dim() == 2 and not (self._rare and is_a(name)):
+                if view.dim() == 2 and not (self.rare and is_a(name)):
                     moved[name].sub_(view, alpha=step.rate * self._decay)
         return change
 
@@ -292,10 +295,10 @@ class BlockOptimizer:
         views = self.layout.views(change)
         for name in self._frozen & views.keys():  # a contribution's rounding may have reached it
             views[name].zero_()
-        of_a = self._rare.gather(views, step.rate, step.tokens) if self._rare else None
+        of_a = self.rare.gather(views, step.rate, step.tokens) if self.rare else None
 
         def direct(names: tuple[str, ...], rule: Rule) -> None:
-            if self._rare and is_a(names[0]) and not of_a:
+            if self.rare and is_a(names[0]) and not of_a:
                 return
             stack = torch.stack([views[name] for name in names])
             given = stack if isinstance(rule, Soap) else stack[0]
@@ -317,13 +320,9 @@ class BlockOptimizer:
             list(map(direct, self._rules, self._rules.values()))
         return change.mul_(-step.rate * min(1.0, self.steps / self._warm_up))
 
-    @property
-    def steps_a_rarely(self) -> bool:
-        return self._rare is not None
-
     def gathered(self) -> dict[str, Tensor]:
         """Returns the part of the state that holds A's gradients until its next step."""
-        return self._rare.state() if self._rare else {}
+        return self.rare.state() if self.rare else {}
 
     def state(self) -> dict[str, Tensor]:
         """By tensor name. SOAP's is rounded, unless the job's codec is exact."""
@@ -346,8 +345,8 @@ class BlockOptimizer:
             name, _, key = label.rpartition("/")
             if name:
                 saved[name][key] = tensor
-        if self._rare and COUNTS in state:
-            self._rare.load(state)
+        if self.rare and COUNTS in state:
+            self.rare.load(state)
         if not all(_fits(rule, saved[x]) for names, rule in self._rules.items() for x in names):
             return
         self.steps = int(state.get("steps", 0))

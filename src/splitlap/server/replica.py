@@ -135,7 +135,7 @@ class Replica:
     @property
     def holds_sums(self) -> bool:
         """Whether gradients that the ledger counts may still wait, in shards, for a step."""
-        return bool(self._waiting) or self._optimizer.steps_a_rarely
+        return bool(self._waiting) or self._optimizer.rare is not None
 
     def accumulate(
         self,
