@@ -159,7 +159,7 @@ class Measures:
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 
     def count_absence(self, present: set[str], seconds: float) -> None:
-        self.attendance.count((self.unfinished | self.crew.owing_anchors) - present, seconds)
+        self.attendance.count((self.unfinished - present) | self.crew.owing_anchors, seconds)
 
     def work_in_hand(self) -> tuple[dict[str, tuple[int, int]], int]:
         """Returns the work of the offices with text, and how many more may yet come."""
