@@ -60,3 +60,8 @@ It shows nothing of streams, memory or CUDA's own rounding. The whole jobs take 
 
 Its first version put lockstep 25% off unsplit training. We blamed the test's window, wrongly. The fault was the mock's: its wrapped factories
 escaped `with torch.device()`, and the reference's result changed even on the processor.
+
+## On a real GPU
+
+Release 0.3.0 ran the check on one H200, with Python 3.12 and torch 2.11. Of 144 tests, 142 passed. The other two download a model, which that machine could not.
+The job of phi-1_5's shape saved 291 trips with a clean audit, and its loss fell from 3.184 to 1.803. It ran beside the tests, so it gives no figure for speed. `evaluate --device cuda` was not tried.
