@@ -22,7 +22,6 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.lab.run import run_job
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.protocol.effects import Effect
-from splitlap.protocol.leader import attendance
 from splitlap.protocol.leader.anchoring import Anchoring
 from splitlap.protocol.leader.core import Leader
 
@@ -48,7 +47,7 @@ def node(words: list[str]) -> int:
     def watching(leader: Leader, now: float) -> list[Effect]:
         nonlocal busy_at, before, is_closing
         effects, (number, awake) = poll(leader, now), turn()
-        is_asking = leader.evaluator.scoring or leader.balancer.asked or leader.anchoring.asked
+        is_asking = leader.evaluator.scoring or leader.anchoring.asked
         is_idle = leader.measures.started_at and leader.batching.is_idle(leader.plan.admitting)
         if leader.open or is_asking or not is_idle or leader.directory.owners.keys() != awake:
             busy_at = now
@@ -65,7 +64,6 @@ def node(words: list[str]) -> int:
         patch.object(Leader, "poll", watching),
         patch.object(Anchoring, "_is_closing", lambda *_: is_closing),
         patch.object(Hours, "are_now", lambda _: folder.name in turn()[1]),
-        patch.object(attendance, "BRIEF_ABSENCE_SECONDS", IDLE_SECONDS / 2),
     ):
         return main(words)
 
@@ -85,7 +83,6 @@ def measure(folder: Path, task: str, settings: list[str]) -> None:
     print(summary.ending, summary.saved, "of", summary.micro_batches, summary.notice)
     logged = list(events(run, "server-*"))
     print("recalled", [each["anchors"] for each in logged if each["event"] == "recall"])
-    print("balanced", [each for each in logged if each["event"] == "balance"])
     saved = {each["checkpoint"]: each["saved"] for each in logged if each["event"] == "commit"}
     dawns = map(int, (folder / "clock").read_text().split()[1::2])
     for number in [*sorted({*dawns} - {0})] * (task == "lone") + [max(saved)]:

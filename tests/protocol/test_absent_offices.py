@@ -92,18 +92,7 @@ def test_the_status_says_whom_the_job_waits_for_and_a_dismissal_ends_the_wait(mo
     assert world.clock.now < 100
 
 
-def test_the_rate_follows_the_text_that_is_being_trained_on():
-    attendance = Attendance(1000, Record())
-    work = {"here": (50, 100), "away": (200, 200), "done": (0, 100), "unknown": None}
-    attendance.count({"away", "unknown"}, 60)
-    attendance.weigh(work, 1)
-    assert (attendance.share, attendance.keep) == (0.25, 0.5)
-    attendance.count(set(), 1)
-    attendance.weigh({"last": (1, 100), "done": (0, 100)}, 1)
-    assert (attendance.share, attendance.keep) == (1, 0)
-
-
-def test_the_first_steps_after_an_absence_have_the_whole_rate(monkeypatch):
+def test_the_steps_in_and_after_an_absence_have_the_whole_rate(monkeypatch):
     shares, broadcast = [], Leader._broadcast
 
     def noted(leader, message):
@@ -114,7 +103,7 @@ def test_the_first_steps_after_an_absence_have_the_whole_rate(monkeypatch):
     monkeypatch.setattr(Leader, "_broadcast", noted)
     away = (Fault("crash", 3, 60.3, 0), Fault("crash", 3, 30.3, 1))
     simulate(Scenario(make_job(train(batch=1)), offices(900, 100, held_out=0), 1, away))
-    assert min(shares) == 0.1 and shares.count(0.1) <= 50  # the small one's, while it is alone
+    assert set(shares) == {1}
 
 
 def scored(history, checkpoint, **losses):
@@ -222,4 +211,4 @@ def test_a_small_office_that_never_comes_does_not_make_the_job_wait_for_those_th
     work = {str(number): (15, 100) for number in range(99)} | {"never": None}
     attendance.count({"never", *map(str, range(20))}, 60)
     attendance.weigh(work, 1)
-    assert attendance.keep == 0.013
+    assert attendance.keep == 0

@@ -19,8 +19,8 @@ from splitlap.protocol.lifecycle.state import Reference
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.replication import Replication
 from splitlap.protocol.salvage import Gatherings, Unsaved
-from splitlap.protocol.shifts import Shifts
 from splitlap.protocol.tier_messages import Close, Merged
+from splitlap.protocol.turns import Turns
 
 
 def a_ledger_is_taken_before_its_step(self, merged, real=Unsaved.told):
@@ -170,10 +170,10 @@ def test_a_ruin_that_the_leader_has_seen_is_not_salvaged():
     assert not leader._merged(False).may_save
 
 
-def test_a_salvage_of_two_shifts_is_in_doubt_until_its_balance():
-    shifts = Shifts({"a": 0, "b": 1})
-    record = record_after(merge(1, shifts=(shifts, shifts)), merge(2))
-    assert record.shifts == shifts and record.history.is_in_doubt(1)
+def test_a_salvage_after_a_turn_is_in_doubt_until_the_others_have_taught_again():
+    turns = {"a": Turns(alone=2, last_mended_at=3)}
+    record = record_after(merge(1, turns=turns), merge(2))
+    assert record.turns == turns and record.history.is_in_doubt(1)
 
 
 def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():

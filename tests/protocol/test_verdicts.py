@@ -20,7 +20,6 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import ADDED_FROM, Account, Record, Rereads
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.shifts import Shifts
 from splitlap.protocol.status import LossPoint
 from splitlap.protocol.tier_messages import (
     Claim,
@@ -31,6 +30,7 @@ from splitlap.protocol.tier_messages import (
     StartEvaluation,
     Tally,
 )
+from splitlap.protocol.turns import Turns
 
 
 def scored(history, checkpoint, voters, tokens=300, **losses):
@@ -622,21 +622,21 @@ def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
     assert leader.history.better_than(2) == 1
 
 
-@pytest.mark.parametrize("shift", [0, 1])
+@pytest.mark.parametrize("alone", [0, 1])
 @pytest.mark.parametrize("steps_since", [0, 1])
-def test_a_rise_is_excused_only_if_another_shift_has_trained_since_the_best(shift, steps_since):
+def test_a_rise_is_excused_only_if_others_have_taken_a_turn_since_the_best(alone, steps_since):
     leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
-    leader.measures.attendance.shifts = Shifts({"a": shift, **at(0, "bcd")})
+    leader.measures.crew.turns, leader.measures.crew._steps = {"a": Turns(alone)}, {"a": 1}
     evaluate(leader, 1, **at(3, "bcd"))
     train_up_to(leader, a=1 + steps_since, **at(3, "bcd"))
     evaluate(leader, 2, **at(6, "bcd"))
-    assert leader.history.ends_badly(2) and leader.has_diverged == (not (shift and steps_since))
+    assert leader.history.ends_badly(2) and leader.has_diverged == (not (alone and steps_since))
 
 
 @pytest.mark.parametrize(("steps", "diverged"), [((2, 4), True), ((2, 3), False), ((3, 4), False)])
-def test_a_rise_that_outlasts_a_tenth_of_its_own_shifts_work_ends_the_job(steps, diverged):
+def test_a_rise_that_outlasts_a_tenth_of_its_own_groups_work_ends_the_job(steps, diverged):
     leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
-    leader.measures.attendance.shifts = Shifts({"a": 1, **at(0, "bcd")})
+    leader.measures.crew.turns, leader.measures.crew._steps = {"a": Turns(9)}, {"a": 1}
     for number, (other, own), loss in (1, (1, 1), 3), (2, (2, 3), 6), (3, steps, 6):
         assert not leader.has_diverged
         train_up_to(leader, a=other, **at(own, "bcd"))

@@ -1,5 +1,6 @@
-"""What stands in for the absent shift: which trips are kept, their weight, and their gradient."""
+"""What stands in for an idle office: which trips are kept, their weight, and their gradient."""
 
+from concurrent.futures import Future
 from random import Random
 from types import SimpleNamespace
 
@@ -12,56 +13,71 @@ from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model import initial_weights
 from splitlap.protocol.effects import Core
+from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.shard.admission import Budget, Costs
-from splitlap.protocol.shard.anchors import Anchors, Kept
+from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
+from splitlap.protocol.shard.effects import Anchor, StandIn
+from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.protocol.tier_messages import Close
-from splitlap.server.worker import Item, Task, Worker
+from splitlap.server.stand_ins import StandIns
+from splitlap.server.worker import Done, Item, Task, Worker
 
 JOB = Job(model=Model(name="any"))
 
 
 def anchors_within(total=2**20):
     """Each takes one byte."""
-    anchors = Anchors(Core(), Budget(total), Costs(1, 1, 1, 1, 1), JOB, Kept())
-    version(anchors, 1, 0, [], 0)
-    return anchors
+    return Anchors(Core(), Budget(total), Costs(1, 1, 1, 1, 1), JOB, Kept())
 
 
-def version(anchors, shift, absent, trips, tier_trips, *withdrawn):
+def version(anchors, trips, idle="", withdrawn=()):
     for office, text in trips:
-        anchors.advance(0)
-        session = SimpleNamespace(client=office)
-        anchors.note(SimpleNamespace(session=session, activation=text, mask=b""))
-        assert len(anchors) <= anchors.budget.held <= anchors.budget.total / 16
-    close = Close(8, 0, False, None, 1, shift, None, absent, withdrawn, tier_trips)
-    return anchors.close_version(close)
+        session = SimpleNamespace(client=office, account=Account("text", 9), server_set=())
+        anchors.note(SimpleNamespace(session=session, activation=bytes([text]), mask=b""))
+        assert len(anchors.kept) <= anchors.budget.held <= anchors.budget.total / 16
+    close = Close(8, 0, False, None, trips=8, withdrawn=withdrawn, anchored=dict.fromkeys(idle, 1))
+    return [anchor for each in anchors.close_version(close) for anchor in each.anchors]
+
+
+def texts(anchors):
+    return [each.activation[0] for each in anchors]
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_each_servers_anchors_weigh_what_its_absent_offices_would_have_sent(seed):
-    draws, versions = Random(seed), 4000
-    own, batch, absent = draws.randint(1, 4), draws.randint(4, 40), 2 ** draws.uniform(-3, 3)
-    anchors = anchors_within()
-    for _ in range(100):
-        assert not version(anchors, 1, 0, [("a", b"day")] * own, batch)
-    trips = [("b", b"night")] * draws.randint(0, 4)
-    drawn = [x for _ in range(versions) for x in version(anchors, 0, absent, trips, batch)]
-    assert {each.activation for each in drawn} == {b"day"}
-    assert sum(each.weight for each in drawn) / versions == pytest.approx(own * absent, rel=0.15)
+def test_anchors_weigh_what_idle_offices_would_have_sent_and_follow_the_drift(seed):
+    def submit(task, weights):
+        office, running = task.items[0].activation[0], Future()
+        done = Done([Outcome(b"target")], torch.eye(30)[office], length=9 * (office == seed))
+        running.set_result(done)
+        return running
+
+    lanes, weight = SimpleNamespace(count=2, submit=submit), Random(seed).uniform(0.05, 1)
+    stand_ins = StandIns(lanes, lambda _, activation: Item(activation), seed)
+    idle = [StandIn(str(n), weight, (Anchor(bytes([n]), b""),)) for n in range(30)]
+    close = Close(1, 0, False, None, probes=True)
+    pulls = torch.stack([sum(stand_ins.gradients(idle, None, close)) for _ in range(20)])
+    assert pulls.sum(1).tolist() == pytest.approx([30 * weight] * 20)
+    assert pulls[1:, seed].min() > pulls[0].sum() / 2
 
 
-def test_anchors_stay_within_the_budget_and_go_once_withdrawn_or_not_needed():
-    anchors = anchors_within(128)
-    for n in range(100):
-        version(anchors, 1, 0, [(str(n), bytes([n]))], 1)
-    assert {x.activation[0] for x in version(anchors, 0, 1, [], 100)} == {97, 98, 99}
-    assert {x.activation[0] for x in version(anchors, 0, 1, [], 100, "98")} == {97, 99}
-    version(anchors, None, None, [], 100)
+def test_anchors_stay_within_the_budget_and_go_once_withdrawn():
+    anchors = anchors_within(64)
+    version(anchors, [("a", 0), *(("b", n) for n in range(100))])
+    assert texts(version(anchors, [], "ab")) == [0, 97, 98, 99]
+    assert texts(version(anchors, [], "ab", withdrawn=("b",))) == [0]
+    anchors.kept.keep_only({"b"})
     anchors.advance(0)
-    assert not anchors.budget.held and not version(anchors, 0, 1, [], 100)
+    assert not anchors.budget.held and not version(anchors, [], "ab")
 
 
-def test_an_anchors_gradient_is_that_of_the_divergence_from_the_turns_first_weights(tmp_path):
+def test_a_server_that_sat_out_a_reread_drops_that_offices_anchors():
+    anchors = anchors_within()
+    version(anchors, [("a", 1), ("b", 2)])
+    anchors.kept.follow({"a": Account("text", 9), "b": Account("text", 9, rereads=Rereads(("x",)))})
+    assert texts(version(anchors, [], "ab")) == [1]
+
+
+def test_an_anchors_gradient_is_that_of_the_divergence_from_its_target(tmp_path):
     write_builtin_model(tmp_path, layers=2, width=32)
     settings = ["model.client_layers=1", "train.sequence_length=16", "wire.codec=fp32"]
     job = with_settings(Job(model=Model(name=str(tmp_path))), settings)
@@ -72,7 +88,8 @@ def test_an_anchors_gradient_is_that_of_the_divergence_from_the_turns_first_weig
     inputs, mask = torch.randn(worker.shape), torch.rand(worker.shape[:2]) < 0.5
     anchor = Item(*worker.codec.encode(1, inputs), mask=np.packbits(mask).tobytes(), weight=3)
 
-    found = worker.run(Task("anchor", [anchor], teacher=teacher), weights).gradient
+    anchor.output = worker.run(Task("target", [anchor]), teacher).outcomes[0].payload
+    found = worker.run(Task("anchor", [anchor]), weights).gradient
 
     graph, head = block.trace(weights, inputs), block.head.rows(range(257))
     outputs = graph.outputs.detach().requires_grad_()
@@ -82,9 +99,10 @@ def test_an_anchors_gradient_is_that_of_the_divergence_from_the_turns_first_weig
     assert (found - expected).norm() < 1e-3 * expected.norm()
 
 
-def test_a_later_turn_is_sampled_whole_and_replaces_the_outputs_of_an_older_shared_block():
+def test_an_office_keeps_its_targets_until_it_teaches_again():
     anchors = anchors_within()
-    for absent, text in [(0, b"old")] * 10 + [(1, b"early")] * 10 + [(1, b"late")] * 10:
-        version(anchors, 1, absent, [("a", text)] * 50, 50)
-    kept = [each.activation for each in version(anchors, 0, 1, [], 256)]
-    assert set(kept) == {b"early", b"late"} and 20 < kept.count(b"early") < 44
+    for each in version(anchors, [("a", n) for n in range(50)], "a"):
+        each.target = b"then"
+    assert [each.target for each in version(anchors, [("b", 0)], "a")] == [b"then"] * MOST
+    again = version(anchors, [("a", 50)], "a")
+    assert texts(again) == [*range(51 - MOST, 51)] and not any(each.target for each in again)

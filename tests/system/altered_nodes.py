@@ -26,7 +26,7 @@ from splitlap.operator.control import request_stop
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol.client import Client
-from splitlap.protocol.leader import attendance, directory
+from splitlap.protocol.leader import directory
 from splitlap.protocol.shard import scoring, session
 from splitlap.records.snapshot import Snapshot
 from splitlap.server import peers
@@ -85,16 +85,12 @@ def with_known_gradients(words):
     ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
 
     def server_backward(self, weights, inputs, *more):
-        if not callable(more[-1]):  # an anchor's pass, which is no micro-batch's
-            return torch.zeros(self.layout.size), inputs
         more[-1](flat := gradient(self, inputs))  # the witness
         return flat, inputs
 
     ServerBlock.backward = server_backward
     # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
     Replica.step = lambda self, batch, *more: real_step(self, NEVER_FULL, *more)
-    # It also shrinks while an office is away, as one is that a busy machine takes 10 s to restart.
-    attendance.Attendance.is_away = lambda self, client: False
     with nonsense.unscreened():
         return main(words)
 
@@ -133,7 +129,6 @@ def with_a_head_start_and_a_crash(words):
     elif folder.name.startswith("client"):
         while not any(line["saved"] >= HEAD_START for line in logged("commit")):
             time.sleep(0.2)
-    attendance.BRIEF_ABSENCE_SECONDS = FOR_EVER  # however long a busy machine takes to restart it
     return with_known_gradients(words)
 
 

@@ -4,7 +4,6 @@ from pathlib import Path
 
 from splitlap.cli.main import main
 from splitlap.client.hours import Hours
-from splitlap.protocol.leader import attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.server.engine import Engine
 
@@ -17,7 +16,7 @@ def start_and_forget(words):
     member = Engine.member
 
     def forgetful(engine, *given):
-        engine._anchors = engine._anchored_for = None
+        engine.anchors.keep_only(())
         return member(engine, *given)
 
     Engine.member = forgetful
@@ -36,7 +35,7 @@ def start(words, regroups=False):
 
     def watching(leader, now):
         effects = poll(leader, now)
-        is_asking = leader.evaluator.scoring or leader.balancer.asked or leader.anchoring.asked
+        is_asking = leader.evaluator.scoring or leader.anchoring.asked
         is_busy = leader.open or is_asking
         is_idle = leader.measures.started_at and leader.batching.is_idle(leader.plan.admitting)
         if is_busy or not is_idle or leader.finished or set(leader.directory.owners) != awake():
@@ -49,5 +48,4 @@ def start(words, regroups=False):
         return effects
 
     Leader.poll, Hours.are_now = watching, lambda _: folder.name in awake()
-    attendance.BRIEF_ABSENCE_SECONDS = IDLE_SECONDS / 2  # as a night is short here
     return main(words)

@@ -74,7 +74,7 @@ class Tally(Message, frozen=True):
     folded: int = 0  # micro-batches in this generation's contributions, or retired
     folded_tokens: int = 0
     lent: dict[str, int] = field(default_factory=dict)  # trips with a pass or graph, by lender
-    # Each office's micro-batches left, and whether it can send any now, if either has changed.
+    # Each office's micro-batches left, and whether it keeps up, if either has changed.
     work: dict[str, tuple[int, bool]] = field(default_factory=dict)
 
 

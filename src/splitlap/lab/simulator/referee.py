@@ -272,5 +272,5 @@ class Referee:
         if self._calm and self._unlimited and self._trained[office] == self.work[office]:
             # Each of its sessions may lead the plan by a window and some slack.
             lead = 2 * (self.train.most_in_flight + 3) / self.work[office]
-            behind = max(1 - self._trained[name] / work for name, work in self.work.items())
+            behind = max(1 - self._trained[x] / work for x, work in self.work.items() if work)
             require(behind <= lead + 0.1, "progress", "{} ran dry {:.0%} early", office, behind)

@@ -16,7 +16,7 @@ from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
-from splitlap.protocol.turns import in_doubt
+from splitlap.protocol.turns import Reach, in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
@@ -177,7 +177,9 @@ class Measures:
         own = {client: each for client, each in accounts.items() if client in self.roster}
         is_complete = not any(count_unsent(each, self.job.train.epochs) for each in own.values())
         steps = {client: len(each.saved) for client, each in own.items()}
-        return replace(history, unbalanced=in_doubt(self.crew.turns, steps, is_complete))
+        early: Reach = "cut off" if self.limit_left(self.tokens) else "limit"
+        doubted = in_doubt(self.crew.turns, steps, "complete" if is_complete else early)
+        return replace(history, unbalanced=doubted)
 
     def count_work(self) -> None:
         saved = self.record.accounts

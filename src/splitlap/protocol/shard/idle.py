@@ -34,7 +34,7 @@ class Idle:
     def settle(self, now: float, is_awaited: Callable[[Session], bool]) -> None:
         for each in list(self.awake):
             is_busy = each.owes or each.trips or each.bases or each.moving_to
-            is_told = each.tallied == each.work_to_tell(each.remaining, is_stalled=False)
+            is_told = each.tallied == (each.remaining + each.deferred, True)
             if is_busy or not is_told or now < each.resting_until or is_awaited(each):
                 continue
             del self.awake[each]

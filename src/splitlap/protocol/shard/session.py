@@ -161,9 +161,6 @@ class Session:
     def stall_seconds(self) -> float:
         return LEAST_STALL_SECONDS + 3 * self.turnaround
 
-    def work_to_tell(self, remaining: int, is_stalled: bool) -> tuple[int, bool]:
-        return remaining + self.deferred, not is_stalled and bool(remaining or not self.deferred)
-
     def short_patience(self, allowed: float) -> float:
         """Returns how long it may be silent while all others may be waiting for it."""
         computing = self.load.compute_seconds or self.announced_seconds

@@ -59,7 +59,7 @@ class Tallying:
             all_open += in_flight
             remaining = session.wanted - session.granted + in_flight
             is_stalled = now - session.heard_at > LEAST_STALL_SECONDS and session.is_stalled(now)
-            news = session.work_to_tell(remaining, is_stalled)
+            news = remaining + session.deferred, not is_stalled
             if news != session.tallied and session.confirmed:
                 changes[session.client] = session.tallied = news
             if is_stalled:

@@ -1,0 +1,320 @@
+"""Offices that come and go in any pattern, under the simulator's real rules."""
+
+import dataclasses
+from collections import defaultdict
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+from test_protocol_scenarios import events, offices, train
+
+from splitlap.lab.simulator.connection import Connection
+from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
+from splitlap.lab.simulator.world import Result, World, simulate
+from splitlap.protocol.client import Client
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.shard.anchors import MOST, Anchors
+
+TURN_SECONDS, AWAKE_SECONDS = 100, 40
+
+
+@pytest.fixture
+def versions(monkeypatch):
+    """Lists each closed version's `Close`, who trained in it, and whose anchors it drew from."""
+    seen = defaultdict(lambda: SimpleNamespace(close=None, trained=set(), held=set()))
+    note, close_version = Anchors.note, Anchors.close_version
+
+    def version(anchors):
+        return seen[anchors.core.generation, anchors.core.pipeline.version]
+
+    def noting(anchors, trip):
+        version(anchors).trained |= set() if trip.replay else {trip.session.client}
+        note(anchors, trip)
+
+    def closing(anchors, close):
+        idle, version(anchors).close = close_version(anchors, close), close
+        version(anchors).held |= {each.office for each in idle}
+        return idle
+
+    monkeypatch.setattr(Connection.sever, "__defaults__", (0,))  # else noticed up to 10 s late
+    monkeypatch.setattr(Anchors, "note", noting)
+    monkeypatch.setattr(Anchors, "close_version", closing)
+    return lambda: [each for each in seen.values() if each.close and each.trained]
+
+
+def named(*numbers):
+    return {f"client-{number}" for number in numbers}
+
+
+def taking_turns(count, first, turns=16):
+    """The offices `first` have the even turns, and the others the odd ones."""
+    for number in range(count):
+        if number not in first:
+            yield Fault("join_late", TURN_SECONDS, target=number)
+        for turn in range(1 + (number not in first), turns, 2):
+            yield Fault(
+                "crash",
+                (turn - 1) * TURN_SECONDS + AWAKE_SECONDS,
+                2 * TURN_SECONDS - AWAKE_SECONDS,
+                number,
+            )
+
+
+def run(sizes, *faults, seed=0, **clients):
+    job = make_job(train(batch=2))
+    job = replace(job, clients=replace(job.clients, **clients))
+    return simulate(Scenario(job, offices(*sizes), 2, faults, seed=seed))
+
+
+def unheld_turns(versions, group):
+    """Lists the versions of one group that lack the anchors of another which has taught."""
+    taught, unheld = set(), []
+    for each in versions:
+        others = taught - group if each.trained <= group else taught & group
+        unheld += [each] * bool(others - each.held)
+        taught |= each.trained
+    return unheld
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+@pytest.mark.parametrize("late", [[4], [4, 5, 6]])
+@pytest.mark.parametrize("restarted", [[], [0, 1]])
+def test_small_laggards_get_a_whole_schedule_while_all_others_are_held(
+    versions, mode, late, restarted
+):
+    faults = [Fault("crash", 1.5, 150, number) for number in late]
+    faults += [Fault("crash_server", 140, 1, number) for number in restarted]
+    specs = offices(400, 400, 400, 20, *[20] * len(late), rtt=0.01)
+    status = simulate(Scenario(make_job(train(batch=8, mode=mode)), specs, 2, tuple(faults))).status
+    assert (status.ending, status.is_doubted, status.notice) == ("complete", False, "")
+    last = max(at for at, each in enumerate(versions()) if each.trained - named(*late))
+    own = versions()[last + 1 :]
+    assert len(own) >= 15 and own[0].close.progress < 0.3 and own[-1].close.progress > 0.8
+    assert all(each.held >= named(0, 1, 2, 3) and each.close.probes for each in own)
+
+
+def test_a_small_office_that_opens_first_waits_for_the_others():
+    closed = [Fault("crash", 2, 60 if number else 20, number) for number in range(4)]
+    result = run([40, 300, 300, 300], *closed)
+    assert not [each for each in events(result, "accept") if 20 < each["time"] < 60]
+
+
+def test_every_zone_round_the_clock_is_held_while_it_is_closed(versions):
+    turns = [([(hour + each) % 6 for each in range(3)], 30) for hour in range(40)]
+    status = by_turns([80] * 6, turns).status
+    assert (status.ending, status.is_doubted) == ("complete", False)
+    opposite = [x for x in versions() if "client-3" in x.trained]
+    assert opposite and all("client-0" in x.held | x.trained for x in opposite)
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+def test_nothing_changes_while_all_are_there(versions, mode):
+    result = simulate(Scenario(make_job(train(batch=4, mode=mode)), offices(300, 100, 30, 3), 2))
+    assert not events(result, "recall")
+    assert {(x.close.batch, x.close.slows_offices, *x.held) for x in versions()} == {(4, False)}
+
+
+def test_the_offices_layers_learn_while_a_few_are_away(versions):
+    run([400] * 8, Fault("crash", 5, 60, 0))
+    held = [each for each in versions() if each.held == named(0)]
+    assert held and not any(each.close.slows_offices for each in held)
+
+
+def test_an_office_with_nothing_to_teach_is_not_waited_for():
+    result = by_turns([0, 200], [([0], 1), ([1], 999), ([1], 999)])
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+
+
+def test_a_rolling_restart_puts_no_model_in_doubt():
+    turns = [(range(4), 560), ([2, 3], 60), ([0, 1], 60), (range(4), 999)]
+    status = by_turns([200] * 4, turns).status
+    assert (status.ending, status.is_doubted) == ("complete", False)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_complete_job_of_two_groups_holds_each_in_the_others_turn_and_is_handed_over(
+    versions, seed
+):
+    draws = Random(seed)
+    sizes = [draws.randint(30, 60) for _ in range(draws.randint(2, 5))]
+    day = draws.sample(range(len(sizes)), draws.randrange(1, len(sizes)))
+    faults = [
+        Fault(kind, TURN_SECONDS * draws.randint(1, 5) + draws.uniform(0, 30), 3, seed)
+        for kind in draws.sample(["crash_server", "regroup", "stop"], seed % 4)
+    ]
+    result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed)
+    unheld = unheld_turns(versions(), named(*day))
+    assert result.status.ending == "complete" and result.status.is_doubted == bool(unheld)
+    assert not unheld or "crash_server" in {fault.kind for fault in faults}
+
+
+def test_a_group_that_has_finished_is_not_waited_for(versions):
+    sizes = [40] * 4
+    faults = list(taking_turns(4, [0]))
+    result = run(sizes, *faults)
+    last = max(each["time"] for each in events(result, "apply"))
+    assert events(result, "finish")[-1]["time"] < last + TURN_SECONDS
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+
+
+def test_a_model_is_in_doubt_if_a_group_never_brings_its_lost_anchors_back():
+    gone = [Fault("vanish", 2 * TURN_SECONDS + 30, target=0)]
+    gone += [Fault("crash_server", 2.6 * TURN_SECONDS, 1, number) for number in (0, 1)]
+    status = run([40] * 4, *taking_turns(4, [0]), *gone, grace_seconds=400).status
+    assert status.is_doubted and "forgotten what client-0" in status.notice
+
+
+def by_turns(sizes, turns, seed=0, held_out=1, **settings):
+    """Each turn is who is there, and for how many trips. A stop follows the last."""
+    job = make_job(train(batch=2, **settings), every_seconds=3)
+    specs = tuple(dataclasses.replace(x, held_out=held_out, compute=0.1) for x in offices(*sizes))
+    world = World(Scenario(job, specs, 2, seed=seed))
+    start, clock, tier = world._start, world.clock, world.tier
+    world._start = lambda *_: None
+
+    def trips():
+        return sum(x["event"] == "accept" for log in world.referee.events.values() for x in log)
+
+    def wait(seconds):
+        until = clock.now + seconds
+        while tier.final is None and clock.now < until:
+            clock.step()
+
+    for there, count in turns:
+        for number, spec in enumerate(specs):
+            if number in there and not world._running(spec.name):
+                start(spec, spec.name)
+            for office in world._running(spec.name) * (number not in there):
+                office.kill()
+        goal, idle_by = trips() + count, clock.now + 60
+        while tier.final is None and trips() < goal and clock.now < idle_by:
+            wait(0.2)
+    tier.stop_for_good()
+    wait(600)
+    return Result(tier.final, world.referee)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_however_little_two_groups_have_done_no_unchecked_model_is_handed_over(seed):
+    draws = Random(seed)
+    sizes = [draws.choice([60, 3000])] * draws.randint(2, 4)
+    shifts = draws.sample([[0], range(1, len(sizes))], 2)
+    order = [*shifts, shifts[0]][: draws.randint(2, 3)]
+    turns = [(there, draws.choice([15, 30, 80])) for there in order]
+    trips = sum(count for _, count in turns)
+    limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
+    status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status
+    assert status.is_doubted and "offices took turns" in status.notice
+
+
+def test_offices_that_first_come_as_their_hours_end_still_take_turns():
+    turns = [([0], 40), ([1, 2], 12), ([0], 40), ([1, 2], 80)]
+    assert by_turns([3000] * 3, turns).status.is_doubted
+
+
+@pytest.mark.parametrize("sizes", [[60] * 3, [3000] * 3, [20, 3000, 3000]])
+@pytest.mark.parametrize(
+    "turns",
+    [
+        ["0"],
+        ["0", "012"],
+        ["12", "012", "0"],
+        ["012", "12"],
+        ["012", "0", "12"],
+        ["012", "0", "012", "012", "12"],
+    ],
+    ids="-".join,
+)
+def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
+    status = by_turns(sizes, [([*map(int, there)], 70 * len(there)) for there in turns]).status
+    assert status.saved and not status.is_doubted
+
+
+def test_a_third_group_is_held_like_any_other(versions):
+    result = by_turns([100] * 3, [([number % 3], 50) for number in range(15)])
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert not any(unheld_turns(versions(), named(number)) for number in range(3))
+
+
+@pytest.mark.parametrize("between", [[], [([1, 2], 60), ([0], 60)]])
+def test_a_limit_leaves_no_doubt_only_once_the_first_group_has_taught_again(between):
+    turns = [([0], 70), *between, ([1, 2], 500), ([0], 1)]
+    result = by_turns([3000] * 3, turns, max_tokens=250 * TOKENS)
+    assert result.status.ending == "limit"
+    assert result.status.is_doubted == ("took turns" in result.status.notice) == (not between)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_group_never_trains_without_the_others_anchors_whichever_servers_restart(versions, seed):
+    draws = Random(seed)
+    at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
+    crashes = [Fault("crash_server", at, 1, each) for each in ([0], [1], [0, 1], [0, 1])[seed % 4]]
+    turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
+    result = run([60] * 4, *turns, *crashes, seed=seed, grace_seconds=14 * TURN_SECONDS)
+    assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
+    assert not result.status.is_doubted
+
+
+def test_a_first_turn_ends_with_anchors_from_its_last_shared_block():
+    (recall,) = events(run([60] * 4, *taking_turns(4, [0])), "recall")
+    assert (recall["client"], recall["anchors"]) == ("client-0", MOST)
+    assert recall["time"] < AWAKE_SECONDS
+
+
+def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
+    hello = Client.hello
+    monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=60))
+    result = by_turns([3000] * 3, [([0], 999), ([1, 2], 40)])
+    (recall,) = events(result, "recall")
+    trips = [each["time"] for each in events(result, "accept") if each["client"] == "client-0"]
+    assert recall["anchors"] == MOST and recall["time"] > max(trips)
+
+
+@pytest.mark.parametrize("size", [300, 3000])
+@pytest.mark.parametrize("last", [[1, 2], [0, 1, 2]])
+def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
+    status = by_turns([size] * 3, [([0, 1, 2], 120), ([0], 999), (last, 100)]).status
+    assert status.is_doubted == (0 not in last)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the last group scores the model"
+)
+def test_a_job_of_two_equal_groups_is_not_called_unchecked():
+    assert run([40, 40], *taking_turns(2, [0])).status.notice == ""
+
+
+def test_servers_that_restart_every_night_still_let_the_job_complete():
+    nights = [
+        Fault("crash_server", (n + 0.6) * TURN_SECONDS, 1, x) for n in range(50) for x in (0, 1)
+    ]
+    result = run([20] * 4, *taking_turns(4, [0], 50), *nights, grace_seconds=7 * TURN_SECONDS)
+    assert result.status.ending == "complete" and events(result, "recall")
+    assert events(result, "finish")[-1]["time"] < 50 * TURN_SECONDS
+
+
+def test_even_a_groups_first_turn_waits_for_the_others_anchors(versions):
+    crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
+    result = run([60] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=14 * TURN_SECONDS)
+    assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
+
+
+def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():
+    faults = [Fault("crash", 8, 150, 0), *(Fault("crash_server", 9, 1, x) for x in (0, 1))]
+    assert [x for x in events(run([400] * 4, *faults), "accept") if 12 < x["time"] < 90]
+
+
+def test_the_doubt_of_an_earlier_releases_shifts_lasts_until_they_have_taught_again():
+    def accounts(steps):
+        return {name: Account("", 100, Ranges.below(steps), Ranges.below(steps)) for name in "ab"}
+
+    record = Record(accounts=accounts(10), history=History(unbalanced=(("a",), ("b",))))
+    leader = Leader(make_job(train()), 1, record, 1, ["server"], "model", 0)
+    leader.set_roster(frozenset("ab"))
+    for steps in 10, 14, 15:
+        history = leader.measures.with_doubt(record.history, accounts(steps))
+        assert history.is_in_doubt(1) == (steps < 15)
