@@ -39,6 +39,10 @@ def start_member(cleanup, hosts, at):
     cleanup.callback(cleanup.enter_context(member).kill)
 
 
+def serial(certificate):
+    return x509.load_pem_x509_certificate(certificate.encode()).serial_number
+
+
 def give_up(_):
     raise UserError("cut short")
 
@@ -74,6 +78,39 @@ def test_a_cluster_is_made_and_a_machine_shut_out_with_no_openssl(site, monkeypa
         assert site.status_once(lambda status: status.ending).ending == "complete"
 
 
+def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site):
+    hosts = list(loopback_hosts("abc").values())
+    site.cluster.mkdir()
+    authority = EtcdAuthority.create(site.cluster)
+    serials = {}
+
+    def invite(folder, name, member="none"):
+        site.run(f"invite {folder} {name} --server {reserved_address()} --etcd-member {member}")
+        serials[name] = serial(read_invite(Path(f"{name}.invite")).registry["certificate"])
+
+    def listed(path):
+        revoked = {x.serial_number for x in x509.load_der_x509_crl(Path(path).read_bytes())}
+        return {name for name, number in serials.items() if number in revoked}
+
+    with ExitStack() as cleanup:
+        for at, host in enumerate(hosts):
+            authority.member_pair(host)
+            start_member(cleanup, hosts, at)
+        urls = " ".join(f"https://{host}:22379" for host in hosts)
+        site.run(f"init job.toml --out cluster --new-etcd --etcd {urls}")
+        invite("cluster", "kept")
+        invite("cluster", "retired")
+        shutil.copytree("cluster", "before-the-invite")
+        invite("cluster", "stolen", "spare")
+        shutil.copytree("cluster", "before-the-revocation")
+        site.run("revoke cluster stolen --now --erased")
+
+        site.run("revoke before-the-invite retired --now --erased")
+        assert listed("before-the-invite/etcd/crl.pem") == {"stolen", "retired"}
+        invite("before-the-revocation", "successor", "spare")
+        assert listed("before-the-revocation/etcd/members/spare/crl.pem") == {"stolen", "retired"}
+
+
 @pytest.mark.parametrize("words", ["", "--etcd http://127.0.0.1:1", "--etcd nowhere"])
 def test_new_certificates_need_members_with_tls(site, words):
     assert main(f"init job.toml --out cluster --new-etcd {words}".split()) == 2
@@ -88,5 +125,5 @@ def test_the_revocation_list_is_in_the_only_encoding_that_every_etcd_reads(tmp_p
     certificate, _ = authority.member_pair("localhost")
     listed = authority.member_folder("localhost") / "crl.pem"
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 0
-    authority.revoke([certificate])
+    authority.revoke([serial(certificate)])
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 1

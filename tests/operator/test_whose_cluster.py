@@ -1,5 +1,6 @@
 """A command never replaces another cluster's job or invite, nor an invite that is in use."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -118,3 +119,38 @@ def test_a_repeated_invite_line_leaves_an_enrolled_office_in(capsys):
     assert cluster.roster.read().allows(identity) and read_invite(Path("ashby.invite")) == invite
     assert main(["invite", "first", "ashby", "--replace"]) == 0
     assert not cluster.roster.read().allows(identity)
+
+
+def copied_cluster():
+    cluster = init("first", RegistrySettings(path="first/registry.sqlite"))
+    cluster.invite_server("server", "127.0.0.1:1", Path("server.invite"))
+    cluster.invite_client("office", Path("office.invite"))
+    shutil.copytree("first", "copy")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "revoke copy office",
+        "stop copy",
+        "resume copy",
+        "dismiss copy office",
+        "approve copy",
+        "invite copy other",
+        "upgrade copy --to 9.0.0",
+    ],
+)
+def test_a_copy_whose_registry_no_server_reads_takes_no_command(command, capsys):
+    copied_cluster()
+    assert main(command.split()) == 2
+    assert str(Path("first/registry.sqlite").resolve()) in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("how", ["the first is lost", "the server is invited from it"])
+def test_a_copy_can_take_the_first_folders_place(how):
+    copied_cluster()
+    if how == "the first is lost":
+        shutil.rmtree("first")
+    else:
+        assert main(["invite", "copy", "server", "--server", "127.0.0.1:1", "--replace"]) == 0
+    assert main(["stop", "copy"]) == 0

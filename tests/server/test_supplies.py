@@ -1,6 +1,8 @@
 """A server gives out only what has the digest that was asked for."""
 
 import asyncio
+import os
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -89,3 +91,36 @@ def test_a_server_whose_disk_hangs_keeps_nobody_waiting(tmp_path, monkeypatch, a
 
     uvloop.run(ask())
     assert calls and fingerprint(into) == key
+
+
+def test_hung_reads_of_the_model_hold_up_no_other_work_and_keep_no_caller(tmp_path):
+    server, key = supplies(tmp_path, Job(Model("any"))), "0" * 64
+    os.mkfifo(hung := tmp_path / "model.safetensors")  # whose opening waits for a writer
+    server._found[key], server._listings[key] = tmp_path, transfer.Listing({hung.name: (1, "")})
+    credentials, served = credentials_of("here"), asyncio.Queue()
+
+    async def serve(link):
+        try:
+            await server.serve(link)
+        finally:
+            served.put_nowait(link)
+
+    async def ask_often():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        door = await listen(HOST, 0, credentials, serve, lambda _: 600)
+        for _ in range(12):
+            link = await dial(f"{HOST}:{door.port}", credentials, silence=600)
+            link.send(transfer.Wanted(key))
+            await link.receive(transfer._LISTING)
+            link.send(transfer.Rest(hung.name, 0))
+            await link.finish()
+            assert (await served.get()).closed
+        assert await asyncio.to_thread(lambda: "saved") == "saved"
+        door.close()
+
+    try:
+        uvloop.run(ask_often())
+    finally:
+        writer = os.open(hung, os.O_RDWR)
+        hung.unlink()
+        os.close(writer)

@@ -27,10 +27,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     cluster = Cluster.open(arguments.cluster)
+    cluster.require_obeyed()
     revoke(cluster, arguments.name, arguments.now)
     own = [x for x in cluster.ways_into_etcd(arguments.name) if not same_key(x, cluster.settings)]
     if own and (authority := EtcdAuthority.of(cluster)):
-        authority.revoke(each.certificate for each in own if each.certificate)
         print(f"{authority.revoked_file} now lists its certificates. Install it on etcd's members.")
     if not arguments.erased and cluster.can_reach_etcd(arguments.name):
         raise UserError(

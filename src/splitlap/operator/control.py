@@ -13,7 +13,7 @@ from splitlap.learning.model_files import base_folder, fingerprint, has_digest, 
 from splitlap.learning.start import with_start
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
-from splitlap.operator.opening import is_run, open_cluster, require_current
+from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.lifecycle.commands import (
     JOB_CHANGED,
@@ -43,7 +43,7 @@ STOP_POLL_SECONDS, STOP_WAIT_SECONDS = 0.2, 120
 
 
 def request_stop(folder: Path, job: int | None = None) -> None:
-    with open_cluster(folder, job) as cluster:
+    with commanding(folder, job) as cluster:
         _order(cluster, Stop())
 
 
@@ -52,7 +52,7 @@ def _order(cluster: Cluster, order: Order, registry: JobRegistry | None = None) 
 
 
 def dismiss(folder: Path, names: Sequence[str]) -> None:
-    with open_cluster(folder) as cluster:
+    with commanding(folder) as cluster:
         require_current(cluster)
         cluster.refresh()
         _order(cluster, Dismiss(tuple(names)))
@@ -60,7 +60,7 @@ def dismiss(folder: Path, names: Sequence[str]) -> None:
 
 def approve(folder: Path, job: int | None = None) -> int:
     """Returns the checkpoint's number. A later one, after `resume`, needs its own approval."""
-    with open_cluster(folder, job) as cluster:
+    with commanding(folder, job) as cluster:
         require_current(cluster)
         model = _order(cluster, Approve()).preferred
         assert model is not None
@@ -100,7 +100,7 @@ def require_ended(folder: Path) -> None:
 def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     """Returns its number. `base` has passed `check_job`, and is not the hub's if it was `given`."""
     model = fingerprint(base)
-    with open_cluster(folder) as cluster:
+    with commanding(folder) as cluster:
         require_matched(job, cluster.roster.read().clients)
         keep_start(cluster.folder, job)
         if given:
@@ -142,7 +142,7 @@ def resume(
     `job` has passed `check_job`, or is a change to the stored one. A stop stands if it came
     after the folder's `last_serial` was `since`.
     """
-    with open_cluster(folder, number) as cluster:
+    with commanding(folder, number) as cluster:
         require_current(cluster)
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry

@@ -13,12 +13,13 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.operator import etcd_keys
-from splitlap.operator.cluster import Cluster, writing
+from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.storage.files import encode_sealed, locked, read_sealed, write_file
 from splitlap.storage.registry import RegistrySettings
 
 FOLDER, AUTHORITY_FILE, REVOKED_FILE = "etcd", "authority.json", "crl.pem"
 MEMBER_FILES = "member.pem", "member-key.pem"
+REVOKED_KEYS = "etcd/revoked/"  # in the registry, one for each certificate's serial number
 
 
 class _Kept(Struct):
@@ -48,9 +49,19 @@ class EtcdAuthority:
 
     @classmethod
     def of(cls, cluster: Cluster) -> "EtcdAuthority | None":
-        """Returns None if the cluster never had one, or has moved to an etcd with another."""
+        """Opens it with its list up to date, however old this copy of the folder is.
+
+        Returns None if the cluster never had one, or has moved to an etcd with another.
+        """
         own = cls(cluster.folder) if (cluster.folder / FOLDER / AUTHORITY_FILE).exists() else None
-        return own if own and own._own.ca == cluster.settings.ca else None
+        if not own or own._own.ca != cluster.settings.ca:
+            return None
+        with reaching_registry():
+            stored = {int(x.removeprefix(REVOKED_KEYS)) for x in cluster.shared.scan(REVOKED_KEYS)}
+            own.revoke(stored | _of_revoked_servers(cluster))
+            for serial in own._revoked() - stored:
+                cluster.shared.put(f"{REVOKED_KEYS}{serial}", b"revoked")
+        return own
 
     def access(self, settings: RegistrySettings) -> RegistrySettings:
         """Adds this authority, and a new certificate for the operator."""
@@ -79,10 +90,10 @@ class EtcdAuthority:
             write_file(certificate, pair[0].encode())  # last, since it vouches for the rest
         return pair
 
-    def revoke(self, certificates: Iterable[str]) -> None:
+    def revoke(self, serials: Iterable[int]) -> None:
         """Adds them to the list that etcd must refuse, here and in each member's folder."""
         with writing(self.revoked_file), locked(self.folder):
-            listed = _revocation_list(self._own, self._revoked().union(map(_serial, certificates)))
+            listed = _revocation_list(self._own, self._revoked().union(serials))
             for path in (self.revoked_file, *self.folder.glob(f"members/*/{REVOKED_FILE}")):
                 write_file(path, listed)
 
@@ -91,6 +102,16 @@ class EtcdAuthority:
             return {x.serial_number for x in x509.load_der_x509_crl(self.revoked_file.read_bytes())}
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
+
+
+def _of_revoked_servers(cluster: Cluster) -> set[int]:
+    return {
+        _serial(access.certificate)
+        for member in cluster.refresh().members.values()
+        if (member.role, member.state) == ("server", "revoked")
+        for access in cluster.ways_into_etcd(member.name)
+        if access.certificate and not etcd_keys.same_key(access, cluster.settings)
+    }
 
 
 def _serial(certificate: str) -> int:

@@ -33,6 +33,15 @@ def open_cluster(folder: Path, job: int | None = None) -> Iterator[Cluster]:
         yield cluster
 
 
+@contextmanager
+def commanding(folder: Path, job: int | None = None) -> Iterator[Cluster]:
+    """Opens a cluster to change it. A copy of a run is a run, which starts servers of its own."""
+    with open_cluster(folder, job) as cluster:
+        if not is_run(folder):
+            cluster.require_obeyed()
+        yield cluster
+
+
 def require_current(cluster: Cluster) -> None:
     """Refuses a registry that is lost, or that a server knows to be outdated."""
     read_job(cluster.registry)

@@ -5,7 +5,7 @@ from pathlib import Path
 from packaging.version import InvalidVersion, Version
 
 from splitlap.errors import UserError
-from splitlap.operator.opening import open_cluster
+from splitlap.operator.opening import commanding
 from splitlap.protocol.rollout import Rollout
 from splitlap.storage.rollout import read_progress, read_rollout, write_rollout
 from splitlap.wire.connect import RELEASE
@@ -19,7 +19,7 @@ def start(folder: Path, to: str) -> str:
         release = Version(to if len(to) <= LONGEST_VERSION else "")
     except InvalidVersion:
         raise UserError(f"{to[:80]!r} is no release. Give a number such as {RELEASE}.") from None
-    with open_cluster(folder) as cluster:
+    with commanding(folder) as cluster:
         roster, level = cluster.refresh(), read_rollout(cluster.shared).level
         if level and release < Version(level):
             raise UserError(f"the cluster uses the formats of {level}. Name that or a later one.")
@@ -29,7 +29,7 @@ def start(folder: Path, to: str) -> str:
 
 def finish(folder: Path) -> str:
     """Lets the cluster use the new release's formats, and says which offices lack it."""
-    with open_cluster(folder) as cluster:
+    with commanding(folder) as cluster:
         if (progress := read_progress(cluster.shared, cluster.refresh())) is None:
             raise UserError("no upgrade is under way. Start one with --to VERSION.")
         if progress.old_servers:

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.server import peers
+from splitlap.server.guests import Guests, is_guest
 from splitlap.server.waves import Waves
 from splitlap.storage.commit import has_cluster, read_ahead, read_commit
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
@@ -50,6 +52,8 @@ class ServerIdentity:
     waves: Waves
     first_peers: tuple[str, ...] = ()  # the addresses in its invite
     overheard: dict[str, peers.TellKnown] = field(default_factory=dict)  # by the caller's serial
+    # For what callers need of the registry, so that no save waits behind a crowd of them.
+    door: Executor = field(default_factory=lambda: ThreadPoolExecutor(8, "door"))
     _logged: dict[str, float] = field(default_factory=dict)
 
     async def ask_peer(self, address: str, endpoints: bool = False) -> peers.TellKnown:
@@ -142,6 +146,7 @@ async def serve(
     silence: Callable[[Identity], float],
 ) -> Listener:
     """Listens. `handler` sees only members of the roster, and never an enrolment or a renewal."""
+    guests = Guests()
 
     async def admit(peer: Identity, issuer: str, path: str) -> None:
         if await _objection(server, server.credentials.identity):
@@ -149,8 +154,12 @@ async def serve(
         # An office that only a revoked server has enrolled must be able to learn of that.
         if path != SERVERS_PATH and (objection := await _objection(server, peer, issuer)):
             raise ChannelClosed(objection, refused=True)
+        if is_guest(peer, path):
+            guests.require_room()
 
     async def dispatch(channel: Channel) -> None:
+        if is_guest(channel.peer, channel.path):
+            guests.add(channel)
         if channel.path == SERVERS_PATH:
             roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
             channel.send(Servers(list(roster.servers.values()), roster.revocations, release))
@@ -176,7 +185,7 @@ async def serve(
 async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
     endpoints: tuple[str, ...] = ()
     if await channel.receive(peers.DECODER) == peers.AskKnown(endpoints=True):
-        endpoints = await asyncio.to_thread(server.registry.learn_endpoints)
+        endpoints = await asyncio.wrap_future(server.door.submit(server.registry.learn_endpoints))
     members = list(server.roster.last_read().members.values())
     channel.send(peers.TellKnown(members, endpoints, server.sightings.process))
 
@@ -196,7 +205,7 @@ async def _objection(server: ServerIdentity, identity: Identity, issuer: str = "
     if roster.vouches_for(identity):
         return None
     try:
-        return await asyncio.to_thread(by_the_registry)
+        return await asyncio.wrap_future(server.door.submit(by_the_registry))
     except RegistryUnavailable as error:
         raise ChannelClosed(NO_REGISTRY) from error
 
@@ -210,7 +219,8 @@ async def _serve_enrolment(channel: Channel, server: ServerIdentity) -> None:
     try:
         async with asyncio.timeout(HANDSHAKE_SECONDS):
             request = await channel.receive(_REQUEST)
-        peer, reply = channel.peer, await asyncio.to_thread(_certify, server, channel.peer, request)
+        peer = channel.peer
+        reply = await asyncio.wrap_future(server.door.submit(_certify, server, peer, request))
         channel.send(reply)
         if reply.refusal:
             server.note_refusal(peer, channel.address, reply.refusal)

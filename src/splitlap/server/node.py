@@ -74,7 +74,6 @@ from splitlap.wire.transfer import FILES_PATH
 CLIENT_SILENCE_SECONDS = 10.0
 CUT_OFF_WAITS_SECONDS = 0.5
 LATE_LOOK_SECONDS, PEERS_ASKED = 2.0, 3
-MOST_CONNECTIONS_A_PEER = 4
 LOAD_EVENT_SECONDS = 5.0
 GIVE_WAY_SECONDS = 300.0
 UNPREPARED = "it was not ready to train, and its own log says why"
@@ -251,9 +250,6 @@ class Node:
         if channel.peer.role == "server" and channel.path.startswith(EXCHANGE_PATH):
             self.tier.meeting.admit(channel)
             return
-        theirs = [each for each in self._channels if each.peer == channel.peer and not each.closed]
-        for oldest in theirs[: max(0, len(theirs) + 1 - MOST_CONNECTIONS_A_PEER)]:
-            oldest.close("too many connections")
         self._track(channel)
         with suppress(ChannelClosed):
             if channel.path == FILES_PATH:

@@ -8,9 +8,11 @@ import asyncio
 import logging
 import random
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
+from typing import ParamSpec, TypeVar
 
 from splitlap.errors import RunError, UserError
 from splitlap.learning.base import Base
@@ -25,6 +27,7 @@ from splitlap.learning.model_files import (
     shared_files,
 )
 from splitlap.learning.precision import int8_spares_office
+from splitlap.learning.threads import executor
 from splitlap.records.pseudonyms.detector import find_detector
 from splitlap.selection import includes
 from splitlap.server import peers
@@ -42,12 +45,16 @@ WANT_SECONDS = 10.0
 ASK_GAP_SECONDS = 1.0
 HUB_GAP_SECONDS = 60.0
 
+P = ParamSpec("P")
+T = TypeVar("T")
+
 _log = logging.getLogger(__name__)
 
 
 class Supplies:
     def __init__(self, watch: Watch, folder: Path, given: Path | None) -> None:
         self._watch, self._kept, self._given = watch, folder / t.FILES_FOLDER, given
+        self._threads = executor("supplies", 1, threads=8)
         self._found: dict[str, Path] = {}
         self._listings: dict[str, t.Listing] = {}
         self._catalogues: dict[int, Catalogue] = {}  # of the base model, by an office's layers
@@ -69,7 +76,7 @@ class Supplies:
             )
         while not await self._find(self.model):
             try:
-                own = await asyncio.to_thread(base_folder, job, patient=False)
+                own = await self._on_disk(base_folder, job, patient=False)
                 await self._find(self.model, own)
             except (UserError, RunError) as error:
                 _log.info("Asking the other servers for the base model, since %s", error)
@@ -98,10 +105,15 @@ class Supplies:
             case t.Wanted(key):
                 with suppress(UserError, OSError):
                     if listing := await self._listing(key):
-                        await t.send_folder(channel, self._found[key], listing)
+                        await t.send_folder(channel, self._found[key], listing, self._threads)
             case t.WantedTensors(key, layers) if key == self.model and key in self._found:
                 with suppress(UserError, RunError, OSError):
-                    await t.send_extracts(channel, self._found[key], await self._catalogue(layers))
+                    catalogue = await self._catalogue(layers)
+                    await t.send_extracts(channel, self._found[key], catalogue, self._threads)
+
+    async def _on_disk(self, work: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> T:
+        """These files have threads of their own, so that no save waits for their disk."""
+        return await asyncio.wrap_future(self._threads.submit(work, *arguments, **options))
 
     def _may_have(self, peer: Identity, key: str) -> bool:
         """Tells whether that peer may download these files.
@@ -117,7 +129,7 @@ class Supplies:
         if layers not in self._catalogues:  # one that is ready does not wait for another
             async with self._busy[self.model]:
                 if layers not in self._catalogues:
-                    self._catalogues[layers] = await asyncio.to_thread(self._make_catalogue, layers)
+                    self._catalogues[layers] = await self._on_disk(self._make_catalogue, layers)
         return self._catalogues[layers]
 
     def _make_catalogue(self, layers: int) -> Catalogue:
@@ -140,22 +152,20 @@ class Supplies:
 
     async def _listing(self, key: str) -> t.Listing | None:
         if key != t.DETECTOR and not await self._find(key):
-            places = await asyncio.to_thread(self._earlier_places, key)
+            places = await self._on_disk(self._earlier_places, key)
             if not await self._find(key, *places):
                 return None
         async with self._busy[key]:
             if key not in self._found:
-                self._found[key] = await asyncio.to_thread(find_detector, None)
+                self._found[key] = await self._on_disk(find_detector, None)
             if key not in self._listings:
-                files = shared_files(self._found[key])
-                self._listings[key] = await asyncio.to_thread(t.list_files, self._found[key], files)
+                files = await self._on_disk(shared_files, self._found[key])
+                self._listings[key] = await self._on_disk(t.list_files, self._found[key], files)
         return self._listings[key]
 
     async def _find(self, key: str, *places: Path) -> bool:
         for folder in (self._kept / key, *places):
-            if key not in self._found and (
-                good := await asyncio.to_thread(self._take, key, folder)
-            ):
+            if key not in self._found and (good := await self._on_disk(self._take, key, folder)):
                 self._found[key] = good
         return key in self._found
 

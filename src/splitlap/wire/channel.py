@@ -87,7 +87,7 @@ class Channel:
         self._reading = True
         self._mid_message, self._data_at = False, -math.inf
         self._arrival = asyncio.Event()
-        self._ended = self._loop.create_future()
+        self.ended: asyncio.Future[ChannelClosed] = self._loop.create_future()
 
         longest = OFFICE_HEARTBEAT_SECONDS if self.peer.role == "client" else _LONGEST_HEARTBEAT
         self._heartbeat = min(terms.peer_silence / 5, longest)
@@ -164,7 +164,7 @@ class Channel:
         """Returns once the message has left the queue, so that a long series needs no memory."""
         flushed = self._loop.create_future()
         self.send(message, lambda: flushed.set_result(None))
-        await asyncio.wait([flushed, self._ended], return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait([flushed, self.ended], return_when=asyncio.FIRST_COMPLETED)
         if closed := self._stream.closed:
             raise ChannelClosed(closed.reason, refused=closed.refused)
 
@@ -203,7 +203,7 @@ class Channel:
         try:
             while not self.closed:
                 before = self._meter.acknowledged
-                await asyncio.wait([self._ended], timeout=min(self._terms.silence, FINISH_SECONDS))
+                await asyncio.wait([self.ended], timeout=min(self._terms.silence, FINISH_SECONDS))
                 if self._meter.acknowledged == before:
                     break
         finally:
@@ -386,5 +386,5 @@ class Channel:
         self._outbox.clear()
         self.queued = 0
         self._arrival.set()
-        if not self._ended.done():
-            self._ended.set_result(None)
+        if not self.ended.done():
+            self.ended.set_result(closed)

@@ -10,10 +10,11 @@ import hashlib
 import os
 import shutil
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated, BinaryIO, TypeVar
+from typing import Annotated, Any, BinaryIO, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -89,18 +90,40 @@ def list_files(folder: Path, paths: Iterable[Path]) -> Listing:
     return Listing({str(x.relative_to(folder)): (x.stat().st_size, sha256(x)) for x in paths})
 
 
-async def send_folder(channel: Channel, folder: Path, listing: Listing) -> None:
+async def send_folder(
+    channel: Channel, folder: Path, listing: Listing, threads: Executor | None = None
+) -> None:
     """Returns once the other end has it all. Raises `ChannelClosed` or `OSError`."""
     channel.send(listing)
     while isinstance(rest := await channel.receive(_ANSWER), Rest):
         if rest.name not in listing.files:
             raise ChannelClosed("it asked for a file that is not listed")
-        with (folder / rest.name).open("rb") as file:
-            file.seek(rest.start)
-            while data := await asyncio.to_thread(file.read, PIECE_BYTES):
-                await channel.send_and_wait(Bytes(data))
-            if file.tell() != listing.files[rest.name][0]:  # or each end would wait for the other
-                raise ChannelClosed(f"{rest.name} has changed since it was listed")
+        await _send_pieces(channel, _read_rest(folder, rest, listing.files[rest.name][0]), threads)
+
+
+def _read_rest(folder: Path, rest: Rest, size: int) -> Iterator[bytes]:
+    with (folder / rest.name).open("rb") as file:
+        file.seek(rest.start)
+        while data := file.read(PIECE_BYTES):
+            yield data
+        if file.tell() != size:  # or each end would wait for the other
+            raise ChannelClosed(f"{rest.name} has changed since it was listed")
+
+
+async def _send_pieces(channel: Channel, pieces: Iterator[bytes], threads: Executor | None) -> None:
+    """Only `threads` touch the disk, and a read is awaited no longer than its receiver stays."""
+    while True:
+        reading = asyncio.get_running_loop().run_in_executor(threads, next, pieces, b"")
+        either: list[asyncio.Future[Any]] = [reading, channel.ended]
+        try:
+            await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            is_given_up = reading.cancel()
+        if is_given_up:
+            raise channel.ended.result()
+        if not (data := reading.result()):
+            return
+        await channel.send_and_wait(Bytes(data))
 
 
 async def receive_folder(
@@ -143,7 +166,9 @@ async def ask_catalogue(wanted: WantedTensors, channel: Channel, patience: float
     return await _next(channel, _CATALOGUE, patience)
 
 
-async def send_extracts(channel: Channel, model: Path, catalogue: Catalogue) -> None:
+async def send_extracts(
+    channel: Channel, model: Path, catalogue: Catalogue, threads: Executor
+) -> None:
     """Sends the catalogue, then what the office asks for. Raises `ChannelClosed` or `OSError`."""
     channel.limit = PIECE_BYTES  # a request is shorter than its catalogue
     channel.send(catalogue)
@@ -151,9 +176,7 @@ async def send_extracts(channel: Channel, model: Path, catalogue: Catalogue) -> 
         extract = catalogue.files.get(name)
         if extract is None or not extract.start <= start <= extract.stop:
             raise ChannelClosed("it asked for bytes that are not listed")
-        pieces = extract.read(model, start)
-        while data := await asyncio.to_thread(next, pieces, b""):
-            await channel.send_and_wait(Bytes(data))
+        await _send_pieces(channel, extract.read(model, start), threads)
     await channel.receive(_ANSWER)  # closing would drop what is unsent
 
 
