@@ -1,6 +1,7 @@
 """A local run's data reaches its clients whole, in the shares asked for, or is refused at once."""
 
 import json
+import os
 
 import numpy as np
 import pytest
@@ -168,3 +169,13 @@ def test_a_dealt_corpus_may_move_but_not_become_another(corpus, tmp_path, caplog
             require_same_text(job(other), began, out)
     require_same_text(job(moved), job(moved), out)
     assert "1 file changed (corpus.jsonl)" in caplog.text
+
+
+def test_every_share_is_on_the_disk_before_the_deal_counts_as_whole(tmp_path, corpus, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    prepare_offices(job(corpus, clients=3), out := tmp_path / "out")
+    (record,), shares = out.rglob("deal.json"), list(out.rglob("client-*/*.jsonl"))
+    before = synced[: synced.index(record.stat().st_ino)]
+    assert len(shares) == 3
+    assert all(x.stat().st_ino in before for share in shares for x in (share, *share.parents[:2]))

@@ -30,7 +30,7 @@ from splitlap.records.families import Families
 from splitlap.records.folder import is_clutter, read_documents
 from splitlap.records.lines import lines_of
 from splitlap.records.report import Report
-from splitlap.storage.files import write_file
+from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted, printable
 
 DEFAULT_CLIENTS = 8
@@ -258,10 +258,7 @@ def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> N
         owners = _sent_back(owners, votes)[groups]
         for earlier in dealt.glob(f"client-*/{SHARE}"):
             earlier.unlink()
-        dealt.mkdir(mode=0o700, exist_ok=True)
         for client in range(clients):
-            folder = dealt / f"client-{client}"
-            folder.mkdir(mode=0o700, exist_ok=True)
-            with (folder / SHARE).open("wb") as share:
+            with replacing(dealt / f"client-{client}" / SHARE) as share:
                 for each in np.flatnonzero(owners == client):
                     share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
