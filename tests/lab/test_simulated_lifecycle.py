@@ -25,7 +25,7 @@ MUTATIONS = {
     "an ending ignores a resume": (commands._is_overruled, "or is_withdrawn", "", 83),
     "a resume leaves the ending": (commands._ordered, "commit.resumed(at) if", "commit if", 2),
     "a hold is no order": (commands._resumed, "hold=serial", "hold=0", 2308),
-    "a save drops the pinned": (commands._saved, "in save.pinned", "in ()", 2),
+    "a save drops the pinned": (commands._saved, "in pinned", "in ()", 2),
     "a merge forgets a stop": (orders.merged, "stop=max", "stop=min", 0),
     "a merge forgets an approval": (orders.merged, "approval=max", "approval=min", 5),
     "a merge forgets dismissals": (orders.merged, "serial > recall", "False", 3),

@@ -603,6 +603,22 @@ def test_an_earlier_job_that_is_taken_back_keeps_its_verdict(
     assert not job.best or Folders([BACKUP]).files(kept[job.best].reference)
 
 
+@pytest.mark.parametrize(("model", "is_doubted"), [(8, False), (19, True), (19, False)])
+def test_a_stopped_job_that_is_taken_back_keeps_its_verdict(
+    cluster, monkeypatch, model, is_doubted
+):
+    *before, last = (write(S0, number) for number in (8, 19, 20))
+    verdict = Verdict(before[-1].reference, 8, model, model, is_doubted=is_doubted)
+    commit(cluster, *before, verdict=verdict, final=ENDED)
+    back_up(monkeypatch, S0)
+    verdict, stopped = Verdict(last.reference, 20, 20, 20), replace(ENDED, ending="stopped")
+    commit(cluster, *before, last, verdict=verdict, final=stopped)
+    recovered(BACKUP, number=19)
+    job = read_commit(cluster.shared)[0]
+    assert (job.is_stopped, job.start.number, job.preferred.number) == (True, 19, model)
+    assert job.is_doubted == job.final.is_doubted == is_doubted
+
+
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
     commit(cluster, last := write(S1, 8), final=ENDED)
     look(S1)

@@ -7,7 +7,9 @@ from splitlap.lab.simulator import world
 from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW, Conduct
+from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.trips import Trips
 
 
@@ -67,6 +69,27 @@ def test_a_tiny_faulty_office_is_paused_before_all_its_text_is_retired():
     faults = (Fault("poison", 0, 10_000, 2),)
     status = simulate(Scenario(make_job(train()), offices(30, 30, 4), 2, faults)).status
     assert (status.clients[2].state, status.clients[2].retired) == ("paused", 1)
+
+
+def test_a_new_session_may_begin_with_all_that_earlier_ones_declined(monkeypatch):
+    bad, broken = range(5, 100, 10), []
+
+    def break_link_once(self, session, real=Shard._pause_if_faulty):
+        real(self, session)
+        if bad.stop in session.ledger.saved and not broken:
+            broken.append(session)
+            self._hang_up(session, "the link broke")
+
+    monkeypatch.setattr(Shard, "_pause_if_faulty", break_link_once)
+    unlucky = OfficeSpec("client-1", 300, overflows=dict.fromkeys(bad, "Activation"))
+    result = simulate(Scenario(make_job(train()), (*offices(20), unlucky)))
+    assert (result.status.ending, result.status.clients[1].retired) == ("complete", len(bad))
+    assert broken and not events(result, "pause")
+
+
+def test_gaps_beyond_what_may_be_retired_still_pause_a_bad_box():
+    conduct = Conduct.of(100, 0, Ranges.below(50))
+    assert not any(conduct.decline(seq, OVERFLOW) for seq in range(14)) and conduct.fault
 
 
 def test_one_trip_in_32_is_examined_and_every_one_in_doubt():

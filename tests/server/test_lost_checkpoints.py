@@ -321,6 +321,36 @@ def test_a_running_job_gives_up_a_best_that_is_lost(story, monkeypatch):  # noqa
         assert (commit.final, commit.lost, commit.best) == (None, (best.reference,), 5)
 
 
+def test_a_lost_copy_stays_though_it_was_out_of_sight_when_it_was_given_up(story):  # noqa: F811
+    @story
+    async def _(tier):
+        best, store = await with_best(tier, 2), store_of(Path("a"), "1")
+        store.path(best.reference).rename("unmounted")
+        tier.kept.remove(best)
+        tier.save(1, OLD, lost=(best.reference,))
+        await tier.look()
+        record = await tier.nodes["a"].watch.settled_record()
+        Path("unmounted").rename(store.path(best.reference))
+        await tier.nodes["a"].copies.prune(record)
+        assert store.has(best.reference)
+
+
+@pytest.mark.parametrize("damaged", ["abc", "ab", "bc"])
+def test_a_lost_checkpoint_is_taken_back_if_any_server_has_it_whole(story, damaged):  # noqa: F811
+    @story
+    async def _(tier):
+        await with_best(tier, 2)
+        lost = tier.kept.pop(2)
+        for name in damaged:
+            tier.damage(name, lost)
+        leader = await leading(tier, lost=(lost.reference,))
+        await first_of(leader.finished.wait(), leader.poller.failure())
+        leader.poller.stop()
+        commit, is_whole = read_commit(tier.cluster.registry)[0], damaged != "abc"
+        assert (3 in commit.spared, commit.final is None, not commit.lost) == (is_whole,) * 3
+        assert any(each.reference == lost.reference for each in commit.checkpoints) == is_whole
+
+
 def test_servers_with_no_lease_still_have_their_copies_and_say_why(story, monkeypatch):  # noqa: F811
     @story
     async def _(tier):

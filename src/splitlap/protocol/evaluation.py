@@ -91,6 +91,10 @@ class History(Ranking, frozen=True):
             history = replace(history.with_best(start)._undoubted(), rise=0, latest_checkpoint=-1)
         return history._pruned()
 
+    def with_found(self, found: Candidate) -> "History":
+        """Holds a checkpoint that was lost, and has the newest scored again to compare the two."""
+        return replace(self.with_row(found), held=(found.number, *self.held), latest_checkpoint=-1)
+
     def _pruned(self) -> "History":
         used = {0, *self.to_keep, self.latest_checkpoint, *(x.checkpoint for x in self.points[:1])}
         return replace(self, table={n: row for n, row in self.table.items() if n in used})
@@ -252,18 +256,19 @@ class History(Ranking, frozen=True):
         return bool(forgetters) and median_high(others or [0]) <= DIVERGED_NATS
 
     def doubters(self, checkpoint: int) -> set[str]:
-        """Names the offices that find it worse than the starting model, if most do.
+        """Names the offices that find it worse than the job's start, if most do.
 
         `checkpoint` is the best or the last. An office that missed the last gives its best's score.
-        An earlier one has no allowance, since the job could as well go back to its start.
+        An earlier one has no allowance if the job could as well go back to a starting export.
         A doubt that an ending has named stands when the scores behind it are dropped.
         """
         scores = self.best if checkpoint == self.best_checkpoint else self.best | self.latest
         start = Candidate(0, scores=but(self.first, differing(self.first, scores)))
         scored = Candidate(checkpoint, scores=scores).compared_with(start)
         worse = set(self.doubted_by).difference(scored.scores)
-        if any(start.scores[name].base for name in scored.scores):
-            goes_back = checkpoint == self.best_checkpoint != self.latest_checkpoint
+        if scored.scores:
+            is_export = any(start.scores[name].base for name in scored.scores)
+            goes_back = is_export and checkpoint == self.best_checkpoint != self.latest_checkpoint
             allowed = 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
             worse |= scored.worse_for(start, allowed)
         return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from splitlap.protocol.evaluation import Candidate, History
+from splitlap.protocol.handover import Handover, hand_over
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shifts import Balance, Shifts
 
@@ -58,6 +59,16 @@ class Account(Struct, frozen=True, dict=True):
     @cached_property
     def saved(self) -> Ranges:
         return self.server_set & self.client_set
+
+    @property
+    def passed_over(self) -> Ranges:
+        """The gaps in what is saved. First text is sent in order, and so is added text."""
+        first = self.saved & Ranges.below(ADDED_FROM)
+        gaps = Ranges()
+        for start, saved in (0, first), (ADDED_FROM, self.saved - first):
+            if saved.edges:
+                gaps |= Ranges((start, saved.edges[-1])) - saved
+        return gaps
 
     def due(self, epochs: int) -> Ranges:
         numbers = all_numbers(self.per_epoch, self.rereads.added, epochs)
@@ -160,7 +171,7 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
         trained = (each for each in self.accounts.items() if each[1].server_set.edges)
         return {client: (each.server_set, each.client_set) for client, each in trained}
 
-    @property
+    @cached_property
     def candidate(self) -> Candidate:
         added = sum(
             len(x.saved & Ranges((ADDED_FROM + x.rereads.parts.added, ADDED_FROM + MOST_ADDED)))
@@ -169,6 +180,10 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
         )
         figures = self.tokens_saved, self.seconds, self.saved, self.steps
         return Candidate(self.trained, *figures, added=added, same_as=self.same_as)
+
+    def handover(self, history: History, has_diverged: bool = False) -> Handover:
+        """Says what a job with these scores hands over, if this checkpoint is its last."""
+        return hand_over(history, replace(self.candidate, number=self.number), has_diverged)
 
     @property
     def steps(self) -> dict[str, int]:

@@ -94,6 +94,15 @@ class Candidate(Struct, frozen=True, omit_defaults=True):
     def steps_since(self, before: "Candidate", offices: Collection[str]) -> int:
         return sum(max(0, self.steps.get(x, 0) - before.steps.get(x, 0)) for x in offices)
 
+    def late_for(self, before: "Candidate") -> set[str]:
+        """Names the offices of whose steps that one has a far smaller share than of the rest's."""
+        had, has = sum(before.steps.values()), sum(self.steps.values())
+        return {
+            name
+            for name, now in self.steps.items()
+            if (then := before.steps.get(name, 0)) * (has - now) < KEEPING_UP * (had - then) * now
+        }
+
     def has_kept_up(self, before: "Candidate", offices: Collection[str]) -> bool:
         own, total = self.steps_since(before, offices), self.steps_since(before, self.steps)
         own_work = own + sum(self.left.get(x, 0) for x in offices)

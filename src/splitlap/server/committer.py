@@ -21,7 +21,7 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
-from splitlap.protocol.lifecycle.retention import may_give_up, pinned_by_salvage
+from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -29,7 +29,7 @@ from splitlap.server.engine import Engine
 from splitlap.server.member import Member
 from splitlap.server.peers import CENSUS_SECONDS, READING_SECONDS, Begin, Sealed
 from splitlap.server.poller import Poller
-from splitlap.server.upkeep import find_lost, is_lost, prune_everywhere
+from splitlap.server.upkeep import find_again, find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.server.worker import require_room
 from splitlap.storage.checkpoints import Reference
@@ -125,7 +125,7 @@ def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterab
         history.best_checkpoint,
         frozenset(record.history.to_keep | history.to_keep),
         has_work=bool(record.merged),
-        is_doubted=history.is_in_doubt(record.number),
+        model=record.handover(history),
     )
 
 
@@ -171,6 +171,7 @@ class Committer:
         self._swapping = asyncio.Lock()
         self._samples: deque[tuple[float, int, float]] = deque(maxlen=RATE_SECONDS)
         self._lost: list[Reference] = []
+        self._found: dict[Reference, Record] = {}
         self.poller.spawn(self._watch_for_losses())
 
     def from_shard(self, server: str, message: Message) -> None:
@@ -213,12 +214,17 @@ class Committer:
                     await self.watch.apply(Arrive(each))
 
     async def _watch_for_losses(self) -> None:
-        while not self._lost:
+        while not (self._lost or self._found):
             await self._note_arrivals()
             await asyncio.sleep(LOSS_GAP_SECONDS)
             self._lost = await find_lost(self.watch, self.copies, self._fallbacks())
+            self._found = await self._find_again(READING_SECONDS)
         self.leader.request("regroup")
         self.poller.soon()
+
+    async def _find_again(self, seconds: float) -> dict[Reference, Record]:
+        lost = may_take_back(self.watch.own_commit)
+        return await find_again(self.watch, self.copies, lost, seconds)
 
     async def _is_lost(self, kept: Kept, effect: Finish) -> bool:
         if kept.reference in self._lost:
@@ -267,19 +273,24 @@ class Committer:
 
     async def _keep_scores(self) -> None:
         async with self._swapping:
-            number, gathered = self.leader.measures.record.number, self.leader.gathered_seconds
-            await self.watch.apply(Score(self.leader.history, number, self._absences(), gathered))
+            leader = self.leader
+            waits = self._absences(), leader.gathered_seconds
+            number = leader.measures.record.number
+            await self.watch.apply(Score(leader.history, number, *waits, leader.handover))
 
     def _absences(self) -> dict[str, float]:
         return dict(self.leader.measures.attendance.away_seconds)
 
     async def _finish(self, effect: Finish, offices: frozenset[str]) -> None:
         await self._swapping.acquire()  # for good
+        leader, commit = self.leader, self.watch.own_commit
         if lost := [x.reference for x in self._fallbacks() if await self._is_lost(x, effect)]:
-            leader, commit = self.leader, self.watch.own_commit
             close = endings.after_losing(commit, lost, leader.history, leader.measures.record)
+        elif found := self._found or await self._find_again(2 * CENSUS_SECONDS):
+            close = endings.after_finding(found, leader.history, leader.measures.record)
         else:
             close = Close(effect.history, effect.start, effect.preferred, effect.score_in_seconds)
+            close = replace(close, is_doubted=effect.is_doubted)
             if effect.ending != "regroup":
                 await prune_everywhere(self.watch, self.copies)
                 close = replace(close, end=End(await self._final(effect.ending), self.job, offices))

@@ -12,12 +12,13 @@ import asyncio
 import itertools
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
 from splitlap.errors import UserError
+from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.retention import must_hold
 from splitlap.protocol.replication import next_holders
@@ -26,8 +27,9 @@ from splitlap.server.copies import Copies
 from splitlap.server.poller import first_of
 from splitlap.server.watch import Watch
 from splitlap.server.witness import JobChanged
-from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.checkpoints import RECORD_FILE, Reference, copy_name
 from splitlap.storage.commit import Commit, Kept
+from splitlap.storage.migration import read_record
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistryUnavailable
 
@@ -186,6 +188,25 @@ async def find_lost(watch: Watch, copies: Copies, among: Iterable[Kept]) -> list
         return []
     missed = (each for each in lacking if not state.having(census, each.reference))
     return [x.reference for x in missed if await is_lost(watch, copies, x, peers.READING_SECONDS)]
+
+
+async def find_again(
+    watch: Watch, copies: Copies, lost: Collection[Reference], seconds: float
+) -> dict[Reference, Record]:
+    """Reads the record of each that some server has a good copy of after all."""
+    found, others = dict[Reference, Record](), _others(watch)
+    if not lost:
+        return found
+    with suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            census = await peers.census(others, watch.server.credentials)
+            held = await copies.held()
+            for each in lost:
+                sources = {name: others[name] for name in state.having(census, each)}
+                is_there = sources or copy_name(each) in held
+                if is_there and (files := (await copies.find(each, sources)).files):
+                    found[each] = read_record(files[RECORD_FILE])
+    return found
 
 
 def _others(watch: Watch) -> dict[str, str]:

@@ -24,6 +24,7 @@ from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.handover import Handover
 from splitlap.protocol.leader.anchoring import Anchoring
 from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.balancer import Balancer
@@ -147,6 +148,10 @@ class Leader(Core):
     @property
     def has_diverged(self) -> bool:
         return self.evaluator.loss_rose or self._block_blew_up or self._has_blown_up()
+
+    @property
+    def handover(self) -> Handover:
+        return self.measures.record.handover(self.history, self.has_diverged)
 
     def _has_blown_up(self) -> bool:
         """Tells whether most offices are paused.
@@ -581,8 +586,7 @@ class Leader(Core):
         if ending == "regroup" or not (
             self._awaits_offices() or self.evaluator.score_last(record, self.now)
         ):
-            is_bad = self.history.ends_badly(record.weights_from)
-            if is_bad and ending not in ("regroup", "stopped"):
+            if self.handover.is_ruin and ending not in ("regroup", "stopped"):
                 self.evaluator.loss_rose, ending = True, "diverged"
             self._finish(ending)
 
@@ -600,18 +604,13 @@ class Leader(Core):
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
         self.balancer.note_doubt(self.measures.record.accounts)
-        last, history = self.measures.record.number, self.history
-        candidate = self.measures.record.candidate
+        last, history = self.measures.record, self.history
+        model, start = last.handover(history, ending == "diverged"), last.number
+        if ending != "regroup":
+            history = history.handing_over(model.number, last.candidate)
         if ending == "diverged":
-            best = history.best_checkpoint
-            history = history.handing_over(best, candidate)
-            self.emit(Finish(ending, history.back_at_best(), best, best))
-        else:
-            weights = self.measures.record.weights_from
-            preferred = 0 if history.has_no_model(weights) else history.better_than(weights) or last
-            if ending != "regroup":
-                history = history.handing_over(preferred, candidate)
-            self.emit(Finish(ending, history, last, preferred, wait))
+            history, start = history.back_at_best(), model.number
+        self.emit(Finish(ending, history, start, model.number, wait, model.is_doubted))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

@@ -143,7 +143,10 @@ class Evaluator:
         """Records an office's split, and whether it scores.
 
         One that holds nothing out has no say, even when it is away in a later generation.
+        A score holds only for the text that it was of, whichever leader saw that change.
         """
+        if self.history.texts.get(client):
+            self.forget(client)
         known = self.history.non_scorers
         if (client in known) == (client in self.directory.scorers):
             self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))

@@ -40,7 +40,7 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         model=leader.job.model.name,
         has_limit=leader.job.train.has_limit,
         chosen=choices(leader.job),
-        is_doubted=leader.history.is_in_doubt(_model(leader)),
+        is_doubted=leader.handover.is_doubted,
         notice=f"{doubt} {_notice(leader)}".strip(),
         leader=leader.servers[0],
         generation=leader.generation,
@@ -138,7 +138,8 @@ def _notice(leader: Leader) -> str:
         best = f"Checkpoint {good} is the best" if good else f"No checkpoint beat the {first} model"
         last = leader.measures.record.number
         kept = f" `export --checkpoint last` still gives checkpoint {last}." * (last != good)
-        return f"{sign}. {best}: resume with {cure}.{kept} {_forgetting(leader) * rose}".rstrip()
+        more = filter(None, [_latecomers(leader), _forgetting(leader) * rose])
+        return " ".join([f"{sign}. {best}: resume with {cure}.{kept}", *more])
     if not leader.measures.roster:
         return "No office has been invited yet."
     measures, suspects = leader.measures, leader.directory.suspects
@@ -147,13 +148,14 @@ def _notice(leader: Leader) -> str:
     retired = [f"{len(each.retired)} of {name}" for name, each in accounts if each.retired.edges]
     gone = {name: len(each.rereads.withdrawn) for name, each in accounts}
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
-    goes_back = leader.history.better_than(measures.record.weights_from) is not None
+    goes_back = leader.handover.number != measures.record.number
     parts = [
         _balancing(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
         _shortfall(leader) if leader.finished else "",
+        _latecomers(leader),
         _non_scorers(leader) if leader.finished else "",
         _without_history(leader) if leader.finished else "",
         _forgetting(leader) if leader.finished and goes_back and not _doubt(leader) else "",
@@ -165,11 +167,10 @@ def _notice(leader: Leader) -> str:
 def _shortfall(leader: Leader) -> str:
     history, last = leader.history, leader.measures.record.number
     weights = leader.measures.record.weights_from
-    best, is_doubted = (
-        history.better_than(weights),
-        history.heeds_doubt and history.judged < weights,
-    )
-    if (best and is_doubted) or history.has_no_model(weights):
+    model = leader.handover.number
+    best = model if model != last else 0
+    is_by_few = history.heeds_doubt and history.judged < weights
+    if model != last and (is_by_few or not model):
         other, given = (f"checkpoint {best}", "that one") if best else ("the base model", "none")
         return (
             "Too few offices scored the last checkpoint to judge it, but those find it worse than "
@@ -230,16 +231,22 @@ def _without_history(leader: Leader) -> str:
     )
 
 
-def _model(leader: Leader) -> int:
-    """Returns the checkpoint that an ending would hand over."""
-    history, last = leader.history, leader.measures.record
-    if leader.has_diverged:
-        return history.best_checkpoint
-    return history.better_than(last.weights_from) or last.number
+def _latecomers(leader: Leader) -> str:
+    model, history = leader.handover, leader.history
+    if not (leader.finished and model.latecomers):
+        return ""
+    lack = f"lacks most or all of the steps of {_some(list(model.latecomers))}"
+    if model.number != leader.measures.record.number:
+        return f"Checkpoint {model.number} {lack}."
+    return (
+        f"Other offices score checkpoint {history.best_checkpoint} better, by "
+        f"{max(history.rise, history.doubt):.2f}, but it {lack}. So the model is the last one. "
+        "`export --checkpoint best` gives the other."
+    )
 
 
 def _imbalance(leader: Leader) -> str:
-    if not (leader.finished and leader.history.unbalanced and (model := _model(leader))):
+    if not (leader.finished and leader.history.unbalanced and (model := leader.handover.number)):
         return ""
     one, other = (_some(list(shift)) for shift in leader.history.unbalanced)
     cause, cure = "the model has not been balanced between them", "score held-out text"
@@ -254,8 +261,17 @@ def _imbalance(leader: Leader) -> str:
 
 
 def _doubt(leader: Leader) -> str:
-    if not (names := sorted(leader.history.doubters(model := _model(leader)))):
+    history, (model, is_doubted, *_) = leader.history, leader.handover
+    if not is_doubted or (history.unbalanced and not history.doubters(model)):
         return ""
+    latest = history.row(history.latest_checkpoint)
+    names = sorted(history.doubters(model) or latest.worse_for(history.row(0), 0))
+    if not leader.job.model.start_from:
+        return (
+            f"Checkpoint {model} is not handed over, since its held-out loss is higher than before "
+            f"training. Resume with a lower learning rate. Or use `export --checkpoint {model}`, "
+            "`evaluate` it, and `approve` the finished model if it is good."
+        )
     return (
         f"Checkpoint {model} is not handed over, since it scores worse than the starting model at "
         f"{_some(names)}. That is damage, unless the starting model had learnt their held-out "

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
 from splitlap.protocol.status import Status
@@ -97,7 +98,7 @@ class Save(Struct, frozen=True):
     best: int
     spared: frozenset[int]  # those that a later verdict may hand over
     has_work: bool
-    is_doubted: bool = False
+    model: Handover | None = None  # by default this one
 
 
 class Score(Struct, frozen=True):
@@ -107,6 +108,7 @@ class Score(Struct, frozen=True):
     checkpoint: int
     absent_seconds: dict[str, float] | None = None
     gathered_seconds: float = 0
+    model: Handover | None = None  # by default that checkpoint
 
 
 class Arrive(Struct, frozen=True):
@@ -133,6 +135,8 @@ class Close(Struct, frozen=True):
     lost: tuple[Reference, ...] = ()
     end: End | None = None
     absent_seconds: dict[str, float] | None = None
+    is_doubted: bool = False
+    found: tuple[Reference, ...] = ()  # lost ones, of which a good copy has turned up
 
 
 Step = Open | Save | Score | Arrive | End | Close
@@ -246,14 +250,14 @@ def _step(state: State, step: Step) -> Commit:
             _require_in_roster(state, step.kept.holders)
             return _saved(commit, step)
         case Score(history, number):
-            verdict = _verdict(commit, history, number, number)
+            verdict = _verdict(commit, history, number, step.model or Handover(number))
             verdict = replace(verdict, absent_seconds=step.absent_seconds)
             return replace(commit, verdict=verdict, gathered_seconds=step.gathered_seconds)
         case Arrive(reference):
             return commit.awaiting({*commit.awaited} - {reference})
         case Close(history, start, preferred, score_in_seconds, lost, end):
-            commit = commit.without(lost)
-            verdict = _verdict(commit, history, start, preferred)
+            commit = commit.without(lost).with_found(step.found)
+            verdict = _verdict(commit, history, start, Handover(preferred, step.is_doubted))
             if not end:  # a job that is resumed goes by its checkpoint's
                 verdict = replace(verdict, absent_seconds=step.absent_seconds)
             commit = replace(
@@ -267,19 +271,21 @@ def _step(state: State, step: Step) -> Commit:
             return replace(commit, final=final, endings=commit.endings + counts)
 
 
-def _verdict(commit: Commit, history: History, start: int, preferred: int) -> Verdict:
-    verdict = Verdict(commit.newest, history.best_checkpoint, start, preferred, history)
-    return replace(verdict, is_doubted=history.is_in_doubt(preferred))
+def _verdict(commit: Commit, history: History, start: int, model: Handover) -> Verdict:
+    verdict = Verdict(commit.newest, history.best_checkpoint, start, model.number, history)
+    return replace(verdict, is_doubted=model.is_doubted)
 
 
 def _saved(commit: Commit, save: Save) -> Commit:
     kept, reference = (*commit.checkpoints, save.kept), save.kept.reference
     older, newer, number = kept[: -save.keep], kept[-save.keep :], reference.number
-    verdict = Verdict(reference, save.best, number, number, spared=tuple(sorted(save.spared)))
+    model, spared = save.model or Handover(number), tuple(sorted(save.spared))
+    verdict = Verdict(reference, save.best, number, model.number, spared=spared)
+    pinned = {*save.pinned, model.number}
     return replace(
         commit,
-        checkpoints=(*(each for each in older if each.number in save.pinned), *newer),
-        verdict=replace(verdict, is_doubted=save.is_doubted),
+        checkpoints=(*(each for each in older if each.number in pinned), *newer),
+        verdict=replace(verdict, is_doubted=model.is_doubted),
         next_checkpoint=number + 1,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,

@@ -1,6 +1,6 @@
 """When a job ends for want of its checkpoint, and what a leader commits once it has finished."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -36,7 +36,19 @@ def after_losing(
 ) -> Close:
     """Ends only the generation. The next judges what is left, and ends the job if that is due."""
     left = (each.number for each in commit.without(lost).checkpoints)
-    return Close(history.among(left, last.candidate), last.number, last.number, lost=tuple(lost))
+    return replace(_regrouping(history.among(left, last.candidate), last), lost=tuple(lost))
+
+
+def after_finding(found: Mapping[Reference, Record], history: History, last: Record) -> Close:
+    """Ends only the generation. The next has the offices score what has turned up."""
+    for reference, record in found.items():
+        history = history.with_found(replace(record.candidate, number=reference.number))
+    return replace(_regrouping(history, last), found=tuple(found))
+
+
+def _regrouping(history: History, last: Record) -> Close:
+    model = last.handover(history)
+    return Close(history, last.number, model.number, is_doubted=model.is_doubted)
 
 
 def final_status(figures: Status, ending: Ending, tokens: int) -> Status:

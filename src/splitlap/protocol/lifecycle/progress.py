@@ -89,6 +89,14 @@ class Progress:
                 raise self._lacking(each)
             raise UserError(f"checkpoint {number} is not kept. Here: {self.here}.")
 
+    def keep_verdict(self, records: Sequence[Commit]) -> None:
+        """Carries the choice of a model over to the current job's new end. It may stay stopped."""
+        if self.commit.is_unjudged or self.commit.verdict is None:
+            job = self.commit.job
+            known = [*(each for each in records if each.job == job), *self._sources.histories(job)]
+            known.sort(key=lambda each: each.recency, reverse=True)
+            self.commit = self.commit.judged_by(known, goes_on=True)
+
     def leave_out_pruned(self) -> None:
         """Drops what a folder lists from before the servers pruned it. All must have answered."""
 

@@ -82,6 +82,7 @@ def plan_recovery(evidence: Evidence) -> Plan:
         _require_all_work(progress, known, further, rivals)
     else:
         progress.go_back(number, max(evidence.serial, known.orders.serial + 1))
+    progress.keep_verdict([each.current for each in registries])
     taken_back = _check_copies(evidence, progress, known, is_waiting=bool(reports))
 
     current = _with_orders(evidence, progress.commit, _settings(evidence, known, progress.commit))

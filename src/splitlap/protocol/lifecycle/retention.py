@@ -28,6 +28,8 @@ def may_delete(state: Holding, copy: Reference) -> bool:
     commit, newest = state.commit, state.commit.newest
     if among([copy], [*(each.reference for each in commit.checkpoints), *state.strays]):
         return False
+    if among([copy], commit.lost):
+        return False  # which means only that it has not been found yet
     if commit.final is not None and not state.needs_room:
         return False  # so that the folder can be copied
     if newest and copy.number <= newest.number and not state.has_newest:
@@ -40,6 +42,17 @@ def may_give_up(commit: Commit, pinned: Collection[int]) -> list[Kept]:
     """Lists the pinned checkpoints that the job can go on without, if no server has them."""
     older = (each for each in commit.checkpoints[:-1] if each.reference not in commit.awaited)
     return [each for each in older if each.reference.number in pinned]
+
+
+def may_take_back(commit: Commit) -> list[Reference]:
+    """Lists the lost checkpoints that count again if a good copy turns up.
+
+    A step back may have given up any that came before it.
+    """
+    since = commit.restores[-1].generation if commit.gone_back_to and commit.restores else 0
+    start, listed = commit.start, {each.number for each in commit.checkpoints}
+    earlier = (each for each in commit.lost if start and each.number < start.number)
+    return [each for each in earlier if each.generation > since and each.number not in listed]
 
 
 def must_hold(commit: Commit, kept: Kept, server: str) -> bool:

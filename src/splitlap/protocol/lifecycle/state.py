@@ -17,6 +17,10 @@ Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 JOB_FILE, RECORD_FILE, TIMELINE_FILE = "job.json", "record.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
+STILL_IN_DOUBT = (
+    "Its model is not handed over, since the last scores put it in doubt. `resume` scores it "
+    "again. Or export it with --checkpoint, `evaluate` it, and `approve` it if it is good."
+)
 
 
 class Reference(Struct, frozen=True):
@@ -55,6 +59,7 @@ class Verdict(Struct, frozen=True):
     spared: tuple[int, ...] = ()  # from pruning, since a later verdict may hand them over
     absent_seconds: dict[str, float] | None = None  # if those of `start` are outdated
     is_doubted: bool = False  # `preferred` may be worse than its start, or have forgotten a shift
+    is_inherited: bool = False  # through a recovery, which tells only the model and its doubt
 
 
 class Timeline(Struct, frozen=True):
@@ -140,12 +145,12 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def best(self) -> int | None:
         """The number of the best checkpoint, or None if that is not known."""
-        return verdict.best if (verdict := self._verdict) else None
+        return self.verdict.best if self.verdict and not self.is_unjudged else None
 
     @property
     def is_unjudged(self) -> bool:
         """Whether a recovery has outdated its verdict, so that any kept one may be the best."""
-        return self.verdict is not None and self._verdict is None
+        return self.verdict is not None and (self._verdict is None or self.verdict.is_inherited)
 
     @property
     def spared(self) -> set[int]:
@@ -157,6 +162,12 @@ class Commit(Struct, frozen=True, kw_only=True):
     def without(self, lost: Collection[Reference]) -> "Commit":
         left = tuple(each for each in self.checkpoints if each.reference not in lost)
         return replace(self, checkpoints=left, lost=(*self.lost, *lost))
+
+    def with_found(self, found: Collection[Reference]) -> "Commit":
+        """Lists lost checkpoints again."""
+        kept = sorted([*(Kept(x, ()) for x in found), *self.checkpoints], key=lambda x: x.number)
+        lost = tuple(each for each in self.lost if each not in found)
+        return replace(self, checkpoints=tuple(kept), lost=lost)
 
     def awaiting(self, missing: Collection[Reference]) -> "Commit":
         """Marks as awaited those of `missing` that it keeps, and no others."""
@@ -196,7 +207,10 @@ class Commit(Struct, frozen=True, kw_only=True):
     def stopped(self, job: Job) -> "Commit":
         """Ends it where it is, with no leader to give figures."""
         last = self.start.number if self.start else 0
-        return replace(self, final=Status(mode=job.train.mode, ending="stopped", checkpoint=last))
+        final = Status(mode=job.train.mode, ending="stopped", checkpoint=last)
+        if self.is_doubted:
+            final = replace(final, is_doubted=True, notice=STILL_IN_DOUBT)
+        return replace(self, final=final)
 
     def resumed(self, now: float) -> "Commit":
         if self.final is None:
@@ -252,32 +266,38 @@ class Commit(Struct, frozen=True, kw_only=True):
             gone_back_to=(*self.gone_back_to, number),
         )
 
-    def judged_by(self, records: Iterable["Commit"]) -> "Commit":
-        """Takes up, after `gone_back`, the verdicts of earlier records, the latest first."""
+    def judged_by(self, records: Iterable["Commit"], goes_on: bool = False) -> "Commit":
+        """Takes up what its job's records, the latest first, say of the checkpoints that are left.
+
+        A job that `goes_on` starts from its newest checkpoint, with the scores that are in that.
+        """
         judged = [(each, each._verdict) for each in records if each._verdict]
-        left = {each.reference for each in self.checkpoints}
+        if not (judged and self.newest):
+            return self
+        last, left = self.newest.number, {each.reference for each in self.checkpoints}
 
         def is_left(record: Commit, number: int) -> bool:
             theirs = {each.reference for each in record.checkpoints}
             return not number or any(each.number == number for each in theirs & left)
 
-        best = next((v.best for record, v in judged if is_left(record, v.best)), None)
-        if best is None or self.newest is None:
-            return self
-        last, doubt = self.newest.number, any(verdict.is_doubted for _, verdict in judged)
-        spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
-        for record, verdict in judged:
-            # It has seen the last one, and prefers none that came later.
-            if verdict.preferred <= last < record.next_checkpoint:
-                preferred = verdict.preferred if is_left(record, verdict.preferred) else best
-                if verdict.start == preferred or verdict.start == last:
+        best = next((v.best for x, v in judged if not v.is_inherited and is_left(x, v.best)), None)
+        knowing = [(x, v) for x, v in judged if x.descends_from(self)]
+        doubt = any(verdict.is_doubted for _, verdict in knowing or judged)
+        start, preferred, history = last, last, None
+        for record, verdict in knowing:
+            if verdict.preferred <= last:
+                preferred = verdict.preferred if is_left(record, verdict.preferred) else best or 0
+                if verdict.start in (preferred, last):
                     start, history = verdict.start, verdict.history
-                else:  # after a divergence, both are the best
-                    start, history = preferred if verdict.start < last else last, None
-                verdict = Verdict(self.newest, best, start, preferred, history, spared, None, doubt)
-                return replace(self, verdict=verdict)
-        verdict = Verdict(self.newest, best, last, last, spared=spared, is_doubted=doubt)
-        return replace(self, verdict=verdict)
+                elif verdict.start < last and preferred:  # after a divergence, both are the best
+                    start = preferred
+                break
+        if goes_on or best is None:
+            verdict = Verdict(self.newest, preferred, last, preferred, is_inherited=True)
+        else:
+            spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
+            verdict = Verdict(self.newest, best, start, preferred, history, spared)
+        return replace(self, verdict=replace(verdict, is_doubted=doubt))
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
         """Tells whether it is known to descend from that checkpoint of `earlier`, or its newest."""

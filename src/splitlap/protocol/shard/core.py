@@ -249,7 +249,9 @@ class Shard(Core):
             hello.scored_batches(self.job.train),
             self.job.cut_of(admit.client).window,
             self.now,
-            Conduct.of(account.size(self.job.train.epochs), len(account.retired)),
+            Conduct.of(
+                account.size(self.job.train.epochs), len(account.retired), account.passed_over
+            ),
             admit.lead,
             starting=bool(self.pipeline.bound),
             stops=hello.stops,

@@ -1,0 +1,49 @@
+"""Which checkpoint a job hands over. Every save, score and ending stores what `hand_over` says.
+
+1. As a rule it is the last one, and after a divergence the best.
+2. It is the best if that is clearly better than the last.
+3. But the scores of offices that were there before cannot speak for a latecomer's text. So short of
+   a ruin, the last one stays if the best would leave out an office that has no wish for that.
+4. One that is clearly worse than the job's start is in doubt, and waits for the operator.
+"""
+
+from typing import NamedTuple
+
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate
+
+
+class Handover(NamedTuple):
+    number: int  # 0 if there is none
+    is_doubted: bool = False
+    is_ruin: bool = False  # the last checkpoint is so bad that the job cannot end as complete
+    latecomers: tuple[str, ...] = ()  # offices whose steps the best lacks, if that was an option
+
+
+def hand_over(history: History, last: Candidate, has_diverged: bool = False) -> Handover:
+    """Chooses among `last`, the job's newest checkpoint, and those that `history` pins."""
+    best, weights = history.row(history.best_checkpoint), last.same_as or last.number
+    unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
+    late = tuple(sorted(last.late_for(best) - unwilling))
+    better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
+    if has_diverged or history.has_no_model(weights):
+        number = best.number if has_diverged else 0
+    elif not better:
+        number, late = last.number, ()
+    elif late and _is_their_price(history, last, late):
+        number, is_ruin = last.number, False
+    else:
+        number = better
+    is_worse = bool(number) and number == last.number != best.number and better == 0
+    return Handover(number, is_worse or history.is_in_doubt(number), is_ruin, late)
+
+
+def _is_their_price(history: History, last: Candidate, late: tuple[str, ...]) -> bool:
+    """Tells whether the others' rise is no more than learning these offices' text may cost.
+
+    It may cost more if they did most of the training since the best.
+    """
+    best = history.row(history.best_checkpoint)
+    did_most = 2 * last.steps_since(best, late) > last.steps_since(best, last.steps)
+    rise = max(history.rise, history.doubt)
+    return rise <= (DIVERGED_NATS if did_most else FINAL_NATS)

@@ -1,0 +1,85 @@
+"""Which checkpoint is handed over, however the job ends."""
+
+import pytest
+from msgspec.structs import replace
+from test_held_checkpoints import end, score_last
+from test_protocol_scenarios import hello, train
+from test_verdicts import at, evaluate, leader_with, scored, train_up_to
+
+from splitlap.lab.simulator.scenario import make_job
+from splitlap.protocol.evaluation import Candidate, History
+from splitlap.protocol.leader.effects import Finish
+from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.lifecycle.commands import Lead, State, Stop, apply, ended
+from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
+from splitlap.protocol.tier_messages import Claim, Confirm
+from splitlap.server.committer import _save
+
+
+def with_a_newcomer(others_loss, own_loss, others_steps=3):
+    """Three offices chose checkpoint 1, at a loss of 3. Then a fourth trained for checkpoint 2."""
+    leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abc")
+    train_up_to(leader, **at(3, "abc"))
+    evaluate(leader, 1, **at(3, "abc"), d=8)
+    leader = leader_with(leader.history, 2, "abcd")
+    train_up_to(leader, **at(others_steps, "abc"), d=9)
+    score_last(leader, {2: at(others_loss, "abc") | at(own_loss, "d" * bool(own_loss))})
+    leader.now = 1000
+    leader._finish("diverged") if leader.has_diverged else leader._wrap_up("complete")
+    (finish,) = (each for each in leader.take_effects() if isinstance(each, Finish))
+    return finish.ending, finish.preferred, "steps of d" in overview(leader, 0, 0).notice
+
+
+@pytest.mark.parametrize("own_loss", [2, None])
+@pytest.mark.parametrize("others_loss", [3.1, 3.4])
+def test_a_complete_model_has_the_office_that_came_last(others_loss, own_loss):
+    assert with_a_newcomer(others_loss, own_loss) == ("complete", 2, True)
+
+
+@pytest.mark.parametrize(("others_loss", "others_steps"), [(4, 3), (3.4, 9)])
+def test_a_ruin_is_not_complete_and_names_the_office_that_it_leaves_out(others_loss, others_steps):
+    assert with_a_newcomer(others_loss, 2, others_steps) == ("diverged", 1, True)
+
+
+def test_a_newcomer_that_scores_the_best_better_too_gets_the_best():
+    assert with_a_newcomer(3.1, 8.5)[1] == 1
+
+
+@pytest.mark.parametrize(
+    ("names", "loss", "is_doubted"), [("abc", 3.01, False), ("abc", 3.1, True), ("a", 3.3, True)]
+)
+def test_a_model_that_is_clearly_worse_than_the_base_is_in_doubt(names, loss, is_doubted):
+    leader = leader_with(scored(History(), 0, 3, **at(3, "abc")), 1, "abc")
+    score_last(leader, {1: at(loss, names)})
+    assert end(leader).is_doubted == is_doubted
+    status = overview(leader, 0, 0)
+    assert status.is_doubted == ("not handed over" in status.notice) == is_doubted
+
+
+def test_a_job_that_is_left_with_no_leader_hands_over_what_its_scores_say():
+    history = scored(scored(History(), 0, 1, a=9), 1, 1, a=3)
+    leader, job = leader_with(scored(history, 2, 1, a=3.4), 3, "a"), make_job(train())
+    best, last = (Kept(Reference(number, 1, "0" * 64), ()) for number in (1, 3))
+    save = _save(last, job, leader.measures.record, leader.history, leader.history.to_keep)
+    commit = Commit(checkpoints=(best,))
+    for command in Lead(commit, save), Stop():
+        commit = apply(State(commit, job), command)
+    assert ended(State(commit, job)).preferred == best.reference
+
+
+@pytest.mark.parametrize("text", ["old", "new"])
+def test_a_score_counts_only_for_the_text_that_it_was_of_whoever_led_at_the_reread(text):
+    history = scored(scored(History(), 0, 1, a=9), 1, 1, a=3)
+    leader = leader_with(replace(history, texts={"a": "old"}), 1, "a")
+    greeting = replace(hello(), digest="digest", per_epoch=9, held_out=1, held_out_digest=text)
+    leader.from_shard("server", Claim("a", 1, greeting), 0)
+    leader.from_shard("server", Confirm("a", 1), 0)
+    evaluate(leader, 2, {0: {"a": 10}, 1: {"a": 8}}, a=7)
+    assert leader.has_diverged == (text == "old")
+
+
+def test_a_best_that_turns_up_again_is_scored_and_handed_over():
+    history = scored(scored(History(), 0, 3, **at(9, "abc")), 5, 3, **at(3.3, "abc"))
+    leader = leader_with(history.with_found(Candidate(2)), 5, "abc")
+    score_last(leader, {2: at(3, "abc"), 5: at(3.3, "abc")})
+    assert end(leader).preferred == 2
