@@ -10,13 +10,20 @@ PROGRAMS := $(if $(shell command -v etcd),,$(BIN)/etcd)
 PROGRAMS += $(if $(shell command -v promtool),,$(BIN)/promtool)
 PROGRAMS += $(if $(AS_ROOT)$(shell command -v ip),,iproute2)
 
-.PHONY: demo test lint iproute2
+.PHONY: demo test test-system-python lint iproute2
 
 demo: .venv/installed
 	$(BIN)/splitlap demo
 
 test: .venv/installed-dev $(PROGRAMS)
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal $(TESTS)
+
+# Offices run the system's Python, whose `re`, `email` and `csv` can differ from a later patch's.
+# It borrows the packages of .venv, so both must be of one minor version.
+test-system-python: .venv/installed-dev
+	/usr/bin/python3 -m venv --clear --without-pip .venv/system
+	rm -r .venv/system/lib && ln -s ../lib .venv/system/lib
+	.venv/system/bin/python -P -m pytest --numprocesses $(WORKERS) --dist worksteal tests/records
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

@@ -10,7 +10,7 @@ from splitlap.records.formats import plain
 from splitlap.records.formats.found import CONCEALED, LARGEST_MARKUP, Found, require_small
 
 UNBROKEN = r"(?!\n *\n)"
-TITLE = "|".join(rf"[{a}](?:\\.|{UNBROKEN}[^{a}{b}\\])*+[{b}]" for a, b in ("()", '""', "''"))
+TITLE = "|".join(rf"[{a}](?>(?:\\.|{UNBROKEN}[^{a}{b}\\])*)[{b}]" for a, b in ("()", '""', "''"))
 # Code comes first, since its marks are only text. What is never closed runs to the end.
 MARKED = re.compile(
     r"(?P<code>^ {0,3}(?P<fence>```|~~~).*?(?:^ {0,3}(?P=fence)|\Z)|`[^`\n]*`|\\~|~{3,})"

@@ -8,7 +8,7 @@ from collections.abc import Callable
 Bytes = bytes | memoryview
 
 STREAM = re.compile(
-    rb"/Filter\s*\[?((?:\s*/\w+){1,8}+)(?:(?!endobj)[^\0]){0,4096}?"
+    rb"/Filter\s*\[?((?>(?:\s*/\w+){1,8}))(?:(?!endobj)[^\0]){0,4096}?"
     rb">>\s*stream\r?\n(?!\s*endstream)"
 )
 END = re.compile(rb"endstream|\Z")

@@ -43,7 +43,7 @@ BARE_NUMBER = re.compile(rb"\\leveltext[^;']{0,40}'01\\'0[0-8];")
 SYMBOL_FIELD = re.compile(
     rb'\\field\s*\{\\\*\\fldinst\W*SYMBOL (\d+) \\\\f "(\w+)"[^{}]*\}+\s*\{\\fldrslt[^{}]*\}'
 )
-LABEL = re.compile(rb"\{\\listtext\b((?:[^{}]|\{[^{}]*\}){0,400}+)\}")
+LABEL = re.compile(rb"\{\\listtext\b((?>(?:[^{}]|\{[^{}]*\}){0,400}))\}")
 LABEL_END = "\u2063"
 SHAPE_END = re.compile(rb"\\(?:shptxt|shprslt|shpinst|par)\b")
 SETTING = re.compile(rb"(?:\\shp|\\sn )([a-zA-Z]+)(?:\}\s*\{\\sv )?(-?\d+)")

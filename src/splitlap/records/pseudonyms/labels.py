@@ -42,7 +42,7 @@ SENTENCE = re.compile(r"[^\s.?!][^.?!\n]*[.?!]?")
 # Up to three words that open an answer or fill one of its fields.
 VALUE = re.compile(
     r"""(?:\A|(?<!\w)(?P<field>\w+)["*]*:)(?=[^\w\n]{0,8}
-    (?P<label>[^\W\d_]\w*(?:[ -]\w+){0,2}+)(?!":)\ ?(?:[^\w ]|\Z))""",
+    (?P<label>[^\W\d_]\w*(?>(?:[ -]\w+){0,2}))(?!":)\ ?(?:[^\w ]|\Z))""",
     re.VERBOSE,
 )
 NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN

@@ -155,7 +155,7 @@ LIKELY = [
     compiled(pattern)
     for pattern in (
         rf"""(?<![\w$£€.,/-])(?!{YEAR}\b)(?=(?:\ ?\d){{8}})
-            (?P<NUMBER>\d{{2,6}}(?:\ \d{{3,7}}){{1,6}}+)(?<!\ 000)(?![.,/-]?\w)""",  # in groups
+            (?P<NUMBER>\d{{2,6}}(?>(?:\ \d{{3,7}}){{1,6}}))(?<!\ 000)(?![.,/-]?\w)""",  # in groups
         r"\b(?P<NUMBER>\d{2,4}\ (?:cv|cr|civ)\.?\ \d{2,6})\b",
         AFTER_LABEL.pattern,
         rf"(?<![^\W_])(?=(?:[a-z/:.-]{{0,9}}\d){{5}})(?P<NUMBER>{CODE})",
