@@ -170,3 +170,19 @@ def test_a_body_is_read_in_its_declared_character_set(charset):
 def test_a_long_run_of_one_mark_does_not_stall_the_office(tmp_path, run):
     body = run * 150_000 + "x"  # each took time by the square of its length
     assert texts(tmp_path, {"a.eml": f"Subject: Roof\n\n{body}".encode()}) == [f"Roof\n\n{body}"]
+
+
+def test_an_answer_typed_into_a_quotation_stays_with_its_question(tmp_path):
+    asked = "Has the roofer been to see the kitchen?{}\nHave you paid him anything for it so far?{}"
+    answered = asked.format(" Yes.", " I do not remember that at all.")
+    bodies = (
+        asked.format("", ""),
+        outlook("See below.", answered),
+        "Yes. I do not remember that at all.",
+    )
+    assert texts(tmp_path, {f"{at}.eml": mail(x) for at, x in enumerate(bodies)})[-1] == answered
+
+
+def test_a_quoted_writers_own_fields_are_no_headers(tmp_path):
+    journey = "Book this train.\nFrom: Leeds\nTo: York\nDate: 3 June, 10:15"
+    assert texts(tmp_path, {"a.eml": mail(outlook("Please do.", journey))})[-1] == journey

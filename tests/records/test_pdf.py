@@ -424,3 +424,13 @@ def test_a_ligature_that_its_font_misnames_is_mended(found, meant):
 def test_misnamed_ligatures_are_mended_in_a_file():
     page = words(b"The mo>on gave no>ce of an ac>on.")
     assert read_back("a.pdf", pdf(page)) == ("The motion gave notice of an action.", [])
+
+
+@pytest.mark.parametrize(
+    ("written", "at", "meant"), [(b"46%", 0, "6%"), (b"$3200", 1, "$200"), (b"12", 1, "1")]
+)
+def test_one_struck_digit_goes_and_its_neighbours_stay(written, at, meant):
+    left = 50 + 7.2 * (4 + at)
+    strike = b"0.6 w %.1f 603.5 m %.1f 603.5 l S " % (left, left + 7.2)
+    text, _ = read_back("a.pdf", pdf(words(b"Pay %s now." % written) + strike))
+    assert text == f"Pay {meant} now."

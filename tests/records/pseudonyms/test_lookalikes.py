@@ -31,3 +31,25 @@ def test_a_family_goes_though_its_name_is_a_term(replace, text):
 
 def test_a_set_phrase_is_no_family(replace):
     assert "the Wards of Court" in replace("Ms Ward saw the Wards of Court.", listed=["Ann Ward"])
+
+
+@pytest.mark.parametrize(
+    "rest", ["21 JV 408", "19 P 77", "No. 20 A 113 (2020)", "10 AM Room 2", "900 NW 7 Avenue"]
+)
+def test_what_only_looks_like_a_law_report_shields_no_party(replace, rest):
+    said = replace(f"Orla Venkatrell v. Tobias Quillfeather, {rest}. Quillfeather rang.")
+    assert "Venkatrell" not in said and "Quillfeather" not in said
+
+
+def test_a_client_goes_though_a_cited_case_has_the_name(replace):
+    cited = "See Roe v. Wade, 410 U.S. 113 (1973)."
+    said = replace(f"Wade lost his job. {cited}")
+    assert said.endswith(cited) and not said.startswith("Wade")
+    short = f"{cited} In Wade, it was so. Roe requires more."
+    assert replace(short) == short
+
+
+@pytest.mark.parametrize("gap", ["-", " ", ", "])
+def test_a_name_that_is_spelt_out_spells_its_surrogate(replace, gap):
+    name, spelt = replace(f"Mr Venkatrell: it's {gap.join('VENKATRELL')}").split(": it's ")
+    assert name != "Mr Venkatrell" and spelt == gap.join(name.removeprefix("Mr ").upper())

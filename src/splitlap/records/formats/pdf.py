@@ -50,6 +50,7 @@ PIXELS = 1400  # along the longer side of a drawn page
 SCAN_PIXELS = 3300  # and for Tesseract, about 300 an inch
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
+TYPESET = 0.07  # of a letter's size: how far a strike's end may be from the letter's edge
 PENNED = f"has a scanned page, where a pen may cross out some of the text that is kept{CHECK}"
 UNSHOWN = "has words that its scan does not show, which are left out; run text recognition again"
 TURNED = "has text at an angle to the rest of its page, which is left out"
@@ -150,11 +151,15 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         if abs((group[0].run.angle - angle + 180) % 360 - 180) > 5:
             turned += 1
             continue
-        shown = _shown(group, marks, drawn)
+        unstruck = _unstruck(group, marks)
+        shown = _shown(unstruck, marks, drawn) if unstruck else []
         lost = "".join(letter.text for letter in group) if len(shown) < len(group) else ""
         if any(map(str.isalnum, lost)) or lost.count("\ufffd") > 1:
             problems.append(CONCEALED if lost.strip("\ufffd") else UNMAPPED)
-        words.append(_word(shown, angle) if shown else _word(group, angle)._replace(text=""))
+        word = _word(group, angle)  # what is concealed still takes up its room
+        words.append(
+            word._replace(text=_word(shown, angle).text if shown else "") if lost else word
+        )
     for left, bottom, right, top in (_turn_box(box, angle) for box in marks.of_kind("dark cover")):
         if 5 < top - bottom < 24:  # a redaction, whose words are gone
             words.append(Word("", left, right, bottom + (top - bottom) / 4, top - bottom))
@@ -215,6 +220,23 @@ class _Drawn:
         y0, y1 = (top - box[3]) * self._scale, (top - box[1]) * self._scale
         rows = slice(max(0, int(y0)), max(0, int(y1) + 1))
         return self._pixels[:, rows, max(0, int(x0)) : max(0, int(x1) + 1)]
+
+
+def _unstruck(group: list[Letter], marks: Marks) -> list[Letter]:
+    """Without what a program struck out. Unlike a hand's, its marks end just where letters do."""
+    angle, slack = group[0].run.angle, TYPESET * group[0].run.size
+    exact = []
+    for mark in marks.near(pdf_marks.union([letter.cell for letter in group])):
+        left, _, right, _ = _turn_box(mark.box, angle)
+        under = [pdf_marks.conceals([mark], x.box, x.origin, x.run) for x in group]
+        edges = [
+            _turn(*letter.origin, angle)[0] - (left if is_under else right)
+            for letter, (was_under, is_under) in zip(group[1:], pairwise(under), strict=True)
+            if was_under != is_under
+        ]
+        if all(abs(edge) < slack for edge in edges):
+            exact.append(mark)
+    return [x for x in group if not pdf_marks.conceals(exact, x.box, x.origin, x.run)]
 
 
 def _shown(group: list[Letter], marks: Marks, drawn: _Drawn) -> list[Letter]:

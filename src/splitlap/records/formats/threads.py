@@ -9,7 +9,7 @@ import hashlib
 import re
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import groupby, pairwise
 
 from splitlap.records.documents import Text, Unusable, tidy
 from splitlap.records.formats.found import CHECK, Found, Mail
@@ -43,6 +43,7 @@ BANNER = (
 )
 FIELD = r"\*?(?:Sent|Date|To|Cc|Bcc|Subject|Importance|Attachments|Reply-To):[^\n]*"
 HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:\n[^\n@;]*[@;][^\n]*(?=\n{FIELD}))*){{2,}}"
+SENT = re.compile(r"^\*?(?:Sent:|Date:.*\d:\d\d)", re.M | re.I)
 EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t\0]*$", re.M | re.I)
 SHORT_FORMS = "[A-Z]", "v", "vs", "Mrs", "(?:Mr|Ms|Mx|Dr|St)", "Prof", "[ei]\\.[ge]"
 NO_END = "".join(rf"(?<!\b{each}\.)" for each in SHORT_FORMS)
@@ -81,8 +82,7 @@ def _messages(text: str, to: str, doubts: list[Found], marked: bool) -> list[str
     for start in EARLIER.finditer(text):
         messages[-1] += text[at : start.start()]
         at = start.end()
-        # A memo opens with the same fields, but has no "Sent" or address, and nothing above it.
-        if start[2] and len(messages) == 1 and not re.search("@|Sent:", start[2]):
+        if start[2] and not _are_headers(start[2], len(messages) > 1 and not messages[-1].strip()):
             messages[-1] += start[2]
         elif start[1] and not _is_attribution(start[0], to):
             doubts += [("body", Unusable(INTRODUCED))] * (LEADS_IN in start[0])
@@ -91,6 +91,13 @@ def _messages(text: str, to: str, doubts: list[Found], marked: bool) -> list[str
             messages.append("")
     messages[-1] += text[at:]
     return [re.sub(r"\n{3,}", "\n\n", tidy(message)) for message in messages]
+
+
+def _are_headers(fields: str, follow_banner: bool) -> bool:
+    """A memo, a transfer or a journey has such fields too, but not all that a program writes."""
+    has_subject = bool(re.search(r"^\*?Subject:", fields, re.M | re.I))
+    has_address = "@" in fields.partition("\n")[0] or (has_subject and "@" in fields)
+    return follow_banner or has_address or (has_subject and bool(SENT.search(fields)))
 
 
 def _is_attribution(line: str, to: str) -> bool:
@@ -115,7 +122,7 @@ class Threads:
     def add(self, file: str, message: Mail) -> None:
         self._note(message.own)
         # The subject has no full stop to part it from the first sentence.
-        self._note(next(SENTENCE.finditer(message.own.partition("\n\n")[2]))[0])
+        self._note_sentences(message.own.partition("\n\n")[2])
         for text in message.quoted:
             key = _key(_words(text))
             self._quoted[key] = min((text, file), self._quoted.get(key, (text, file)))
@@ -129,16 +136,31 @@ class Threads:
                 yield file, Text(tidy(new))
 
     def _new_sentences(self, sentences: list[str]) -> Iterator[str]:
-        """Some mail always has "No.", so a short sentence stays with a new one beside it."""
-        judged = [(each, self._was_said(each)) for each in sentences]
-        for _, group in groupby(judged, lambda x: x[1] and len(_words(x[0])) >= OWN_WORDS):
+        """An answer that was typed into the quotation comes with what it answers.
+
+        A short sentence also stays with a new one beside it.
+        """
+        replies = list(_replies(sentences))
+        is_new = [
+            key not in self._sentences if key else bool(_words(each)) and not self._was_said(each)
+            for each, key in zip(sentences, replies, strict=True)
+        ]
+        for at, key in enumerate(replies):
+            if key and is_new[at]:
+                is_new[at - 1] = True
+        judged = zip(sentences, is_new, strict=True)
+        for _, group in groupby(judged, lambda x: x[1] or len(_words(x[0])) < OWN_WORDS):
             run = list(group)
-            if any(_words(each) and not was_said for each, was_said in run):
+            if any(new for _, new in run):
                 yield from (each for each, _ in run)
+
+    def _note_sentences(self, text: str) -> None:
+        sentences = SENTENCE.findall(text)
+        self._sentences.update(map(_key, map(_words, sentences)), filter(None, _replies(sentences)))
 
     def _note(self, text: str) -> None:
         self._phrases = self._phrases or bytearray(FILTER_BYTES)
-        self._sentences.update(_key(_words(sentence)) for sentence in SENTENCE.findall(text))
+        self._note_sentences(text)
         for byte, bits in _phrases(_words(text)):
             self._phrases[byte] |= bits
 
@@ -148,6 +170,14 @@ class Threads:
             return True
         known = [self._phrases[byte] & bits == bits for byte, bits in _phrases(words)]
         return bool(known) and all(known)
+
+
+def _replies(sentences: list[str]) -> Iterator[bytes | None]:
+    """Some mail always has "No.", so what may be a reply is known with the sentence before it."""
+    for before, sentence in pairwise(["", *sentences]):
+        lead, words = _words(before), _words(sentence)
+        may_reply = lead and words and (len(words) < OWN_WORDS or before.rstrip().endswith("?"))
+        yield _key([*lead, "\n", *words]) if may_reply else None
 
 
 def _words(text: str) -> list[str]:

@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterator
 
 from eyecite import get_citations
-from eyecite.models import CaseCitation, ResourceCitation
+from eyecite.models import CaseCitation, ResourceCitation, ShortCaseCitation
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.patterns import MONTH
@@ -28,10 +28,30 @@ CASE_NAME = re.compile(
     [*_]?,?\s?(?:\(\d{{4}}\),?\s)?$""",
     re.VERBOSE,
 )
-# A reporter that eyecite does not know. It must not be a date or a docket's number.
+# After a report's first page come any others, and in brackets any court, and the year.
+DECIDED = re.compile(
+    r"(?:,\s?\d{1,5}(?:[-\u2013]\d{1,5})?){0,3}\s?[(\[](?:[^()\n]{0,30}\.\s)?\d{4}[)\]]"
+)
+# A reporter that eyecite does not know is a word or is shortened with stops, unlike a case type.
 UNKNOWN_REPORT = re.compile(
     rf"""\b{VERSUS},\s\d{{1,3}}\s(?!(?i:{MONTH}|ci?v|cr))
-    (?:[A-Z][a-z]{{0,14}}\.?\s?){{1,3}},?\s\d{{1,4}}\b(?![-/])""",
+    (?:[A-Z](?:[a-z]{{1,14}}\.?|\.)\s?){{1,3}},?\s\d{{1,4}}(?={DECIDED.pattern})""",
+    re.VERBOSE,
+)
+# State courts number their cases by year, type and serial, as in 22 P 341.
+CASE_TYPE = re.compile(r"[A-Z]{1,4}")
+NUMBER_SIGN = re.compile(r"(?:\b(?:nos?\.?|number|docket)|#)[:\s]*\Z", re.IGNORECASE)
+# The words around a case's short name, where no person could stand.
+LEADS_TO_CASE = re.compile(
+    r"""(?:\b(?:in|under|cf\.|accord|citing|quoting|applying|applied|overrul(?:ed|ing)
+    |distinguish(?:ed|ing)?|see\ also|but\ see|rel(?:y|ies|ied|iance)\ on)\s|[*_])\Z""",
+    re.VERBOSE | re.IGNORECASE,
+)
+FOLLOWS_CASE = re.compile(
+    r""",?\s(?:supra|ante)\b|\s(?:[Cc]ourt|majority|plurality|dissent|decision|opinion|holding|rule
+    |test|standard|factors|doctrine|framework|analysis|(?:holds|held)\sthat|requires|applies|governs
+    |controls|stands\sfor|and\sits\sprogeny|does\snot\s(?:apply|require|control)
+    |(?:is|was)\s(?:decided|overruled|distinguishable|controlling|binding|(?:still\s)?good\slaw))\b""",
     re.VERBOSE,
 )
 # As notes write it. Only one word on each side, since nothing shows where a name begins.
@@ -87,21 +107,46 @@ BARE_TERMS = re.compile(
 )
 
 
-def cited_cases(text: str) -> Iterator[tuple[int, int]]:
-    """Citations, each with the name of its case."""
+def cited_cases(text: str, claimed: bytes = b"") -> Iterator[tuple[int, int]]:
+    """Citations, each with the name of its case. What is `claimed`, as by an address, is none."""
     yield from (match.span() for match in UNKNOWN_REPORT.finditer(text))
     reports = [match.span() for match in OTHER_REPORTS.finditer(text)]
     for start, end in _passages(text):
         for citation in get_citations(text[start:end]):
-            first, last = citation.span()  # type: ignore[no-untyped-call]
+            first, last = (start + at for at in citation.span())  # type: ignore[no-untyped-call]
             if isinstance(citation, CaseCitation):
-                reports.append((start + first, start + last))
-            elif isinstance(citation, ResourceCitation):
-                yield start + first, start + last
+                if not (any(claimed[first:last]) or _may_be_docket(citation, text, first, last)):
+                    reports.append((first, last))
+            elif isinstance(citation, ResourceCitation) and not _may_be_docket(
+                citation, text, first, last
+            ):
+                yield first, last
     for start, end in reports:
         before = max(0, start - PARTY_CHARACTERS), start
         names = [form.search(text, *before) for form in (CASE_NAME, SHORT_CASE_NAME)]
         yield min((name.start() for name in names if name), default=start), end
+
+
+def _may_be_docket(citation: ResourceCitation, text: str, start: int, end: int) -> bool:
+    """Bare capitals are a reporter only with a year of decision, or in a form that has no stops."""
+    if NUMBER_SIGN.search(text, max(0, start - 12), start):
+        return True
+    kinds = {edition.reporter.cite_type for edition in citation.exact_editions}
+    is_neutral = len(citation.groups.get("volume") or "") == 4 and kinds & {
+        "neutral",
+        "specialty_west",
+    }
+    is_short = isinstance(citation, ShortCaseCitation)
+    is_bare = CASE_TYPE.fullmatch(citation.groups.get("reporter") or "")
+    has_volume = citation.groups.get("volume")
+    return bool(is_bare and has_volume and not (is_neutral or is_short or DECIDED.match(text, end)))
+
+
+def names_case(text: str, start: int, end: int) -> bool:
+    """Whether a cited party's name stands here for its case. A client may have the same name."""
+    is_led = LEADS_TO_CASE.search(text, max(0, start - 20), start)
+    owns = text.startswith(("'", "\u2019"), end)
+    return bool((is_led and not owns) or FOLLOWS_CASE.match(text, end) or " v" in text[start:end])
 
 
 def institutions(text: str) -> Iterator[tuple[int, int]]:

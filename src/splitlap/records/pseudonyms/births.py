@@ -6,15 +6,31 @@ from itertools import pairwise
 
 from splitlap.records.pseudonyms.patterns import BORN, DATE, Kind, Span, compiled
 from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Reading, along_rows
+from splitlap.records.pseudonyms.words import is_common, is_known_name, keys_of
 
 ANY_DATE = compiled(DATE)
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
-    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know)\b[^.?!\d]{0,60}|\A(?:\S+\s){0,2})
-    \b(?:date\ of\ birth|birth\s?(?:date|day)|d[./]?o[./]?b)\b[^.?!\d]{0,40}
-    |when\ (?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
+    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify)\b[^.?!\d]{0,160}
+    |\A(?:\S+\s){0,2})
+    \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
+        (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
+    |(?:when|what\ (?:date|day))\ (?:and\ where\ )?(?:was|were)\b[^.?!\d]{0,60}\bborn)\W*\Z""")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
+# A transcript's answer, or that to an interrogatory, up to the next question.
+ANSWER = re.compile(
+    r"""(?:^[ \t]*|(?<=\?)\ +)(?:A[.:\s]|THE\ \w+:
+        |(?i:answer|response|reply)(?i:\ to\ [a-z ]{1,30})?(?i:\ ?no\.\ ?\d+)?\s?[.:\n])
+    (?=(?P<said>(?:(?!^\s*(?:Q\b|(?i:question|interrogatory|request)\b)|\sQ[.:]).){0,400}))""",
+    re.VERBOSE | re.MULTILINE | re.DOTALL,
+)
+LONGEST_QUESTION = 400  # characters
+LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b[^\d.:?!]{{0,120}}:")
+NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[.)]\s+)?
+    (?P<name>(?:(?-i:[A-Z])[^\W\d]{{0,30}}+[.'\u2019-]?\ ?){{1,6}}?)(?<!\ )
+    (?:,?\ \(?(?:aged?\ \d\d?|(?:a\ )?(?:son|daughter|(?:fe)?male|boy|girl))\)?){{0,2}}
+    [\s,:(\u2014-]{{1,8}}(?P<BIRTH>{DATE})(?:,?\ \(?aged?\ \d\d?)?""")
 # It may open an entry of its own, but a lost date is better than a birth that stays.
 NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?
     (?:(?:\s(?:in|at)(?:\s[^\W\d][\w'\u2019-]{{0,30}}){{1,4}}?)?,?\s(?:and|&)\s|[,;]\ |\t\ *)
@@ -48,16 +64,33 @@ def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
-    if ASKS_BIRTH.search(question[-200:]) and (date := ANY_DATE.search(text)):
+    if (date := ANY_DATE.search(text)) and ASKS_BIRTH.search(
+        " ".join(question[-LONGEST_QUESTION:].split())
+    ):
         yield Span(*date.span(), Kind.BIRTH)
 
 
 def birth_answers(text: str) -> Iterator[Span]:
-    """The same for the lines of a transcript."""
+    """The same for the lines of a transcript, and for an answer that is marked as one."""
+    for answer in ANSWER.finditer(text):
+        asked, at = text[max(0, answer.start() - LONGEST_QUESTION) : answer.start()], answer.end()
+        for start, end, kind in birth_answer(asked, answer["said"]):
+            yield Span(at + start, at + end, kind)
     for question, line in pairwise(re.finditer(r"\S.*", text)):
         if QUESTION.search(question[0][-200:]):
             for start, end, kind in birth_answer(question[0], line[0][:200]):
                 yield Span(line.start() + start, line.start() + end, kind)
+
+
+def listed_births(text: str) -> Iterator[Span]:
+    """Each date after a name, in a list that words such as "were born:" lead up to."""
+    for lead in LEADS_TO_LIST.finditer(text):
+        end = lead.end()
+        while (entry := NAMED_DATE.match(text, end)) and any(
+            is_known_name(key) or not is_common(key) for key in keys_of(entry["name"])
+        ):
+            yield Span(*entry.span("BIRTH"), Kind.BIRTH)
+            end = entry.end()
 
 
 def further_births(text: str, found: list[Span]) -> Iterator[Span]:

@@ -7,15 +7,16 @@ ordinary one.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from itertools import pairwise, zip_longest
+from itertools import groupby, pairwise, zip_longest
 
 from splitlap.records.pseudonyms import words
+from splitlap.records.pseudonyms.authorities import names_case
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.shapes import CITED, FREE, INNOCENT, INSTITUTION, TAKEN, claims_on
-from splitlap.records.pseudonyms.words import fold, is_common, is_known_name
+from splitlap.records.pseudonyms.words import SPELLING_GAP, fold, is_common, is_known_name
 
 SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
 NO_TAG = Tag(0, 0, 0, 0, 0, False)
@@ -56,6 +57,7 @@ class Word:
     state: int
     before: "Word | None"
     kind: Kind | None = None
+    names_case: bool = False  # as the short name of one that the document cites
 
     @property
     def end(self) -> int:
@@ -110,7 +112,8 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     everything = [word for string in strings for word in string]
     cited = {word.key for word in everything if word.state == CITED}
     no_capitals = not any(word.stands_out for word in everything)
-    for string in strings:
+    for text, string in zip(texts, strings, strict=True):
+        _note_short_names(text, string, cited)
         _mark_listed(string, known)
         _mark_listed_surnames(string, known)
         _mark_before_institutions(string)
@@ -118,9 +121,9 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
             if word.may_be_name and not word.kind:
                 if _is_titled(word):
                     word.kind = Kind.PERSON
-                elif word.key not in cited:
+                elif not word.names_case:
                     word.kind = _guess(word, no_capitals)
-        _mark_organisations(string, cited)
+        _mark_organisations(string)
     # Where names are written in lower case, so may those that are also ordinary words.
     casual = no_capitals or any(
         word.kind is Kind.PERSON and word.text.islower() and len(word.key) > 3
@@ -130,7 +133,7 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
         found = {word.key: word.kind for word in everything if word.kind}
         found |= {word.key: word.kind for word in everything if word.kind is Kind.PERSON}
         for word in everything:
-            is_cited = word.key in cited and word.key not in known.listed
+            is_cited = word.names_case and word.key not in known.listed
             kind = found.get(word.key) or (not is_cited and known.words.get(word.key))
             if kind is Kind.PERSON and word.state == INSTITUTION and not is_common(word.key):
                 word.state = FREE
@@ -140,6 +143,9 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
             _extend_people(string, casual)
     _mark_families(everything, known)
     _mark_initials(everything)
+    names = {word.key for word in everything if word.kind}
+    for own, string in zip(spans, strings, strict=True):
+        own += _take_spellings(string, lambda key: key in names or key in known.words)
     return [sorted([*own, *_mentions(string)]) for own, string in zip(spans, strings, strict=True)]
 
 
@@ -154,6 +160,17 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
         state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
         string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
     return claims.spans, string
+
+
+def _note_short_names(text: str, string: list[Word], cited: set[str]) -> None:
+    def is_party(word: Word) -> bool:
+        return word.key in cited and (word.key not in words.NEVER or word.key in ("v", "vs"))
+
+    for are_parties, group in groupby(string, lambda word: word.state != CITED and is_party(word)):
+        run = list(group)
+        if are_parties and names_case(text, run[0].start, run[-1].end):
+            for word in run:
+                word.names_case = True
 
 
 def _mark_listed(string: list[Word], known: Known) -> None:
@@ -313,7 +330,7 @@ def _is_used_as_name(word: Word, casual: bool) -> bool:
     return person >= POSSIBLE or (word.stands_out and word.entity >= FAINT and not institution)
 
 
-def _mark_organisations(string: list[Word], cited: set[str]) -> None:
+def _mark_organisations(string: list[Word]) -> None:
     for run in _runs_of_organisations(string):
         keys = {word.key for word in run}
         company = len(run) > 1 and run[-1].key in words.COMPANY_FORMS
@@ -323,7 +340,7 @@ def _mark_organisations(string: list[Word], cited: set[str]) -> None:
         named, capitals = any(w.kind for w in run), any(w.capital for w in run)
         if company or named or keys & words.TRADES:
             for word in own:
-                unnamed = word.key in cited or word.is_geography
+                unnamed = word.names_case or word.is_geography
                 plain = not word.capital and word.key not in words.PARTICLES and capitals
                 if word.tag.person < LIKELY and not plain and (company or not unnamed):
                     word.kind = Kind.ORGANISATION
@@ -448,6 +465,28 @@ def _mark_initials(everything: list[Word]) -> None:
     for word in everything:
         if word.key in initials and word.text.isupper() and word.may_be_name:
             word.kind = word.kind or (None if word.key in words.PUBLIC_NAMES else Kind.PERSON)
+
+
+def _take_spellings(string: list[Word], is_name: Callable[[str], bool]) -> Iterator[Span]:
+    """S-M-I-T-H. With hyphens it goes even if it is the only mention, unless it is a word."""
+    runs: list[list[Word]] = []
+    for word in string:
+        if len(word.text) > 1 or word.state == TAKEN or word.gap in ("'", "\u2019"):
+            continue
+        run = runs[-1] if runs and runs[-1][-1] is word.before else []
+        if run and SPELLING_GAP.fullmatch(word.gap) and (len(run) == 1 or word.gap == run[-1].gap):
+            run.append(word)
+        else:
+            # The last letter was the first of this spelling, as after "a".
+            runs.append([run.pop(), word] if run and word.gap == "-" else [word])
+    for run in (run for run in runs if len(run) > 1):
+        key = "".join(word.key for word in run)
+        is_series = list(key) == sorted(key)  # A-B-C, or a stammer
+        is_rare = len(key) > 2 and not is_series and (is_known_name(key) or not is_common(key))
+        if is_name(key) or (is_rare and " " not in run[1].gap):
+            for word in run:
+                word.kind = None
+            yield Span(run[0].start, run[-1].end, Kind.PERSON)
 
 
 def _mentions(string: list[Word]) -> Iterator[Span]:

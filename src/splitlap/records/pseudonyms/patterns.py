@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from enum import StrEnum
 from typing import NamedTuple
 
+from faker.providers.address.en_US import Provider as Addresses
+
 from splitlap.records.pseudonyms import words
 
 
@@ -46,6 +48,31 @@ NOT_IN_STREET = "|".join(
 STREET_WORD = rf"""(?!(?:{NOT_IN_STREET}|and|or|on|for|by|with|is|was|am|pm|days?|hours?|miles?)\b)
     (?:[^\W\d_][\w'\u2019-]{{0,30}}\.?|\d+(?:st|nd|rd|th))"""
 CAPITALISED = r"(?-i:[A-Z][\w'\u2019-]{1,30})"
+# The US Postal Service's Publication 28: a number, any direction, a name and a suffix.
+SHORT_SUFFIXES = """aly av bnd br brg byp cir crk cres cswy ctr cv cyn expy ext fwy gln grv hbr hl
+    holw hts jct lk lndg mdw mdws mnr mtn pk plz pt rdg spg sta ter terr tpke tr trce trl vly vw wy
+    xing"""
+SUFFIX = "|".join(
+    sorted(
+        {*Addresses.street_suffixes, *f"{STREETS} {ALSO_WORDS} {SHORT_SUFFIXES} bend bluff".split()}
+    )
+)
+DIRECTION = r"(?:(?:north|south)(?:east|west)?|east|west|(?-i:[NS]\.?[EW]|[NSEW]))\b\.?"
+NAME_IN_STREET = rf"""(?:(?:st|mt|ft|dr|jr)\.|\d{{1,3}}(?:st|nd|rd|th)
+    |(?={CAPITALISED}){STREET_WORD}(?<!\.))"""
+ROUTE = r"""(?:(?:old|state|county|township|ranch|farm|u\.?s\.?|(?-i:[A-Z]{2}))\ ){0,2}
+    (?=(?-i:[A-Z]))(?:route|rte|rt|highway|hwy|road|rd|(?-i:FM|SR))\.?"""
+# Not a year, a day or a part of a document, to judge by the word before.
+LEADS_TO_OTHER = "in since until the a an section rule article chapter exhibit page form"
+NO_OTHER = "".join(rf"(?<!\b{word}\ )" for word in [*LEADS_TO_OTHER.split(), *sorted(words.MONTHS)])
+HOUSE = rf"""(?=\d)(?<![\w$£€.,/-])(?<!\d:){NO_OTHER}
+    (?P<NUMBER>\d{{1,6}}[a-z]?(?:-\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
+# A small number that opens a line is more likely the line's, or an item's.
+IS_HOUSE = r"(?:(?=\d{3})|(?<=[a-z:,]\ )|(?=[^\n,]{1,40}(?:,|(?m:$))))"
+TIME = r"\d\d?(?:[:.]\d\d\b|(?:[:.]\d\d)?\ ?[ap]\.?m\b)"
+PLACE_OF_BIRTH = rf"""(?:,?\s(?>(?:at|in|to|of|the|and|home|[ap]\.?m|st\.
+    |{TIME}|{CAPITALISED})(?![\w'\u2019-]))
+    (?:(?<=\.m)\.)?)"""
 POSTCODE = r"[a-z]{1,2}\d[a-z\d]?\ ?\d(?!st|nd|rd|th|am|pm)[abd-hjlnp-uw-z]{2}\b"
 CODE = r"(?=[\w/:.-]{0,20}\d)[a-z\d]+(?:[-/:.][a-z\d]+){0,8}"
 NUMBERED = """case|matter|file|claim|docket|account|acct|a/c|policy|ref|reference|invoice|inv|loan
@@ -73,18 +100,32 @@ CERTAIN = [
     compiled(pattern)
     for pattern in (
         r"(?<![\w.+'-])(?P<EMAIL>[\w.+-][\w.+'-]{0,63}@[\w-]{1,63}(?:\.[\w-]{1,63}){0,8})",
+        r"""(?<![\w.+-])(?P<EMAIL>[\w.+-]{1,64}\ ?[(\[]at[)\]]\ ?[\w-]{1,63}
+            (?:(?:\.|\ ?[(\[]dot[)\]]\ ?|\ dot\ )[\w-]{1,63}){1,8})""",
         r"""\b(?:https?://|(?=www\.))(?![\w.-]{1,99}\.gov(?:\.uk)?(?![\w.-]*\w))
             (?P<WEB>[^\s<>"')\]]*[\w/])""",
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
         rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
-            (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :]*\n\s{{0,20}}|(?<=born)[^\d.:]{{0,40}}?)
+            (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :*]*
+                (?:\n?[(\[][^\d\n]{{1,40}}[)\]][ :*]*)?\n\s{{0,20}}
+            |(?<=born)(?:[^\d.:]{{0,40}}?|{PLACE_OF_BIRTH}{{1,20}},?\son\s(?:\w+day,?\s|the\s)?))
             (?P<BIRTH>{DATE})""",
+        rf"""\b(?P<BIRTH>{DATE})
+            \ (?:\((?:date\ of\ )?(?:{BORN})\)
+            |(?:is|was)\ \S+\ (?:date\ of\ birth|birth\ ?date|dob)\b)""",
+        rf"(?:(?<=\()|(?<=[a-z,]\ ))(?-i:b)\.\ ?(?P<BIRTH>{YEAR})\b",
         # The first date is a bound, so the birth itself may follow.
         rf"""\bborn\s(?:on\sor\s)?(?:before|after|between)\s{DATE}
             [^\d.]{{0,20}}?(?P<BIRTH>{DATE})""",
         rf"""(?<![a-z])(?:{BORN})\W{{1,4}}(?:(?:on|in|is|(?:[io]n\sor\s)?(?:before|after))\s)?
             (?P<BIRTH>{PART_OF_DATE})""",
+        rf"{HOUSE}(?:{DIRECTION}\ )?{ROUTE}[ -](?P<NUMBER_2>\d{{1,4}}[a-z]?|(?-i:[A-Z]{{1,2}}))\b",
+        rf"""{HOUSE}{DIRECTION}\ (?P<NUMBER_2>\d{{1,5}})
+            \ (?=(?-i:[A-Z]))(?:(?:{STREET}|{MAYBE_STREET})\b|{DIRECTION})""",
+        rf"""{HOUSE}(?:{DIRECTION}\ )?(?={CAPITALISED})(?:avenue|avenida|calle|camino|paseo|rue|via)
+            (?:\ (?:of|the|de|del|des|du|la|las|los)){{0,2}}
+            \ (?P<STREET>{CAPITALISED}(?:\ {CAPITALISED})?|(?-i:[A-Z])\b)""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
@@ -94,11 +135,17 @@ CERTAIN = [
             \ (?!(?:rail|high|sub|motor|free|gate)way)(?P<STREET>(?-i:[A-Z][a-z]{{3,}}way))\b""",
         rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ (?P<STREET>{CAPITALISED})
             \ (?={CAPITALISED})(?:{STREET}|(?<=the\ )(?!court|dr\b)(?:{MAYBE_STREET}))\b""",
+        rf"""(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
+            (?P<STREET>{NAME_IN_STREET}(?:\ {NAME_IN_STREET}){{0,3}})
+            \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
             \ (?={CAPITALISED})(?:{STREET})\b(?!\.?\ {CAPITALISED})""",
-        rf"""\b(?:{STREET}|{MAYBE_STREET})\.?,\s(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})?)
+        rf"""\b(?=\w+\.?,)(?:{SUFFIX})\.?,\s(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})?)
             (?=,?\s(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}))""",
-        r"\b(?:flat|apt|apartment|unit|suite|ste|box)\.?\ \#?(?P<NUMBER>\d{1,5}[a-z]?)\b",
+        r"""\b(?:flat|apt|apartment|unit|suite|ste|box)\.?\ (?:\#\ ?|no\.\ )?
+            (?P<NUMBER>(?:[a-z]-?)?\d{1,5}[a-z]?)\b""",
+        # An Irish postcode.
+        r"\b(?P<NUMBER>(?-i:[AC-FHKNPRTV-Y]\d[\dW]\ (?=\d*[A-Z])[\dAC-FHKNPRTV-Y]{4}))\b",
         rf"\b(?P<NUMBER>{POSTCODE}|(?-i:[A-Z]\d[A-Z]\ \d[A-Z]\d)\b)",
         r"""\b(?P<NUMBER>[a-z]{2}\d\d\ [a-z\d]{4}(?:\ \d[a-z\d]{3}){2,6}
             (?:\ \d{1,3})?)\b""",  # IBAN
@@ -113,6 +160,19 @@ CERTAIN = [
 ]
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
+    # The end of a number whose rest is masked or unsaid.
+    compiled(r"(?<![\w*])(?:[*x•\#]{2,12}[ -]?){1,4}(?<=[*x•\# -]{3})(?P<NUMBER>\d{4})(?![\w*])"),
+    compiled(rf"""\b(?:(?:card|account|number|ssn)\ end(?:s|ing|ed)(?:\ in|\ with)?\s
+        |end(?:s|ing|ed)\ (?:in|with)\s(?!{YEAR})
+        |(?:last|final)\ (?:\w+\ (?:digits|numbers)|(?:four|4)\ (?:of|are|is|were))\b
+            [^\d$£€]{{1,80}})
+        (?P<NUMBER>\d{{3,6}})\b(?![,.]\d)"""),
+    compiled(rf"""\b(?:(?:{NUMBERED}|card|security|routing)\ (?:number|no\.|code)
+        |pin|ssn|passcode|cvv)
+        \ (?:is|was)\s(?!{DATE})(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?![, ]?\d)"""),
+    # One digit to a box.
+    compiled(rf"""\b(?:{NUMBERED}|{BORN}|number|no|code|zip|card|mobile)\b[\s.:\#\[]{{1,6}}
+        (?!1\ 2\ 3\ 4\b)(?P<NUMBER>\d(?:[][ /-]{{1,5}}\d\b){{3,24}})"""),
     compiled(rf"""(?<![a-z])(?:(?:{NUMBERED})\.?[ _](?:number|num|no|id)\.?[\s:\#]{{1,4}}
         |(?!(?:account|policy)[:\s]{{1,3}}  # before a sum
             (?:\d{{1,3}}000|\d{{1,6}}(?:\.\d\d|\ (?:pounds|dollars|euros|{CURRENCY})))(?![/:.-]?\w))
@@ -156,7 +216,15 @@ LIKELY = [
     for pattern in (
         rf"""(?<![\w$£€.,/-])(?!{YEAR}\b)(?=(?:\ ?\d){{8}})
             (?P<NUMBER>\d{{2,6}}(?>(?:\ \d{{3,7}}){{1,6}}))(?<!\ 000)(?![.,/-]?\w)""",  # in groups
+        # A court's number: the year, the type of case and a serial.
         r"\b(?P<NUMBER>\d{2,4}\ (?:cv|cr|civ)\.?\ \d{2,6})\b",
+        rf"""(?<![\w$£€.,/-])(?P<NUMBER>(?:{YEAR}|\d\d)[ -]
+            (?!(?:{CODES_OF_LAW}|{CURRENCY}|[ap]m|and|at|by|for|in|of|on|or|to|x)\b)
+            (?-i:[A-Z]{{1,4}}\d?)\ ?\d{{2,7}})\b(?![,.]\d)""",
+        rf"""\bnos?\.\ (?!{DATE})
+            (?P<NUMBER>\d{{2,4}}\ (?!and|of|or|to|in|on)[a-z.]{{1,5}}\ \d{{1,7}})\b""",
+        r"""\b(?:tel|(?:tele)?phone|cell|mobile|fax|call|ring|number|on|at)\b[\s.:]{1,3}(?:is\s)?
+            (?P<NUMBER>[2-9]\d\d\ \d{4})(?![.,/-]?\w)""",
         AFTER_LABEL.pattern,
         rf"(?<![^\W_])(?=(?:[a-z/:.-]{{0,9}}\d){{5}})(?P<NUMBER>{CODE})",
         r"\b(?P<NUMBER>[a-z]{1,4}[-/]?\d{4}[a-z]{0,3}|(?-i:[A-Z]{2}\d\d\ [A-Z]{3}))\b",
@@ -168,4 +236,4 @@ def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
     for pattern in patterns:
         for match in pattern.finditer(text):
             for name in pattern.groupindex:
-                yield Span(*match.span(name), Kind[name])
+                yield Span(*match.span(name), Kind[name.removesuffix("_2")])

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from splitlap.records.pseudonyms import authorities, births, patterns
 from splitlap.records.pseudonyms.patterns import Span
+from splitlap.records.pseudonyms.running_text import running
 from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Reading, after_labels, along_rows
 
 FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
@@ -34,12 +35,21 @@ def claims_on(text: str, previous: str) -> Claims:
     """Finds the identifiers that need no detector. `previous` is the message before."""
     plain = text.translate(patterns.DASHES)
     claims = _numbers(text, previous, births.in_tables(plain))
-    for order in (after_labels, along_rows) if BORDER.search(text) else ():
+    for order in (after_labels, along_rows, running) if BORDER.search(text) else (running,):
         read = Reading(order(text))
-        question = previous if order is along_rows else ""
+        if read.text == text or not DIGIT.search(read.text):
+            continue
+        question = "" if order is after_labels else previous
         for start, end, kind in read.restored(_numbers(read.text, question, ()).spans):
-            left = ("\t" if claims.states[at] == TAKEN else text[at] for at in range(start, end))
+            left = (
+                "\t"
+                if claims.states[at] == TAKEN or (text[at].isdigit() and at not in read.places)
+                else text[at]
+                for at in range(start, end)
+            )
             for part in CONTENT.finditer("".join(left)):
+                if not any(map(str.isalnum, part[0])):
+                    continue
                 span = Span(start + part.start(), start + part.end(), kind)
                 claims.states[span.start : span.end] = bytes(len(part[0]))
                 claims.take([span])
@@ -55,9 +65,10 @@ def _numbers(text: str, previous: str, in_tables: Iterable[Span]) -> Claims:
     claims.take(patterns.matches(patterns.CERTAIN, plain))
     claims.take(births.birth_answer(previous, plain))
     claims.take(births.birth_answers(plain))
+    claims.take(births.listed_births(plain))
     claims.take(births.further_births(plain, claims.spans))
     claims.take(in_tables)
-    claims.protect(authorities.cited_cases(text), CITED)
+    claims.protect(authorities.cited_cases(text, bytes(claims.states)), CITED)
     if not DIGIT.search(text):
         return claims
     claims.take(patterns.matches(patterns.LABELLED, plain))

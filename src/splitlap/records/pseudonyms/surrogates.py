@@ -39,6 +39,7 @@ LOCALES = (*ENGLISH, "es_MX", "it_IT", "de_DE", "fr_FR", "nl_NL")
 TOWN_ENDINGS = ("ton", "ville", "field", "ford", "bury", "wood", "dale", "port")
 DOMAINS = ("com", "net", "org")
 PART = re.compile(rf"{words.WORD.pattern}(?:[-'\u2019]{words.WORD.pattern})*")
+SPELT = re.compile(rf"\w({words.SPELLING_GAP.pattern})\w(?:\1\w)*")
 PRONOUN = re.compile(r"\b(?:(he|him|his)|she|her)\b", re.IGNORECASE)
 PRONOUN_CHARACTERS = 200
 COUNTRY = r"\d{1,3}\b|[17]|(?:2[1-689]|3[578]|42|5[09]|6[7-9]|8[0357-9]|9[679])\d|\d\d"  # E.164
@@ -69,6 +70,8 @@ class Surrogates:
     def of(self, text: str, span: Span) -> str:
         original = text[span.start : span.end]
         match span.kind:
+            case Kind.PERSON if spelt := SPELT.fullmatch(original):
+                return spelt[1].join(_cased(self._name(original, SURNAME), original))
             case Kind.PERSON:
                 return self._person(text, span)
             case Kind.NUMBER:

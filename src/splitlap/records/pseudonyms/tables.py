@@ -35,7 +35,7 @@ class Reading:
         for lead, cell in cells:
             pieces.append(lead + cell[0])
             self._places += [*[-1] * len(lead), *range(*cell.span())]
-        self.text = "".join(pieces)
+        self.text, self.places = "".join(pieces), set(self._places)
 
     def restored(self, spans: Iterable[Span]) -> Iterator[Span]:
         """Gives spans of this text the places that they have in the original."""

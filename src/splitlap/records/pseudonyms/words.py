@@ -10,6 +10,7 @@ from importlib.resources import files
 from faker.providers import person
 
 WORD = re.compile(r"(?:[^\W\d_][\u0300-\u036f\xad]*)+")
+SPELLING_GAP = re.compile(r" ?[-\u2010-\u2013] ?|,? ")  # between the letters of a name
 LAST_WORD = re.compile(r"(\w+)\.?\s$")
 
 
