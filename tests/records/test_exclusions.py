@@ -373,7 +373,6 @@ def test_a_moved_file_is_withdrawn_though_a_stub_or_a_backup_is_left(
     assert start("SEALED").report.read == {"a.txt": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy and an edit")
 def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, start):
     write(data, {"Müller/c.txt": SHARED})
     start("SEALED")
@@ -382,19 +381,19 @@ def test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place(data, sta
     assert start("SEALED").report.read == {"a.txt": 1}
 
 
+@pytest.mark.parametrize("name", ["c.txt", "settled.txt"])
 @pytest.mark.parametrize("is_edited", [False, True])
-def test_a_moved_file_is_named_once_if_a_larger_one_takes_its_place(
-    data, start, monkeypatch, caplog, is_edited
+def test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place(
+    data, start, monkeypatch, is_edited, name
 ):
     monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
     write(data, {"Müller/c.txt": SHARED})
     watch, path = ExclusionWatch(start("SEALED").manifest, data, ["SEALED"]), data / "Müller/c.txt"
-    sleep(TICK)
-    (save(path, "Edited.") if is_edited else path).rename(data / "SEALED/c.txt")
-    for more in 9, 10:
-        save(path, "Another matter. " * more)
-        assert not watch.finds_any()
-        assert caplog.text.count("like it: Müller/c.txt. If one was moved there, exclude") == 1
+    (save(path, "Edited.") if is_edited else path).rename(data / "SEALED" / name)
+    save(path, "Another matter. " * 9)
+    assert watch.finds_any()
+    assert (after := start("SEALED")).report.read == {"a.txt": 1}
+    assert not ExclusionWatch(after.manifest, data, ["SEALED"]).finds_any()
 
 
 def test_a_file_that_is_shortened_stays_though_its_backup_is_excluded(data, start, caplog):
@@ -420,7 +419,7 @@ def before(data, start):
 def test_a_file_is_not_withdrawn_as_it_is_being_saved(data, start, before):
     (data / "Müller/c.txt").unlink()
     with patch.object(excluded_later, "time") as clock:
-        clock.sleep.side_effect = lambda _: write(data, {"Müller/c.txt": "Saved."})
+        clock.sleep.side_effect = lambda _: write(data, {"Müller/c.txt": f"{SHARED}\nSaved."})
         assert start("SEALED").manifest == before.manifest
 
 
@@ -449,7 +448,6 @@ def test_a_deleted_file_is_only_named_if_no_excluded_one_is_newer(data, start, c
     assert "Gone from the folder, and still trained on: a.txt." in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is also judged by its old place")
 def test_a_file_that_leaves_a_folder_before_that_is_excluded_stays(data, start):
     write(data, {"SEALED/b.txt": SHARED})
     before = start()

@@ -1,5 +1,6 @@
 """Prepares the later parts of a large folder on a thread of their own, while the office trains."""
 
+import logging
 import os
 import sys
 import threading
@@ -9,11 +10,18 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 
 from splitlap.client.trouble import blaming
+from splitlap.errors import RunError, UserError
+from splitlap.records.report import some
 from splitlap.records.snapshot import Rest, Snapshot
 
 NICENESS = 10  # on Linux that is the thread's own, and of those that it starts
 SWITCH_SECONDS = 1e-4  # training takes the interpreter's lock back after each of torch's operations
 STUCK_SECONDS = 600.0  # with no document read and no window searched
+LOOK_SECONDS, LONGEST_PAUSE_SECONDS = 5.0, 600.0
+NOT_NOW = "The rest of your text cannot be prepared now, and will be tried again: %s"
+AWAITED = "it is in files that cannot be read ({}). Bring them back, or exclude them."
+
+_log = logging.getLogger(__name__)
 
 
 class _Stopped(Exception):
@@ -27,11 +35,12 @@ class LaterParts:
         self._work: Future[None] | None = None
         self._stopping = threading.Event()
         self._advanced_at = 0.0
+        self._trouble = ""  # what ended the last try, unless a part has been sealed since
 
     def start(self, finish: Callable[[Snapshot], None]) -> None:
         """Goes on with `rest`, and passes each new snapshot to `finish` before it is taken."""
         thread = ThreadPoolExecutor(1, "parts", os.nice, (NICENESS,))
-        self._advanced_at = time.monotonic()
+        self._advanced_at, self._trouble = time.monotonic(), ""
         self._work = thread.submit(self._prepare, finish)
         thread.shutdown(wait=False)
 
@@ -51,7 +60,8 @@ class LaterParts:
 
     def require_running(self) -> None:
         """Notes the thread's progress, and breaks off its work once it has been told to stop."""
-        self._advanced_at = time.monotonic()
+        if not self._trouble:  # or tries that all fail would hold up the job for ever
+            self._advanced_at = time.monotonic()
         if self._stopping.is_set():
             raise _Stopped
 
@@ -76,8 +86,30 @@ class LaterParts:
         sys.setswitchinterval(SWITCH_SECONDS)
         try:
             with closing(self.rest), suppress(_Stopped):
-                for snapshot in self.rest:
-                    finish(snapshot)
-                    self._newest = snapshot
+                pause = LOOK_SECONDS
+                while trouble := self._try(finish):
+                    if trouble != self._trouble:
+                        _log.warning(NOT_NOW, trouble)
+                    self._trouble = trouble
+                    self._sleep(pause)
+                    pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+                    while self.rest.is_out_of_reach():
+                        self._sleep(LOOK_SECONDS)
         finally:
             sys.setswitchinterval(usual)
+
+    def _try(self, finish: Callable[[Snapshot], None]) -> str:
+        """Seals what parts it can. Returns what keeps it from the others."""
+        try:
+            for snapshot in self.rest:
+                finish(snapshot)
+                if not self._newest or self._newest.manifest.rereads != snapshot.manifest.rereads:
+                    self._advanced_at, self._trouble = time.monotonic(), ""
+                self._newest = snapshot
+        except (UserError, RunError) as error:
+            return str(error)
+        return AWAITED.format(some(self.rest.awaited())) if self.rest.is_pending else ""
+
+    def _sleep(self, seconds: float) -> None:
+        if self._stopping.wait(seconds):
+            raise _Stopped

@@ -21,7 +21,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.learning.card import earlier_run
-from splitlap.records.contents import Stamp, differences, stamps
+from splitlap.records.contents import differences, stamps
 from splitlap.records.documents import Document, Text
 from splitlap.records.edited_chats import answers
 from splitlap.records.excluded_later import excluded_among
@@ -29,6 +29,7 @@ from splitlap.records.exclusions import Exclusions
 from splitlap.records.families import Families
 from splitlap.records.folder import is_clutter, read_documents
 from splitlap.records.lines import lines_of
+from splitlap.records.presence import Stamp
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
@@ -179,7 +180,7 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) ->
         )
     elif (dealt / FILES).exists():
         read = msgspec.json.decode((dealt / FILES).read_bytes(), type=dict[str, Stamp])
-        if excluded := excluded_among({**read}, Path(deal.data), (), if_unsure=False):
+        if excluded := excluded_among(read, Path(deal.data), ()):
             raise UserError(
                 f"{min(excluded)} is excluded, but the run in {out} has dealt its text among the "
                 "clients. Use a new folder."

@@ -16,10 +16,11 @@ from splitlap.lengths import count_long
 from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
-from splitlap.records.contents import Stamp, differences, stamps
+from splitlap.records.contents import differences, stamps
 from splitlap.records.earlier_jobs import history_of
 from splitlap.records.formats.found import NEEDS
 from splitlap.records.formats.readers import reader
+from splitlap.records.presence import Stamp
 from splitlap.records.reading import Size
 from splitlap.records.rereading import Earlier
 from splitlap.records.snapshot_file import (

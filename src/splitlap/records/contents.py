@@ -30,6 +30,7 @@ from splitlap.records.layouts import (
     ODD_WEIGHT,
 )
 from splitlap.records.lines import KEY_BYTES, Piece, settings
+from splitlap.records.presence import Look, Stamp, folders_of, is_within
 from splitlap.records.report import Report, some
 from splitlap.text import counted
 
@@ -46,13 +47,23 @@ FAULTS = (
     *(found.MISCODED, found.UNDECLARED, found.UNMAPPED, found.SCANNED),
 )
 IN_PART = "can no longer be read whole, so its deleted text is not withdrawn; mend it and reread"
+LEFT_EARLY = "was changed or removed before all of it was prepared; give --reread"
 
 
-class Stamp(NamedTuple):
-    size: int
-    modified: int
-    digest: bytes
-    read: int = 0  # when the digest was taken; release 0.2.0 did not note that
+class Listed(NamedTuple):
+    """One reading's files."""
+
+    files: dict[str, Stamp]
+    closed: set[bytes]  # the marks of those that were excluded or hidden
+    missed: set[str]  # those that were listed, and then out of reach
+
+
+class Withdrawal(NamedTuple):
+    """What an exclusion changes."""
+
+    files: set[str]
+    lost: set[bytes]  # their documents and pieces that no kept file holds
+    kept: dict[str, tuple[Stamp, set[bytes]]]  # the new and changed files that hold the others
 
 
 class Source(msgspec.Struct, array_like=True):
@@ -85,6 +96,15 @@ class Listing(msgspec.Struct):
     files: dict[str, Stamp] = {}
     held: dict[str, msgspec.Raw] = {}
     columns: tuple[str, ...] = ()
+    mounts: set[str] = set()
+    closed: set[bytes] | None = None
+    excluded: set[tuple[int, int]] = set()
+    unread: set[str] = set()
+    awaited: set[str] = set()
+
+    def held_by(self, name: str) -> set[bytes]:
+        own = self.held.get(name)
+        return msgspec.msgpack.decode(own, type=set[bytes]) if own else set()
 
 
 class Contents(msgspec.Struct):
@@ -107,6 +127,11 @@ class Contents(msgspec.Struct):
     common: set[bytes] = field(default_factory=set)
     # By document of release 0.2.0 that has no wrapping yet: each line's key, and if it is short.
     unrecorded: dict[bytes, list[tuple[bytes, bool]]] = field(default_factory=dict)
+    closed: set[bytes] | None = None  # as in `Listed`; release 0.3.0 kept none
+    excluded: set[tuple[int, int]] = field(default_factory=set)  # withdrawn files' sizes and times
+    owed: set[bytes] | None = None  # pieces that were read, and are in no sealed part; likewise
+    unread: set[str] = field(default_factory=set)  # files and folders that are `Listed.missed`
+    awaited: set[str] = field(default_factory=set)  # the files that all pending text waits for
 
     @property
     def present(self) -> set[bytes]:
@@ -139,29 +164,112 @@ class Contents(msgspec.Struct):
                 source.pieces.append(piece._replace(digest=digest, setting=b"", lead=lead))
         self.versions = []
 
-    def forget(self, names: Collection[str]) -> None:
-        """Takes these files to be gone, and all others to be as they were."""
-        self.held = {name: each for name, each in self.held.items() if name not in names}
-        self.files = {name: each for name, each in self.files.items() if name not in names}
+    def untaught(self) -> set[bytes]:
+        """Stands in for `owed` in a snapshot that release 0.3.0 left half prepared."""
+        pieces = (piece.digests for source in self.sources for piece in source.pieces)
+        answers = (answer.piece for each in self.chats.values() for answer in each)
+        return self.present.difference(self.withdrawn, answers, *pieces)
+
+    def withdraw(self, change: Withdrawal) -> None:
+        """Notes the new homes of the text that stays. Those count as changed until a reread."""
+        for name in change.files:
+            self.held.pop(name, None)
+            if stamp := self.files.pop(name, None):
+                self.excluded.add(stamp[:2])
+        for name, own in self.held.items():
+            if own & change.lost:
+                own -= change.lost
+                self._unstamp(name)
+        for name, (stamp, own) in change.kept.items():
+            self.held.setdefault(name, set()).update(own)
+            self.files.setdefault(name, stamp._replace(digest=b""))
+        self.unread -= change.files
+        self.awaited = set()  # a kept file may now hold what they owe
+
+    def _unstamp(self, name: str) -> None:
+        if name in self.files:
+            self.files[name] = self.files[name]._replace(digest=b"")
+
+    def is_as_listed(self, name: str, listed: Listed) -> bool:
+        """Tells whether a file of a later reading is one that this listing asked for."""
+        then, now = self.files.get(name), listed.files.get(name)
+        is_same = bool(then and now and then.digest and then.digest == now.digest)
+        return is_same or is_within(name, self.unread)
 
     def take_reading(
+        self,
+        data: Path,
+        listed: Listed,
+        found: dict[str, set[bytes]],
+        in_skipped_rows: dict[str, set[bytes]],
+        columns: Sequence[str],
+        report: Report,
+        is_rest: bool,
+    ) -> None:
+        """Notes what each file holds. A reading that `is_rest` of the last keeps that one's list.
+
+        Text that is owed and was not found stays so while a file that may hold it cannot be read.
+        """
+        files, held, away = dict(listed.files), dict(found), self._away(data, listed, report)
+        unknown, faults = self._keep_unknown(files, held, in_skipped_rows, columns, report)
+        lacking = (self.owed or set()).difference(*found.values())
+        owing = {name for name, own in self.held.items() if not lacking.isdisjoint(own)}
+        self.owed = {x for name in owing for x in self.held[name] & lacking}
+        hidden = away | listed.missed | report.skipped.keys() - self.unread
+        unread = {x for x in self.unread if x not in found and is_within(x, hidden)}
+        if is_rest:
+            for name in [x for x in listed.files if self.is_as_listed(x, listed)]:
+                self.files[name] = listed.files[name]
+                if name in self.unread and self.held.get(name, set()) - found.get(name, set()):
+                    self._unstamp(name)  # its deleted text waits for a reread
+                if name in found:
+                    self.held.setdefault(name, set()).update(found[name])
+            for name in owing - unknown:
+                if not self.is_as_listed(name, listed):
+                    self._unstamp(name)
+                    report.skip(name, LEFT_EARLY)
+            self.unread = unread | {x for x in listed.missed if is_within(x, self.unread)}
+        else:
+            self.files, self.held, self.faults, self.closed = files, held, faults, listed.closed
+            self.columns, self.excluded = tuple(columns), set()
+            self.unread = unread | listed.missed
+            still = {folder for name in unknown | unread for folder in (name, *folders_of(name))}
+            folders = {x for name in (*held, *self.unread) for x in (name, *folders_of(name))}
+            self.mounts = self.mounts & still | folders.intersection(report.mounts)
+        self.awaited = self.unread | owing & unknown
+
+    def _away(self, data: Path, listed: Listed, report: Report) -> set[str]:
+        """Reports the places that hid files from the walk, or that hide them now."""
+        look = Look(data, dict.fromkeys(self.unread) | self.files, self.mounts)
+        walked = {x for name in self.files.keys() & listed.files.keys() for x in folders_of(name)}
+        closed = {name.rstrip("/") for name in report.excluded}
+        missing = (self.held.keys() | self.unread) - listed.files.keys()
+        hiders = {look.hider(name) for name in missing if not is_within(name, closed)}
+        away = {x for x in hiders - walked if x} | self.mounts.intersection(report.bare_folders)
+        for name in sorted(away - report.skipped.keys()):
+            report.skip(name, UNMOUNTED)
+        return away
+
+    def _keep_unknown(
         self,
         files: dict[str, Stamp],
         held: dict[str, set[bytes]],
         in_skipped_rows: dict[str, set[bytes]],
         columns: Sequence[str],
         report: Report,
-    ) -> None:
-        """Notes what each file holds. Failing to read a text is no proof that it is gone."""
-        away = self.mounts.intersection(report.bare_folders)
-        for name in sorted(away):
-            report.skip(name, UNMOUNTED)
+    ) -> tuple[set[str], dict[str, int]]:
+        """Failing to read a text is no proof that it is gone, so adds that to `files` and `held`.
+
+        Returns the files that could not be read whole, and each file's faults.
+        """
+        unknown = set()
         unread = {name for name, reasons in report.skipped.items() if not _is_taken_out(reasons)}
         faults = {name: count for name in report.skipped if (count := _faults(report, name))}
         before = dict(faults) if self.faults is None else self.faults
         for name, old in self.held.items():
-            is_same = name in files and files[name].digest == self.files[name].digest
-            if name not in held and not unread.isdisjoint([name, *_folders(name)]):
+            is_same = name in files and b"" != files[name].digest == self.files[name].digest
+            if name not in held and is_within(name, unread):
+                unknown.add(name)
                 held[name], files[name] = old, self.files[name]
                 faults[name] = before.get(name, 0)
             elif is_same and tuple(columns) == self.columns:
@@ -171,15 +279,13 @@ class Contents(msgspec.Struct):
                 name, ()
             ):
                 held[name], faults[name] = held.get(name, set()) | old, before.get(name, 0)
-                files.setdefault(name, self.files[name])  # a read error leaves it without a stamp
+                files.setdefault(name, self.files[name])
+                unknown.add(name)
                 report.skip(name, IN_PART)
             elif name in in_skipped_rows and tuple(columns) == self.columns:
                 held[name] = held.get(name, set()) | in_skipped_rows[name]
-        self.faults = {name: count for name, count in faults.items() if count}
-        self.held = {name: held[name] for name in held if name in files}
-        self.files, self.columns = files, tuple(columns)
-        folders = {folder for name in held for folder in _folders(name)}
-        self.mounts = away | folders.intersection(report.mounts)
+        files |= dict.fromkeys(held.keys() - files.keys(), Stamp(0, 0, b""))
+        return unknown, {name: count for name, count in faults.items() if count}
 
 
 def _is_taken_out(reasons: Collection[str]) -> bool:
@@ -191,25 +297,24 @@ def _faults(report: Report, name: str) -> int:
     return sum(each.count for why, each in report.skipped[name].items() if why.startswith(FAULTS))
 
 
-def _folders(name: str) -> list[str]:
-    return [str(folder) for folder in Path(name).parents[:-1]]
-
-
 def stamps(
     data: Path, ignore: Path, known: dict[str, Stamp], exclude: Sequence[str] = ()
 ) -> dict[str, Stamp]:
+    files = list_files(data, Report(), ignore, exclude)
+    return {name: stamp for name, path in files if (stamp := stamp_of(path, known.get(name)))}
+
+
+def stamp_of(path: Path, known: Stamp | None) -> Stamp | None:
     """Only a file whose size or time has changed is read."""
-    stamped = {}
-    for name, path in list_files(data, Report(), ignore, exclude):
-        with suppress(OSError):
-            if reader(path.name) and path.is_file():
-                seen, stamp = path.stat(), known.get(name)
-                if stamp is None or stamp[:2] != (seen.st_size, seen.st_mtime_ns):
-                    with path.open("rb") as file:
-                        digest = hashlib.file_digest(file, "sha256").digest()[:16]
-                    stamp = Stamp(seen.st_size, seen.st_mtime_ns, digest, time.time_ns())
-                stamped[name] = stamp
-    return stamped
+    with suppress(OSError):
+        if reader(path.name) and path.is_file():
+            seen = path.stat()
+            if known and known.digest and known[:2] == (seen.st_size, seen.st_mtime_ns):
+                return known
+            with path.open("rb") as file:
+                digest = hashlib.file_digest(file, "sha256").digest()[:16]
+            return Stamp(seen.st_size, seen.st_mtime_ns, digest, time.time_ns())
+    return None
 
 
 def differences(old: dict[str, Stamp], new: dict[str, Stamp]) -> str:

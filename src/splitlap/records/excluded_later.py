@@ -1,70 +1,66 @@
-"""Finds the files that were excluded after a snapshot took their text. It opens none of them."""
+"""Finds the text that was excluded after a snapshot took it. It opens no excluded file.
+
+1. A file is in doubt if a pattern names its place, or if it has gone or changed while some closed
+   file has come that may be it. A file that is out of sight has not gone.
+2. Of the text of such a file, only that stays which a kept file holds now.
+
+So a wrong doubt costs only text that has left the kept files anyway.
+"""
 
 import logging
-import math
 import os
-import re
 import time
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
-from splitlap.records.contents import Stamp
+from splitlap.records.contents import Listing, Withdrawal
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
-from splitlap.records.folder import is_clutter, list_files
+from splitlap.records.folder import list_files
+from splitlap.records.kept_files import KeptFiles
+from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import PLACES_NAMED, Report, some
 from splitlap.records.snapshot_file import Manifest
+from splitlap.records.tree import Tree
+from splitlap.text import printable
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
-CLOCK_SKEW = 3600 * 10**9  # nanoseconds by which a file server's clock may be behind
 SAVE_SECONDS = 1  # an editor may leave a file's place empty for so long as it saves
-ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0-9a-f]{4})")
-UNTRACED = (
-    "Gone from the folder, and still trained on: %s. If one was excluded under a new name, exclude "
-    "its old name too, or start `client` with --reread."
-)
-MAYBE_MOVED = (
-    "Changed, and still trained on, though an excluded file is like it: %s. If one was moved "
-    "there, exclude its old name too, or start `client` with --reread."
-)
+UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
 
-Files = dict[str, Stamp | None]  # release 0.1.0 kept no stamps
 Signature = tuple[int, ...]
 
 _log = logging.getLogger(__name__)
 
 
-def files_in(manifest: Manifest) -> Files:
-    """Lists the files whose text a snapshot may hold."""
-    if not manifest.contents:
-        return dict.fromkeys(manifest.report.read)
-    contents = manifest.read_listing()
-    return {name: contents.files.get(name) for name in contents.held}
+def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str]:
+    """Finds those that a pattern names, or a closed file is like. For files of unknown lines."""
+    search = _Search(files, Listing(), data, patterns)
+    search.follow(dict(search.seen))
+    return search.named | search.alike() - search.altered.keys()
 
 
-def excluded_among(files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> set[str]:
-    """Finds those that a pattern names, and those that were moved to where one applies.
-
-    `if_unsure` adds those that may have been moved there with other contents and another name.
-    """
-    search = _Search(files, data, patterns, if_unsure)
-    return search.after(dict(search.seen))
+def withdrawal(manifest: Manifest, data: Path, patterns: Sequence[str]) -> Withdrawal | None:
+    search = _search_of(manifest, data, patterns)
+    search.follow(dict(search.seen))
+    return search.settle()
 
 
 class ExclusionWatch:
-    """Tells whether a file has been excluded, cheaply enough to be asked before every tensor."""
+    """Tells whether text has been excluded, cheaply enough to be asked before every tensor."""
 
     def __init__(
         self, manifest: Manifest, data: Path, patterns: Sequence[str], may_idle: Sequence[str] = ()
     ) -> None:
         """`may_idle` has the patterns that are not named if they exclude nothing here."""
-        self._may_idle = may_idle
-        self._search = _Search(files_in(manifest), data, patterns, if_unsure=True)
+        self._may_idle, self._has_lines = may_idle, bool(manifest.contents)
+        self._search = _search_of(manifest, data, patterns)
         self._likely = {self._search.top / IGNORE_FILE}  # and the ignore files that exist
         self._rests_until = self._last_spent = 0.0
+        self.is_settling = False  # some text is in doubt, and must not be sent meanwhile
 
     def finds_any(self) -> bool:
         began, search = time.monotonic(), self._search
@@ -75,51 +71,61 @@ class ExclusionWatch:
             spent = time.monotonic() - began
             usual, self._last_spent = min(spent, self._last_spent), spent  # one may have hung
             self._rests_until = began + REST_A_LOOK * usual * (usual > QUICK_SECONDS)
-        if changed and search.after(changed):
+        if changed and self._excludes(changed):
             return True
+        search.seen |= changed
         ignore_files = {x: len(now) > 1 for x, now in changed.items() if x.name == IGNORE_FILE}
         self._likely |= {x for x, exists in ignore_files.items() if exists}
         if any(exists or search.patterns for exists in ignore_files.values()):
             _name_idle_patterns(search.data, search.patterns, self._may_idle)
         return False
 
+    def _excludes(self, changed: Collection[Path]) -> bool:
+        (search := self._search).follow(changed)
+        if search.named or not self._has_lines:
+            return bool(search.named)
+        self.is_settling = bool(search.doubted())
+        try:
+            return search.settle() is not None
+        finally:
+            self.is_settling = False
+
+
+def _search_of(manifest: Manifest, data: Path, patterns: Sequence[str]) -> "_Search":
+    if not manifest.contents:
+        return _Search(dict.fromkeys(manifest.report.read), Listing(), data, patterns)
+    listing = manifest.read_listing()
+    files = dict.fromkeys(listing.unread) | {x: listing.files.get(x) for x in listing.held}
+    return _Search(files, listing, data, patterns)
+
 
 class _Search:
-    """Follows files through the changes to a folder.
+    """Follows a listing's files through the changes to a folder."""
 
-    A file that has left its place is any other with its size and time. If there is none, it is any
-    with its name that has been written since it was read, or `if_unsure`, any that has been.
-    A changed file in its place may be a new one. That is assumed only if it is smaller, and the old
-    one is found by its size and time.
-    """
-
-    def __init__(self, files: Files, data: Path, patterns: Sequence[str], if_unsure: bool) -> None:
+    def __init__(self, files: Files, listing: Listing, data: Path, patterns: Sequence[str]) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
-        self._paths = _paths(files, data)
+        self._files, self._listing, self._kept = files, listing, KeptFiles(listing)
+        self._paths = {name: path_of(name, self.top) for name in files}
         self._stamps = {name: stamp[:2] for name, stamp in files.items() if stamp}
+        self._in_place = {str(self._paths[name]): stamp for name, stamp in self._stamps.items()}
+        self._known = {*self._stamps.values(), *listing.excluded}
+        self._read_at = min((max(x.modified, x.read) for x in files.values() if x), default=0)
         self._by_folder: dict[str, list[str]] = defaultdict(list)
-        self._by_stamp: dict[tuple[int, int], set[str]] = defaultdict(set)
-        self._by_name: dict[str, dict[str, int]] = defaultdict(dict)  # with when each was read
         for name, path in self._paths.items():
             for folder in {os.path.dirname(f(path)) for f in (os.path.abspath, os.path.realpath)}:
                 self._by_folder[folder].append(name)
-            if stamp := files[name]:
-                self._by_stamp[stamp[:2]].add(name)
-                self._by_name[path.name][name] = max(stamp.modified, stamp.read - CLOCK_SKEW)
-        self._read_at = {k: max(x.modified, x.read) for k, x in files.items() if x and if_unsure}
-        self._first_read_at = min(self._read_at.values(), default=math.inf)
         near = (self.top, *map(Path, self._by_folder))
         folders = {each for x in near for each in (x, *x.parents)}
         # The ignore files and folders at which a change may exclude a file.
         self.seen: dict[Path, Signature] = {x / IGNORE_FILE: () for x in folders}
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
-        self._gone, self._named, self._doubted = set[str](), set[str](), set[str]()
-        self._altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
-        # Once a file is gone or altered, every folder is listed, for the files that it may be.
-        self._listed: dict[Path, dict[str, tuple[int, int]]] = {}
+        self.named, self._gone, self._unseen = set[str](), set[str](), set[str]()
+        self.altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
+        self._told = set[str]()
+        self._tree = Tree(data, self._is_new)  # which is listed once a file has left its place
 
-    def after(self, changed: dict[Path, Signature]) -> set[str]:
-        """Finds the files that these changes exclude. If there are none, they count as seen."""
+    def follow(self, changed: Collection[Path]) -> None:
+        """Looks again at the files that changes at these folders and ignore files may concern."""
         exclusions = Exclusions(self.data, self.patterns, to_read=False)
         is_broad = any(x.name == IGNORE_FILE for x in changed)
         closed = {x for x in changed if not (is_broad or exclusions.enter(x))}
@@ -127,111 +133,101 @@ class _Search:
         folders = [*map(str, changed), *(x for x in self._by_folder if x.startswith(inside))]
         near = (name for x in folders for name in self._by_folder.get(x, ()))
         names = set(self._paths if is_broad else near)
-        found = {name for name in names if exclusions.excludes(self._paths[name])}
-        stamps = {name: _size_and_time(self._paths[name]) for name in names - found}
-        gone = {name for name, now in stamps.items() if not now}
-        self._altered = {name: now for name, now in self._altered.items() if name not in names}
-        self._altered |= {k: x for k, x in stamps.items() if x and x != self._stamps.get(k, x)}
+        self.named = self.named - names | {x for x in names if exclusions.excludes(self._paths[x])}
+        stamps = {name: size_and_time(self._paths[name]) for name in names}
+        look = Look(self.data, self._files, self._listing.mounts)
+        absent = {name for name, now in stamps.items() if not now}
+        gone = {x for x in absent if not (look.hider(x) or os.path.exists(self._paths[x]))}
+        self.altered = {name: now for name, now in self.altered.items() if name not in names}
+        self.altered |= {k: x for k, x in stamps.items() if x and x != self._stamps.get(k, x)}
+        listed = self._tree.folders
         if is_broad or gone - self._gone:  # a file can get a new time with no folder changing
-            self._listed.clear()
-        self._gone = (self._gone - names) | gone
-        if self._gone or self._altered or self._listed:
-            fresh = self._list(changed.keys() & self._listed if self._listed else [self.top])
-            found |= self._moved_in(exclusions, fresh, gone) | self._replaced(exclusions)
+            listed.clear()
+        self._gone, self._unseen = self._gone - names | gone, self._unseen - names | absent - gone
+        if self.named or self._gone or self._unseen or self.altered or listed:
+            stale = listed.keys() & changed if listed else {self.top}
+            self._tree.update(stale, exclusions, self._watch)
+
+    def alike(self) -> set[str]:
+        """Finds the files that a new closed one resembles, by its size and time or by its name."""
+        new = self._newly_closed()
+        stamps, names = {x for _, x in new}, {name for name, x in new if x not in self._known}
+        own = {x: (self._paths[x].name, self._stamps[x]) for x in self._displaced(self._unseen)}
+        left = own.keys() - self._unseen
+        return {x for x in left if own[x][0] in names or own[x][1] in stamps} | {
+            x
+            for x in own
+            if own[x] in new  # its leaving may have emptied a share
+        }
+
+    def doubted(self) -> set[str]:
+        may_be_any = any(stamp not in self._known for _, stamp in self._newly_closed())
+        return self.named | self.alike() | (self._displaced() if may_be_any else set())
+
+    def settle(self) -> Withdrawal | None:
+        """Finds what is to be withdrawn. A file that is just being saved gets a second look."""
+        found, stamps = self._judge(), {stamp for _, stamp in self._newly_closed()}
+        if found and any(self._stamps[x] not in stamps for x in found.files - self.named):
+            time.sleep(SAVE_SECONDS)
+            self.follow(dict(self.seen))
+            found = self._judge()
         if not found:
-            self.seen |= changed
+            self._name_deleted()
         return found
 
-    def _moved_in(self, exclusions: Exclusions, fresh: set[Path], gone: set[str]) -> set[str]:
-        """Finds the excluded among `gone`, and among all that may now be in the `fresh` folders."""
-        unchanged, moved, edited = set[str](), set[str](), set[str]()
-        for folder, files in self._listed.items():
-            sought = self._gone if folder in fresh else gone
-            for file, stamp in files.items():
-                alike = self._by_stamp.get(stamp, set()) & self._gone
-                unchanged |= self._with_suffix(alike, file)
-                read = self._by_name.get(file, {})
-                older = {name for name in read.keys() & sought if read[name] < stamp[1]}
-                if (older or alike & sought) and exclusions.excludes(folder / file):
-                    moved |= alike
-                    edited |= older
-        untraced = self._gone - unchanged - edited
-        edited |= self._maybe_rewritten(untraced & gone, self._listed)
-        edited |= self._maybe_rewritten(untraced - gone, fresh)
-        untraced = gone - unchanged - edited - self._named
-        if untraced and (self.patterns or any(map(os.path.exists, self._ignore_files()))):
-            self._named |= untraced
-            _log.warning(UNTRACED, some(untraced))
-        return moved | edited - unchanged
+    def _judge(self) -> Withdrawal | None:
+        if not (doubted := self.doubted()):
+            return None
+        held = self._listing.held_by
+        sought = set[bytes]().union(*map(held, doubted))
+        for name in self._paths.keys() - doubted - self._gone - self.altered.keys():
+            sought -= held(name)
+        others = {self._name_of(path): path for path, _ in self._tree.files(closed=False)}
+        others |= {x: self._paths[x] for x in self.altered.keys() - self.named}
+        kept = self._kept.holders(sought, others)
+        for name in (doubted & self.altered.keys() & kept.keys()) - self.alike():
+            own = held(name) & sought
+            if 2 * len(own & kept[name][1]) > len(own):  # so it is the same file, edited
+                doubted.remove(name)
+        lost = sought.difference(*(lines for _, lines in kept.values()))
+        losing = self.named | {name for name in doubted if lost & held(name)}
+        if not losing:
+            return None
+        lost &= set[bytes]().union(*map(held, losing))
+        return Withdrawal(losing, lost, kept)
 
-    def _replaced(self, exclusions: Exclusions) -> set[str]:
-        """Finds those that were excluded and left a stub. Names the others that may have been."""
-        moved, doubted = set[str](), set[str]()
-        for folder, files in self._listed.items() if self._altered else ():
-            for file, stamp in files.items():
-                alike = self._altered.keys() & self._by_stamp.get(stamp, ())
-                read = self._by_name.get(file, {}) if stamp not in self._by_stamp else {}
-                older = {x for x in read.keys() & self._altered.keys() if read[x] < stamp[1]}
-                if (alike or older - self._doubted) and exclusions.excludes(folder / file):
-                    alike = self._with_suffix(alike, file)
-                    moved |= {name for name in alike if self._altered[name][0] < stamp[0]}
-                    doubted |= alike | older
-        if unnamed := doubted - moved - self._doubted:
-            self._doubted |= unnamed
-            _log.warning(MAYBE_MOVED, some(unnamed))
-        return moved
+    def _displaced(self, more: Collection[str] = ()) -> set[str]:
+        """An editor's backup beside a changed file shows that it was edited in its place."""
+        backups = {x: self._paths[x].with_suffix(".bak") for x in self.altered}
+        altered = {x for x in backups if size_and_time(backups[x]) != self._stamps[x]}
+        return altered.union(self._gone, more) & self._stamps.keys()
 
-    def _with_suffix(self, names: set[str], file: str) -> set[str]:
-        """Keeps those with the file's suffix. For the others it is only an editor's backup."""
-        return {name for name in names if self._paths[name].suffix == Path(file).suffix}
+    def _newly_closed(self) -> set[tuple[str, tuple[int, int]]]:
+        """Lists their names and stamps. A listing with no marks can go only by their times."""
+        since = self._read_at if self._listing.closed is None else None
+        return {
+            (path.name, seen.stamp)
+            for path, seen in self._tree.files(closed=True)
+            if since is None or seen.stamp[1] > since or seen.stamp in self._known
+        }
 
-    def _maybe_rewritten(self, untraced: set[str], folders: Iterable[Path]) -> set[str]:
-        """Finds those that were read before some excluded file in these folders was written."""
-        read_at = {name: self._read_at[name] for name in untraced if name in self._read_at}
-        if not read_at:
-            return set()
-        written = [(at, x / file) for x in folders for file, (_, at) in self._listed[x].items()]
-        exclusions = Exclusions(self.data, self.patterns, to_read=False)
-        first = min(read_at.values())
-        for at, path in sorted((each for each in written if each[0] > first), reverse=True):
-            if exclusions.excludes(path) and not is_clutter(path):
-                if removed := self._removed(name for name in read_at if read_at[name] < at):
-                    time.sleep(SAVE_SECONDS)
-                return self._removed(removed)
-        return set()
+    def _is_new(self, path: str, stamp: tuple[int, int], mark: bytes) -> bool:
+        return self._in_place.get(path) != stamp and mark not in (self._listing.closed or ())
 
-    def _removed(self, names: Iterable[str]) -> set[str]:
-        return {name for name in names if _is_removed(self._paths[name], self._read_at[name])}
+    def _name_of(self, path: Path) -> str:
+        return printable(str(path.relative_to(self.top)))
 
-    def _ignore_files(self) -> list[Path]:
-        return [path for path in self.seen if path.name == IGNORE_FILE]
+    def _watch(self, folder: Path) -> None:
+        for path in {folder, folder / IGNORE_FILE}.difference(self.seen):
+            self.seen[path] = _signature(path)
 
-    def _list(self, folders: Iterable[Path]) -> set[Path]:
-        """Lists these again, and those inside them that are new. Returns all of them."""
-        queue, followed = list(folders), set[Path]()
-        for folder in queue:
-            self.seen.setdefault(folder, _signature(folder))
-            self.seen.setdefault(folder / IGNORE_FILE, _signature(folder / IGNORE_FILE))
-            files = self._listed[folder] = {}
-            with suppress(OSError), os.scandir(folder) as entries:
-                for entry in entries:
-                    with suppress(OSError):
-                        if not entry.is_dir():
-                            stamp = entry.stat().st_size, entry.stat().st_mtime_ns
-                            is_new = stamp[1] > self._first_read_at
-                            if is_new or stamp in self._by_stamp or entry.name in self._by_name:
-                                files[entry.name] = stamp
-                        elif self._enters(path := Path(entry), followed):
-                            queue.append(path)
-        return set(queue)
-
-    def _enters(self, folder: Path, followed: set[Path]) -> bool:
-        """Tells whether it is to be listed. A link is followed only outwards, and once."""
-        if folder.is_symlink():
-            if (real := folder.resolve()) in followed or real.is_relative_to(self.top.resolve()):
-                return False
-            followed.add(real)
-        return not (folder in self._listed or is_clutter(folder))
+    def _name_deleted(self) -> None:
+        moved = {seen.stamp for _, seen in self._tree.files(closed=False)}
+        deleted = {x for x in self._gone - self._told if self._stamps.get(x) not in moved}
+        ignore_files = (path for path in self.seen if path.name == IGNORE_FILE)
+        if deleted and (self.patterns or any(map(os.path.exists, ignore_files))):
+            self._told |= deleted
+            _log.warning(UNTRACED, some(deleted))
 
 
 def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[str]) -> None:
@@ -241,38 +237,6 @@ def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[
     if idle := [each for each in report.idle_patterns if each not in may_idle]:
         named = "..., " * (len(idle) > PLACES_NAMED) + ", ".join(idle[-PLACES_NAMED:])
         _log.warning("Patterns that exclude nothing (case counts): %s", named)
-
-
-def _paths(names: Iterable[str], data: Path) -> dict[str, Path]:
-    """Finds the file of each name, in which `printable` has spelt out the odd characters."""
-
-    def path(name: str) -> Path:
-        plain = ESCAPE.sub(lambda found: found[0].encode().decode("unicode_escape"), name)
-        return data / (name if plain == name or os.path.lexists(data / name) else plain)
-
-    return dict.fromkeys(names, data) if os.path.isfile(data) else {x: path(x) for x in names}
-
-
-def _size_and_time(path: Path) -> tuple[int, int] | None:
-    try:
-        seen = path.stat()
-    except (OSError, ValueError):
-        return None
-    return seen.st_size, seen.st_mtime_ns
-
-
-def _is_removed(path: Path, since: int) -> bool:
-    """Tells whether it is absent, and the nearest folder that is there has changed since then.
-
-    A share that is down leaves a broken link, or a mount point that has not changed.
-    """
-    for place in (path, *path.parents):
-        try:
-            return place.stat().st_mtime_ns > since and place != path
-        except OSError as error:
-            if not isinstance(error, FileNotFoundError) or os.path.islink(place):
-                break
-    return False
 
 
 def _signature(path: Path) -> Signature:

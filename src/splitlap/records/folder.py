@@ -3,7 +3,7 @@
 import io
 import os
 import re
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
@@ -57,35 +57,33 @@ def read_documents(
     `exclude` adds patterns to those of the ignore files.
     Raises `UserError` if there is no usable document at all.
     """
-    return _read(
-        data, report, lambda _name, _place, found: prepare(found), ignore, columns, cores, exclude
-    )
+    files = list_files(data, report, ignore, exclude)
+    yield from _read(files, report, lambda _name, _place, found: prepare(found), columns, cores)
+    require_text(data, report)
 
 
-def read_with_skipped_rows(
-    data: Path,
-    report: Report,
-    ignore: Path,
-    columns: Sequence[str],
-    cores: int,
-    exclude: Sequence[str] = (),
+def require_text(data: Path, report: Report) -> None:
+    if not report.read:
+        raise NoUsableText(data, report, f"Give it {FORMATS} files.")
+
+
+def read_listed(
+    files: Iterable[tuple[str, Path]], report: Report, columns: Sequence[str], cores: int
 ) -> Iterator[Placed]:
     """Yields each document, and each skipped row's reason, after its file's name and its place."""
 
     def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
         return name, place, found
 
-    return _read(data, report, placed, ignore, columns, cores, exclude, placed)
+    return _read(files, report, placed, columns, cores, placed)
 
 
 def _read(
-    data: Path,
+    listed: Iterable[tuple[str, Path]],
     report: Report,
     prepare: Callable[[str, str | None, Document], T],
-    ignore: Path | None,
     columns: Sequence[str],
     cores: int | None,
-    exclude: Sequence[str],
     skipped: Callable[[str, str | None, Unusable], T] | None = None,
 ) -> Generator[T, None, None]:
     threads = Threads()
@@ -103,7 +101,7 @@ def _read(
             if skipped and problem.cells:
                 yield skipped(name, place, problem)
 
-    with closing(Workers(columns, cores).read(list_files(data, report, ignore, exclude))) as files:
+    with closing(Workers(columns, cores).read(listed)) as files:
         for name, results in files:
             names[name] = None
             for place, found in results:
@@ -119,8 +117,6 @@ def _read(
     for name in names:
         if name not in report.read and name not in report.skipped:
             report.skip(name, ONLY_QUOTES if name in quoting else NO_TEXT)
-    if not report.read:
-        raise NoUsableText(data, report, f"Give it {FORMATS} files.")
 
 
 def _within_limit(found: Document | Unusable) -> Iterator[Document]:
@@ -155,10 +151,10 @@ def list_files(
 
     def walk(folder: Path, depth: int) -> Iterator[tuple[str, Path]]:
         entered.add(folder.resolve())
-        paths, here = sorted(folder.iterdir()), printable(str(folder.relative_to(data)))
+        here = printable(str(folder.relative_to(data)))
         if os.path.ismount(os.path.realpath(folder)):
             report.mounts.append(here)
-        elif not paths:
+        if all(map(is_clutter, paths := sorted(folder.iterdir()))):
             report.bare_folders.append(here)
         for path in paths:
             name = printable(str(path.relative_to(data)))

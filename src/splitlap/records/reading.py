@@ -22,15 +22,17 @@ from msgspec.structs import replace
 
 from splitlap.lengths import count_long
 from splitlap.profiles import ChatCounts
-from splitlap.protocol.ledger import Parts
+from splitlap.protocol.ledger import MOST_ADDED, Parts
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source
 from splitlap.records.documents import Document, Unusable
 from splitlap.records.earlier_jobs import History
-from splitlap.records.early import EarlyReading, read_now
+from splitlap.records.folder import Placed, require_text
 from splitlap.records.held_out import Split, with_choice
+from splitlap.records.intake import Intake, read_now
 from splitlap.records.learnt import said, unlearnt
 from splitlap.records.lines import Piece
+from splitlap.records.presence import Stamp, is_within
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.report import NoUsableText, Report
@@ -96,29 +98,35 @@ class Reading:
     lots: list[bytes] = field(default_factory=list)  # of each added document's family
     replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
 
+    def intake(self, known: dict[str, Stamp]) -> Intake:
+        exclude = self.privacy.exclude
+        return read_now(self.data, self.node_dir, self.columns, self.cores, known, exclude)
+
     def parts(
         self,
+        intake: Intake,
         seal: Callable[[Callable[[Writer], None]], S],
         earlier: Earlier | None,
         history: History,
         choice: str | None = None,
-        early: EarlyReading | None = None,
         on_estimate: Callable[[Size], object] | None = None,
+        is_rest: bool = False,
     ) -> Generator[S, None, None]:
         """Yields what `seal` makes of each part, which is written together with all before it.
 
         `choice` is that of held-out text, by a snapshot that this one is to equal.
+        If it `is_rest` of the reading of `earlier`, it erases nothing and adds only what that owes.
         """
         contents, is_first = earlier.contents if earlier else Contents(), not earlier
-        files, report, found = (early and early.take()) or read_now(
-            self.data, self.node_dir, self.columns, self.cores, contents.files, self.privacy.exclude
-        )
+        listed, report, found = intake
         tested = withheld(self.privacy, self.columns)
         if earlier:
             earlier.tested = tested
             history.add(earlier.manifest, contents)
         if earlier and earlier.manifest.is_blind:
             found = iter(())
+        elif not is_rest:
+            found = self._required(found, report)
         had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
         tags = self.node_dir / TAGS
         with TemporaryFile(dir=tags.parent) as texts, TemporaryFile(dir=tags.parent) as tokens:
@@ -126,21 +134,27 @@ class Reading:
             screen = self.tokeniser.without_controls
             indents = earlier.indents(self.tokeniser) if earlier and contents.unrecorded else {}
             options = self.privacy, screen, self.on_progress
-            segment = Segment(texts, found, report, contents, *options, indents, tested)
-            contents.take_reading(files, segment.held, segment.unread, self.columns, report)
+            is_asked = partial(contents.is_as_listed, listed=listed) if is_rest else None
+            segment = Segment(texts, found, report, contents, *options, indents, tested, is_asked)
+            unread, finds = contents.unread, (segment.held, segment.unread)
+            contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt if had else history.learnt or set()
             contents.learnt = {name for own in contents.held.values() for name in own & learnt}
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)
-            entries, taught, split = segment.entries, segment.entries, None
+            entries, taught, split, has_given = segment.entries, segment.entries, None, False
+            if earlier and is_rest:  # only files that were never read have yet to give their share
+                split = choose(first := [x for x in entries if is_within(x.file, unread)])
+                report.go_on_from(earlier.manifest.report, contents.held)
+                has_given = len(first) < len(entries)
             if (replay := self.recipe.replay) is not None and history.start:
                 # What is held out is a sample of the old text too, so scores count its fading.
-                split = None if had else choose(entries)
+                split = split if had else choose(entries)
                 held = [each for each in entries if split and split.holds_out(each)]
                 rest = [each for each in entries if not (split and split.holds_out(each))]
                 taught, sizes = unlearnt(segment, rest, contents.learnt, replay, history.start)
-                entries, report.novelty = taught + held, None if had else sizes
+                entries, report.novelty = taught + held, report.novelty if had else sizes
                 contents.common |= set(said(segment, held)).intersection(said(segment, rest))
                 report.lacks_record = history.learnt is None
             if on_estimate and is_slow and (size := estimate(taught, self.recipe))[0]:
@@ -151,6 +165,7 @@ class Reading:
             if is_large:
                 split = split or choose(entries)
                 parts = divided(entries, split, partial(self._fits, segment))
+            had *= not has_given
             chats = [sum(entry.is_chat for entry in each) for each in parts]
             with closing(segment.documents(parts, tags, self.cores)) as replaced:
                 for at, documents in enumerate(replaced):
@@ -164,6 +179,10 @@ class Reading:
                         raise NoUsableText(self.data, report)
                     yield (last := seal(partial(part.write, spool, split, had, earlier, is_first)))
                     earlier, had = Earlier(last.manifest, contents, last.rows, is_current=True), 0
+
+    def _required(self, found: Iterator[Placed], report: Report) -> Iterator[Placed]:
+        yield from found
+        require_text(self.data, report)
 
     def _fits(self, segment: Segment, entry: Entry) -> bool:
         with suppress(Unusable):
@@ -252,6 +271,10 @@ class _Part:
             own = estimate([self.entries[at] for at in sides[0]], recipe, 0)[0]
             error = (made.micro_batches(training) + 1) / (own + 1)
             made = replace(made, pending=ceil(error * estimate(self.waiting, recipe, 0)[0]) or 1)
+        elif awaited := self.contents.awaited:
+            ready = [training, *([before.training, *before.later] if before else [])]
+            each = sum(map(made.micro_batches, ready)) / max(1, len(self.contents.held))
+            made = replace(made, pending=min(ceil(each * len(awaited)) or 1, MOST_ADDED - 1))
         if earlier and before:
             made = earlier.joined(before, made)
         if is_first:
@@ -260,4 +283,7 @@ class _Part:
         # A chat that is listed there counts as taught, if this reading is broken off.
         unsealed, chats = {entry.digest for entry in self.waiting}, self.contents.chats
         chats = {name: each for name, each in chats.items() if name not in unsealed}
-        writer.finish(replace(made, start=self.start), replace(self.contents, chats=chats))
+        owed = (self.contents.owed or set()).union(*(entry.pieces for entry in self.waiting))
+        awaited = set() if self.waiting else self.contents.awaited
+        contents = replace(self.contents, chats=chats, owed=owed, awaited=awaited)
+        writer.finish(replace(made, start=self.start), contents)

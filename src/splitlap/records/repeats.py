@@ -31,12 +31,14 @@ class Repeats:
         withdrawn: Collection[bytes] = (),
         present: Container[bytes] = (),
         just_edited: EditedChats | None = None,
+        only: Container[bytes] | None = None,
     ) -> None:
         """`seen` has the digests of earlier segments' pieces, and `withdrawn` of erased ones.
 
         `present` and `just_edited` have what the folder held when it was last read.
+        If `only` is given, no other piece is new.
         """
-        self.dropped, self._present = 0, present
+        self.dropped, self._present, self._only = 0, present, only
         self.has_waiting = False  # text has been met that is left for the next job
         self._taught, self._seen, self._withdrawn = frozenset(seen), set(seen), set(withdrawn)
         self._edited = edited or EditedChats()
@@ -54,6 +56,7 @@ class Repeats:
                 stayed.add(each)
         self.has_waiting |= bool(stayed)
         old = {at for at, x in own.items() if self._seen & {x.piece, x.exchange} or x in stayed}
+        old |= {at for at, x in own.items() if not self._admits([x.piece])}
         new = [each for at, each in own.items() if at not in old]
         turns = (replace(m, weight=0) if at in old else m for at, m in enumerate(chat.messages))
         return Chat(()) if old and not new else Chat(tuple(turns), chat.tools), new
@@ -62,6 +65,9 @@ class Repeats:
         """Finds the new lines, with their leads. `texts` has what may be learnt of each line."""
         new = [x if text else None for x, text in zip(self._new_pieces(lines), texts, strict=True)]
         return stretches_of(new, texts)
+
+    def _admits(self, digests: Collection[bytes]) -> bool:
+        return self._only is None or any(each in self._only for each in digests)
 
     def _new_pieces(self, lines: Sequence[Line]) -> list[Piece | None]:
         found = []
@@ -73,7 +79,7 @@ class Repeats:
                 # A wrapped line comes and goes with the margin, while its words stay.
                 known = piece.digests - {piece.digest * line.is_wrapped}
                 waits = not (is_short or line.has_stayed or self._withdrawn.isdisjoint(known))
-                is_unseen = self._seen.isdisjoint(piece.digests)
+                is_unseen = self._seen.isdisjoint(piece.digests) and self._admits(piece.digests)
                 new.append(is_unseen and not waits)
                 self.has_waiting |= is_unseen and waits
                 if not piece.may_recur:

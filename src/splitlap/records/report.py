@@ -93,6 +93,11 @@ class Report(msgspec.Struct):
         if place and len(entry.places) < PLACES_NAMED:
             entry.places.append(printable(place))
 
+    def go_on_from(self, first: "Report", listed: Collection[str]) -> None:
+        """Makes this, of the rest of a reading, tell of the files that the reading listed."""
+        self.read = {name: n for name, n in (self.read | first.read).items() if name in listed}
+        self.repeats, self.novelty, self.waiting = first.repeats, first.novelty, first.waiting
+
     def lines(self, most_names: int | None = None) -> list[str]:
         """The totals, then each reason with the files (at most `most_names`) that it applies to."""
         lines = [f"Read {counted(self.documents, 'document')} from {_files(len(self.read))}."]

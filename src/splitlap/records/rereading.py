@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.contents import Contents, Source
+from splitlap.records.contents import Contents, Source, Withdrawal
 from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Indices, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
@@ -119,10 +119,11 @@ class Earlier:
             rereads=(*old.rereads, new.digest[:16]) if changed else old.rereads,
         )
 
-    def write_without(self, files: Collection[str], writer: Writer, tokeniser: Tokeniser) -> None:
-        """Writes the snapshot as a reread would if only these files had gone."""
+    def write_without(self, change: Withdrawal, writer: Writer, tokeniser: Tokeniser) -> None:
+        """Writes the snapshot as a reread would if only that text had gone."""
         old, report = self.manifest, self.manifest.report
-        self.contents.forget(files)
+        self.contents.withdraw(change)
+        files = change.files - change.kept.keys()
         copied = self.copy(writer, tokeniser, ())
         report = replace(
             report,

@@ -16,6 +16,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
+from itertools import chain
 from math import ceil
 from pathlib import Path
 from typing import IO, NamedTuple, Never
@@ -64,6 +65,12 @@ class Entry(NamedTuple):
         return printable(f"{self.file} {self.place or ''}".rstrip())
 
     @property
+    def pieces(self) -> set[bytes]:
+        """The digests of what it is to teach."""
+        lines = (piece.digests for each in self.stretches for piece in each.pieces)
+        return {answer.piece for answer in self.answers}.union(*lines)
+
+    @property
     def new(self) -> Sequence[tuple[int, int]]:
         return [(each.start, each.end) for each in self.stretches]
 
@@ -86,18 +93,20 @@ class Segment:
         on_progress: Callable[[], object] = lambda: None,
         indents: dict[bytes, str] | None = None,
         tested: Collection[bytes] = (),
+        is_as_listed: Callable[[str], bool] | None = None,
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
         Brings the `chats` and `wrappings` of `earlier` up to date, and `documents` its `doubts`.
         `indents` is for `OldLines`. What is `tested` counts as a repeat.
+        With `is_as_listed` it is the rest of a reading: other files give only what is owed.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self._on_progress = on_progress
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
-        present = earlier.present
+        present, owed = earlier.present, earlier.owed or set()
         known = present & {*(source.digest for source in earlier.sources), *earlier.chats}
         has_taught = any(source.pieces for source in earlier.sources)
         earlier.chats = {name: own for name, own in earlier.chats.items() if name in present}
@@ -128,9 +137,12 @@ class Segment:
                 usable += [self.write(entry, document)] if digest not in digests else []
             own = [] if isinstance(document, Chat) else lines_of(document.text)
             in_file.update([digest], digests_of(own))
-            if isinstance(document, Chat):
-                in_file.update(answer.piece for _, answer in answers(document))
-            elif not (digest in known and digest in earlier.wrappings):
+            said = [x.piece for _, x in answers(document)] if isinstance(document, Chat) else []
+            in_file.update(said)
+            # A line belongs to all that hold it, and the one that was to teach it may have gone.
+            if owed and not owed.isdisjoint(chain(said, *(line.piece.digests for line in own))):
+                known.discard(digest)
+            if isinstance(document, Text) and not (digest in known and digest in earlier.wrappings):
                 earlier.wrappings[digest] = wrapping_of(document.text)
                 old.note(document.text, own)
                 if earlier.withdrawn:
@@ -150,7 +162,11 @@ class Segment:
         )
         last = {x.digest: x.answers for x in earlier.sources if x.digest in known} | earlier.chats
         just = EditedChats((said, name not in staying) for name, said in last.items())
-        repeats = Repeats(seen.union(tested), ever, earlier.withdrawn, present, just)
+        only = self._listed = None
+        if is_as_listed:
+            whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
+            only, self._listed = owed & present | whole - present, present | whole
+        repeats = Repeats(seen.union(tested), ever, earlier.withdrawn, present, just, only)
         self._searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.
@@ -242,6 +258,9 @@ class Segment:
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
+            if self._is_unlisted(entry.digest):  # its later turns must not even be read
+                end = max((at + 1 for at, x in answers(document) if x in fresh), default=0)
+                part = Chat(part.messages[:end], part.tools if end else ())
             if repeats and len(fresh) < len(every := [each for _, each in answers(document)]):
                 self._partly_taught[entry.digest] = tuple(every)
             entry = entry._replace(answers=tuple(fresh))
@@ -253,10 +272,17 @@ class Segment:
                 if len(whole.text) <= (1 - MOST_FOREIGN) * len(document.text):
                     raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
+            if self._is_unlisted(entry.digest):  # likewise its new lines
+                is_new = (self._is_unlisted(*line.piece.digests) for line in lines)
+                texts = ["" if new else text for new, text in zip(is_new, texts, strict=True)]
+                whole = Text("".join(texts))
             entry = entry._replace(stretches=repeats.new_stretches(lines, texts) if repeats else ())
             has_news = bool(entry.stretches)
         entry = measured(entry, whole) if has_news else entry
         return entry if whole == document else self.write(entry, whole)
+
+    def _is_unlisted(self, *digests: bytes) -> bool:
+        return self._listed is not None and self._listed.isdisjoint(digests)
 
     def _in_english(self, lines: list[str]) -> list[str]:
         if self._privacy.keep_names:
@@ -268,7 +294,7 @@ class Segment:
     def skip(self, entry: Entry, reason: str) -> None:
         """Takes back a document that was counted as read."""
         self._report.skip(entry.file, reason, entry.place)
-        self._report.read[entry.file] -= 1
+        self._report.read[entry.file] = self._report.read.get(entry.file, 1) - 1
         if not self._report.read[entry.file]:
             del self._report.read[entry.file]
 

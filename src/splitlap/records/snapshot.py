@@ -1,11 +1,12 @@
 """Opens an office's snapshot, and first makes it or brings it up to date if need be."""
 
+import dataclasses
 import hashlib
 import logging
 import os
 import sqlite3
 from collections import deque
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import chain
@@ -21,12 +22,14 @@ from splitlap.learning.positions import longest_input
 from splitlap.lengths import LONGEST_DERIVED
 from splitlap.protocol.ledger import Account
 from splitlap.records.batches import Snapshot as Snapshot
-from splitlap.records.contents import Contents
+from splitlap.records.contents import Contents, Listing, Withdrawal, differences
 from splitlap.records.earlier_jobs import History, history_under
 from splitlap.records.early import EarlyReading
-from splitlap.records.excluded_later import excluded_among, files_in
-from splitlap.records.folder import read_with_skipped_rows
+from splitlap.records.excluded_later import excluded_among, withdrawal
+from splitlap.records.folder import list_files, read_listed, require_text
 from splitlap.records.held_out import choice_in
+from splitlap.records.intake import Spooled
+from splitlap.records.presence import Look
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.records.reading import Reading, Size, privacy_mark
@@ -65,45 +68,72 @@ log = logging.getLogger(__name__)
 
 
 class Rest:
-    """The parts of a reading that are still to come. Iterating seals each, and yields the whole."""
+    """The parts of a reading that are still to come. Iterating seals each, and yields the whole.
+
+    That ends early if files are out of reach. After that or an error, it can be iterated again.
+    """
 
     def __init__(self) -> None:
-        self._paused: tuple[Reading, Generator[Snapshot, None, None], object] | None = None
+        self._paused: tuple[Reading, History, Path, Snapshot] | None = None
+        self._parts: Generator[Snapshot, None, None] | None = None
+
+    @property
+    def is_pending(self) -> bool:
+        return self._paused is not None
+
+    def awaited(self) -> Collection[str]:
+        """Names the files that it cannot go on without."""
+        listing = self._paused[3].manifest.read_listing() if self._paused else Listing()
+        return listing.awaited or listing.unread.union(listing.held)
+
+    def is_out_of_reach(self) -> bool:
+        """Tells, without reading them, whether all of those are."""
+        if not (self._paused and (names := self.awaited())):
+            return False
+        reading, _, _, last = self._paused
+        listing = last.manifest.read_listing()
+        look = Look(reading.data, dict.fromkeys(listing.unread) | listing.files, listing.mounts)
+        return all(map(look.hider, names))
 
     def begin(
         self,
         reading: Reading,
-        parts: Generator[Snapshot, None, None],
+        history: History,
         path: Path,
-        first: Snapshot | None = None,
-    ) -> Snapshot:
-        """Takes the parts that follow `first`, or else makes the first of them."""
+        first: Snapshot,
+        parts: Generator[Snapshot, None, None] | None = None,
+    ) -> None:
+        """Takes the `parts` that follow `first`. Without them, it reads the files for those."""
         self.close()
-        first = first or next(parts)
-        self._paused = reading, parts, (path, first.checksum)
+        self._paused, self._parts = (reading, history, path, first), parts
         if not first.manifest.pending:
             self.close()
-        return first
 
     def goes_on_from(self, kept: Snapshot, path: Path, recipe: Recipe) -> bool:
         """Tells whether it does, and then takes `recipe`: the job may have been resolved since."""
-        if self._paused and self._paused[2] == (path, kept.checksum):
+        if self._paused and (self._paused[2], self._paused[3].checksum) == (path, kept.checksum):
             self._paused[0].recipe = recipe
             return True
         return False
 
     def __iter__(self) -> Iterator[Snapshot]:
-        while self._paused:
-            reading, parts, _ = self._paused
-            with _writing_in(reading.node_dir):
-                if not (snapshot := next(parts)).manifest.pending:
-                    self.close()
-            yield snapshot
+        if not self._paused or (not self._parts and self.is_out_of_reach()):
+            return
+        reading, history, path, _ = self._paused
+        parts, self._parts = self._parts or _resumed(path, reading, history), None
+        with closing(parts):
+            while self._paused:
+                with _writing_in(reading.node_dir):
+                    if not (snapshot := next(parts, None)):
+                        return
+                is_pending = snapshot.manifest.pending
+                self._paused = (reading, history, path, snapshot) if is_pending else None
+                yield snapshot
 
     def close(self) -> None:
-        paused, self._paused = self._paused, None
-        if paused:
-            paused[1].close()
+        parts, self._paused, self._parts = self._parts, None, None
+        if parts:
+            parts.close()
 
 
 def open_snapshot(
@@ -146,13 +176,13 @@ def open_snapshot(
             choice = None
         if kept:
             _require_privacy(kept, privacy, path)
-            files = files_in(kept.manifest)  # a reread tells by their text which of them are gone
-            if excluded := excluded_among(files, data, privacy.exclude, if_unsure=not reread):
-                if kept.manifest.contents:
-                    tokeniser = tokeniser or Tokeniser(model_folder)
-                    kept = _without_files(kept, excluded, path, tokeniser, keep)
-                elif not reread:
-                    raise UserError(ONLY_WHOLE.format(min(excluded)))
+            if not kept.manifest.contents:
+                named = excluded_among(dict.fromkeys(kept.report.read), data, privacy.exclude)
+                if named and not reread:
+                    raise UserError(ONLY_WHOLE.format(min(named)))
+            elif change := withdrawal(kept.manifest, data, privacy.exclude):
+                tokeniser = tokeniser or Tokeniser(model_folder)
+                kept = _without_files(kept, change, path, tokeniser, keep)
             if kept.manifest.contents and privacy.test_data and privacy.test_data.exists():
                 tokeniser = tokeniser or Tokeniser(model_folder)
                 kept = _without_tested(kept, withheld(privacy, columns), path, tokeniser, keep)
@@ -175,11 +205,14 @@ def open_snapshot(
         own = rest or Rest()
         if kept and not is_due:
             if not own.goes_on_from(snapshot := kept, path, recipe):
-                own.begin(reading, _resumed(kept, path, reading, history), path, kept)
+                own.begin(reading, history, path, kept)
         else:
             seal = partial(_written, path, tokeniser, lambda _: keep)
-            parts = reading.parts(seal, earlier, history, choice, early, on_estimate)
-            snapshot = own.begin(reading, parts, path)
+            own.close()
+            known = earlier.contents.files if earlier else {}
+            intake = (early and early.take()) or reading.intake(known)
+            parts = reading.parts(intake, seal, earlier, history, choice, on_estimate)
+            own.begin(reading, history, path, snapshot := next(parts), parts)
     if not (rest and snapshot.manifest.pending):
         (snapshot,) = deque(chain([snapshot], own), maxlen=1)
     snapshot.replaced, snapshot.lots, snapshot.is_fresh = reading.replaced, reading.lots, not kept
@@ -215,44 +248,58 @@ def _written(
         unfinished.unlink(missing_ok=True)
 
 
-def _resumed(
-    kept: Snapshot, path: Path, reading: Reading, history: History
-) -> Generator[Snapshot, None, None]:
-    """Yields the parts that are left of a reading that was broken off.
+def _resumed(path: Path, reading: Reading, history: History) -> Generator[Snapshot, None, None]:
+    """Yields the parts that are left of a reading that was broken off, on that reading's terms.
 
-    An unchanged folder gives the same parts again. What is left of any other is taken as a reread.
+    Unchanged files give the same parts again. Otherwise what is owed is looked for in all files.
     """
-    own = kept.account(1)
+    kept = Snapshot(path)
+    own, listing = kept.account(1), kept.manifest.read_listing()
+    keep_names = reading.privacy.keep_names and kept.privacy == NAMES_KEPT
+    privacy = dataclasses.replace(reading.privacy, keep_names=keep_names)
+    reading.privacy, reading.columns = privacy, listing.columns
 
     def is_later(snapshot: Snapshot) -> bool:
         return own.precedes(snapshot.account(1))
 
-    changes = partial(kept.differences, reading.data, reading.node_dir, reading.privacy.exclude)
-    if not (own.rereads.was_reread or changes()):
-        history.is_lacking = kept.manifest.lacks_history
-        seal = partial(_written, path, reading.tokeniser, is_later)
-        with closing(reading.parts(seal, None, history, choice_in(kept.digest))) as again:
-            for snapshot in again:
-                if is_later(snapshot):
-                    yield from chain([snapshot], again)
-                    return
-                if (now := snapshot.account(1)) != own and not now.precedes(own):
-                    break
-    seal = partial(_written, path, reading.tokeniser, lambda _: True)
-    yield from reading.parts(seal, kept.as_earlier(), history)
+    def goes_on() -> bool:
+        reading.on_progress()
+        return True
+
+    with TemporaryFile(dir=path.parent) as file:
+        read = Spooled(reading.intake(listing.files), file, goes_on)
+        if not (
+            own.rereads.was_reread
+            or listing.unread
+            or read.listed.missed
+            or differences(listing.files, read.listed.files)
+        ):
+            history.is_lacking = kept.manifest.lacks_history
+            seal = partial(_written, path, reading.tokeniser, is_later)
+            parts = reading.parts(read.take(), seal, None, history, choice_in(kept.digest))
+            with closing(parts) as again:
+                for snapshot in again:
+                    if is_later(snapshot):
+                        yield from chain([snapshot], again)
+                        return
+                    if (now := snapshot.account(1)) != own and not now.precedes(own):
+                        break
+        seal = partial(_written, path, reading.tokeniser, lambda _: True)
+        (earlier := kept.as_earlier()).is_current = True
+        yield from reading.parts(read.take(), seal, earlier, history, is_rest=True)
 
 
 def _without_files(
-    kept: Snapshot, files: set[str], path: Path, tokeniser: Tokeniser, keep: bool
+    kept: Snapshot, change: Withdrawal, path: Path, tokeniser: Tokeniser, keep: bool
 ) -> Snapshot:
     if keep:
         log.warning(
             "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the "
             "model has learnt.",
-            counted(len(files), "excluded file"),
-            some(files),
+            counted(len(change.files), "excluded file"),
+            some(change.files),
         )
-    write = partial(kept.as_earlier().write_without, files, tokeniser=tokeniser)
+    write = partial(kept.as_earlier().write_without, change, tokeniser=tokeniser)
     return _written(path, tokeniser, lambda _: keep, write)
 
 
@@ -268,7 +315,7 @@ def _without_tested(
             "the test scores may flatter.",
             counted(copies, "document"),
         )
-    write = partial(earlier.write_without, (), tokeniser=tokeniser)
+    write = partial(earlier.write_without, Withdrawal(set(), set(), {}), tokeniser=tokeniser)
     return _written(path, tokeniser, lambda _: keep, write)
 
 
@@ -278,8 +325,10 @@ def find_names_ahead(
     """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
     cores, report = cores or len(os.sched_getaffinity(0)), Report()
     with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
-        found = read_with_skipped_rows(data, report, node_dir, columns, cores, privacy.exclude)
+        files = list_files(data, report, node_dir, privacy.exclude)
+        found = read_listed(files, report, columns, cores)
         segment = Segment(texts, found, report, Contents(), privacy)
+        require_text(data, report)
         if not segment.entries:
             raise NoUsableText(data, report)
         deque(segment.documents([segment.entries], node_dir / TAGS, cores), maxlen=0)

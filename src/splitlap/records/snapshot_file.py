@@ -162,6 +162,8 @@ class Manifest(msgspec.Struct, frozen=True):
     def read_contents(self) -> Contents:
         contents = msgspec.msgpack.decode(self.contents, type=Contents)
         contents.upgrade()
+        if contents.owed is None:
+            contents.owed = contents.untaught() if self.pending else set()
         return contents
 
 

@@ -5,6 +5,7 @@ import re
 import shutil
 from collections import Counter
 from contextlib import closing
+from functools import partial
 from itertools import count, islice, pairwise
 
 import pytest
@@ -65,6 +66,7 @@ def test_each_part_is_ready_before_the_rest_is_searched_and_changes_no_earlier_o
 def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office, seed):
     draw, matters = random.Random(seed), MATTERS[:50]
     unused, told = iter(MATTERS[50:]), []
+    again = partial(start, office, reread="changes" * (seed % 2))
     for _ in range(4):
         calls, last = count(), draw.randrange(3000)
 
@@ -74,7 +76,7 @@ def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office
 
         try:
             with closing(rest := Rest()):
-                told.append(start(office, map(document, matters), rest=rest, on_progress=kill))
+                told.append(again(map(document, matters), rest=rest, on_progress=kill))
                 told.extend(islice(rest, draw.randrange(3)))
         except KeyboardInterrupt:
             pass
@@ -82,7 +84,7 @@ def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office
             matters = [*draw.sample(matters, len(matters) - 2), next(unused)]
         elif draw.random() < 0.3:
             shutil.rmtree(office.folder / "node")
-    whole = start(office, map(document, matters))
+    whole = again(map(document, matters))
     assert taught(office, whole) == Counter(matters) and not whole.manifest.pending
     assert all(each.account(1).precedes(whole.account(1)) for each in told if each.manifest.pending)
     assert Snapshot.load(office.folder / "node").manifest == whole.manifest

@@ -1,0 +1,53 @@
+"""Finds which of a folder's new and changed files hold some text of its snapshot."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+from splitlap.records.contents import Listing, stamp_of
+from splitlap.records.documents import Chat, Document, Unusable
+from splitlap.records.edited_chats import answers
+from splitlap.records.families import digest_of
+from splitlap.records.folder import read_listed
+from splitlap.records.lines import digests_of, lines_of
+from splitlap.records.presence import Stamp
+from splitlap.records.report import Report
+
+
+class KeptFiles:
+    """Reads each version of a file once, and none whose bytes the listing has."""
+
+    def __init__(self, listing: Listing) -> None:
+        self._listing = listing
+        self._listed = {x.digest: name for name, x in listing.files.items() if x.digest}
+        self._stamps: dict[str, Stamp] = {}
+        self._read: dict[bytes, set[bytes]] = {}  # by the digest of a file's bytes
+
+    def holders(
+        self, sought: set[bytes], files: Mapping[str, Path]
+    ) -> dict[str, tuple[Stamp, set[bytes]]]:
+        """Returns each with what it has of those digests. It may stop once all are found."""
+        if not sought:
+            return {}
+        now = ((name, stamp_of(path, self._stamps.get(name))) for name, path in files.items())
+        self._stamps = stamps = {name: stamp for name, stamp in now if stamp}
+        if sought.difference(*map(self._held, stamps.values())):
+            known = self._listed.keys() | self._read.keys()
+            self._take({name: files[name] for name in stamps if stamps[name].digest not in known})
+        return {name: (x, own) for name, x in stamps.items() if (own := sought & self._held(x))}
+
+    def _held(self, stamp: Stamp) -> set[bytes]:
+        if stamp.digest in self._listed:
+            return self._listing.held_by(self._listed[stamp.digest])
+        return self._read.get(stamp.digest, set())
+
+    def _take(self, files: Mapping[str, Path]) -> None:
+        self._read |= {self._stamps[name].digest: set() for name in files}
+        for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1):
+            if not isinstance(found, Unusable):
+                self._read[self._stamps[name].digest] |= _digests(found)
+
+
+def _digests(document: Document) -> set[bytes]:
+    if isinstance(document, Chat):
+        return {digest_of(document), *(answer.piece for _, answer in answers(document))}
+    return {digest_of(document), *digests_of(lines_of(document.text))}
