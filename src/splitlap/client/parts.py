@@ -87,13 +87,16 @@ class LaterParts:
         try:
             with closing(self.rest), suppress(_Stopped):
                 pause = LOOK_SECONDS
+                while self.rest.unfinished and self.rest.unfinished.awaits_servers():
+                    self.require_running()
+                    self._sleep(LOOK_SECONDS)
                 while trouble := self._try(finish):
                     if trouble != self._trouble:
                         _log.warning(NOT_NOW, trouble)
                     self._trouble = trouble
                     self._sleep(pause)
                     pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
-                    while self.rest.is_out_of_reach():
+                    while self.rest.must_wait():
                         self._sleep(LOOK_SECONDS)
         finally:
             sys.setswitchinterval(usual)
@@ -108,7 +111,7 @@ class LaterParts:
                 self._newest = snapshot
         except (UserError, RunError) as error:
             return str(error)
-        return AWAITED.format(some(self.rest.awaited())) if self.rest.is_pending else ""
+        return AWAITED.format(some(own.awaited())) if (own := self.rest.unfinished) else ""
 
     def _sleep(self, seconds: float) -> None:
         if self._stopping.wait(seconds):

@@ -246,6 +246,8 @@ class Office:
                     if self._has_new_parts or not self.core.generation:
                         self._note_accepted()
                     self.dialler.served()
+                    job_folder = self.dialler.options.job_folder
+                    self.learner.snapshot.note_ledger(job_folder, message.account)
                     self._say(f"Training with {self.dialler.address}.")
                 case m.Regroup():
                     self._is_regrouping = True

@@ -23,6 +23,7 @@ from splitlap.records.formats.readers import reader
 from splitlap.records.presence import Stamp
 from splitlap.records.reading import Size
 from splitlap.records.rereading import Earlier
+from splitlap.records.returns import lacks_ledger, never_learnt, note_ledger
 from splitlap.records.snapshot_file import (
     ACCEPTED,
     CHECKSUM_BYTES,
@@ -124,8 +125,15 @@ class Snapshot:
         whole = ready + self.manifest.pending
         return Size(whole, self.tokens * whole // (ready or 1), counts)
 
-    def as_earlier(self) -> Earlier:
-        return Earlier(self.manifest, self.manifest.read_contents(), self.rows)
+    def as_earlier(self, job_dir: Path | None = None) -> Earlier:
+        """With its `job_dir`, that knows which withdrawn text may be taught again."""
+        earlier = Earlier(self.manifest, contents := self.manifest.read_contents(), self.rows)
+        if job_dir:
+            earlier.unlearnt = never_learnt(job_dir, self.manifest, contents)
+            if not lacks_ledger(job_dir, self.manifest):
+                contents.owed = contents.recalled & earlier.unlearnt | (contents.owed or set())
+                contents.recalled = set()
+        return earlier
 
     def account(self, epochs: int) -> Account:
         """What the servers are told of it."""
@@ -193,6 +201,8 @@ class Snapshot:
     ) -> bool:
         if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
             return True  # that program may have been installed since
+        if self.report.waiting:
+            return True  # the ledger may have shown since that it was never learnt
         chosen = self.manifest.read_listing().columns if self.manifest.contents else columns
         return tuple(chosen) != tuple(columns) or bool(self.differences(data, node_dir, exclude))
 
@@ -201,6 +211,9 @@ class Snapshot:
         if self.manifest.contents:
             with suppress(OSError):
                 write_file(job_dir / ACCEPTED, encode_sealed(self.manifest))
+
+    def note_ledger(self, job_dir: Path, account: Account) -> None:
+        note_ledger(job_dir, self.manifest, account)
 
     def describe(self) -> str:
         """What was read, what was skipped and why, and how much will be trained on."""

@@ -101,6 +101,7 @@ class Listing(msgspec.Struct):
     excluded: set[tuple[int, int]] = set()
     unread: set[str] = set()
     awaited: set[str] = set()
+    recalled: set[bytes] = set()
 
     def held_by(self, name: str) -> set[bytes]:
         own = self.held.get(name)
@@ -132,6 +133,10 @@ class Contents(msgspec.Struct):
     owed: set[bytes] | None = None  # pieces that were read, and are in no sealed part; likewise
     unread: set[str] = field(default_factory=set)  # files and folders that are `Listed.missed`
     awaited: set[str] = field(default_factory=set)  # the files that all pending text waits for
+    # By piece: the place of the reread that last erased it, and its rows `among_training`.
+    erased: dict[bytes, tuple[int, set[int]]] = field(default_factory=dict)
+    names: set[bytes] = field(default_factory=set)  # keys of listed ones that no document shows
+    recalled: set[bytes] = field(default_factory=set)  # pieces to prepare again, if never learnt
 
     @property
     def present(self) -> set[bytes]:

@@ -11,8 +11,11 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from splitlap.job import SHORT_DIGEST, Job, Model
+from msgspec.structs import replace
+
+from splitlap.job import SHORT_DIGEST, Job, Model, Taught
 from splitlap.learning.card import earlier_run
+from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source
 from splitlap.records.families import OWN_A_SHARED, Families, Family
 from splitlap.records.learnt import learnt_by
@@ -91,8 +94,22 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     history = history_of(node, job_dir) if model.start_from or model.start_digest else History()
     history.start = (model.start_digest or "")[:SHORT_DIGEST]
     for taught in model.start_taught or ():
-        history.learnt = learnt_by(taught, _manifests(x for x in _jobs(node) if x != job_dir))
+        history.learnt = _learnt(taught, _manifests(x for x in _jobs(node) if x != job_dir))
     return history
+
+
+def _learnt(taught: Taught, manifests: Iterable[Manifest]) -> set[bytes] | None:
+    """Jobs with other `chat_epochs` have one digest, but not one order. So they must agree."""
+    by_order: dict[int, set[bytes]] = {}
+    for manifest in (each for each in manifests if each.gave(taught)):
+        own = by_order.setdefault(manifest.recipe.chat_epochs, set())
+        own.update(learnt_by(taught, [manifest]) or ())
+        for lost in manifest.forerunners:
+            saved = lost.saved & Ranges(taught.saved)
+            own.update(
+                learnt_by(replace(taught, reread="", saved=saved.edges), [lost.manifest]) or ()
+            )
+    return set.intersection(*by_order.values()) if by_order else None
 
 
 def inherit_all(job: Job, nodes: Path) -> None:

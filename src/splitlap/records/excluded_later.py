@@ -11,12 +11,12 @@ import logging
 import os
 import time
 from collections import defaultdict, deque
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
-from splitlap.records.contents import Listing, Withdrawal
+from splitlap.records.contents import Contents, Listing, Withdrawal
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
 from splitlap.records.kept_files import KeptFiles
@@ -43,10 +43,13 @@ def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str
     return search.named | search.alike() - search.altered.keys()
 
 
-def withdrawal(manifest: Manifest, data: Path, patterns: Sequence[str]) -> Withdrawal | None:
+def withdrawal(
+    manifest: Manifest, data: Path, patterns: Sequence[str], before_reread: bool
+) -> Withdrawal | None:
+    """A reread settles every doubt itself, so before one only the patterns count."""
     search = _search_of(manifest, data, patterns)
     search.follow(dict(search.seen))
-    return search.settle()
+    return search.judge(set(search.named)) if before_reread else search.settle()
 
 
 class ExclusionWatch:
@@ -96,15 +99,22 @@ def _search_of(manifest: Manifest, data: Path, patterns: Sequence[str]) -> "_Sea
         return _Search(dict.fromkeys(manifest.report.read), Listing(), data, patterns)
     listing = manifest.read_listing()
     files = dict.fromkeys(listing.unread) | {x: listing.files.get(x) for x in listing.held}
-    return _Search(files, listing, data, patterns)
+    return _Search(files, listing, data, patterns, manifest.read_contents)
 
 
 class _Search:
     """Follows a listing's files through the changes to a folder."""
 
-    def __init__(self, files: Files, listing: Listing, data: Path, patterns: Sequence[str]) -> None:
+    def __init__(
+        self,
+        files: Files,
+        listing: Listing,
+        data: Path,
+        patterns: Sequence[str],
+        contents: Callable[[], Contents] = Contents,
+    ) -> None:
         self.data, self.patterns, self.top = data, patterns, Path(os.path.abspath(data))
-        self._files, self._listing, self._kept = files, listing, KeptFiles(listing)
+        self._files, self._listing, self._kept = files, listing, KeptFiles(listing, contents)
         self._paths = {name: path_of(name, self.top) for name in files}
         self._stamps = {name: stamp[:2] for name, stamp in files.items() if stamp}
         self._in_place = {str(self._paths[name]): stamp for name, stamp in self._stamps.items()}
@@ -166,17 +176,17 @@ class _Search:
 
     def settle(self) -> Withdrawal | None:
         """Finds what is to be withdrawn. A file that is just being saved gets a second look."""
-        found, stamps = self._judge(), {stamp for _, stamp in self._newly_closed()}
+        found, stamps = self.judge(self.doubted()), {stamp for _, stamp in self._newly_closed()}
         if found and any(self._stamps[x] not in stamps for x in found.files - self.named):
             time.sleep(SAVE_SECONDS)
             self.follow(dict(self.seen))
-            found = self._judge()
+            found = self.judge(self.doubted())
         if not found:
             self._name_deleted()
         return found
 
-    def _judge(self) -> Withdrawal | None:
-        if not (doubted := self.doubted()):
+    def judge(self, doubted: set[str]) -> Withdrawal | None:
+        if not doubted:
             return None
         held = self._listing.held_by
         sought = set[bytes]().union(*map(held, doubted))

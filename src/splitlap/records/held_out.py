@@ -10,7 +10,7 @@ import zlib
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 
@@ -51,6 +51,9 @@ class Split:
 
     def holds_out(self, entry: Entry) -> bool:
         return self._families.of[entry.digest] in self._held
+
+    def hold_out(self, entries: Iterable[Entry]) -> None:
+        self._held.update(self._families.of[entry.digest] for entry in entries)
 
     def sides(self, entries: Sequence[Entry]) -> tuple[Indices, Indices]:
         """Returns the places of those to train on and of those to hold out, by their lots."""

@@ -1,23 +1,25 @@
 """Finds which of a folder's new and changed files hold some text of its snapshot."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from splitlap.records.contents import Listing, stamp_of
-from splitlap.records.documents import Chat, Document, Unusable
+from splitlap.records.contents import Contents, Listing, stamp_of
+from splitlap.records.documents import Chat, Document, Text, Unusable
 from splitlap.records.edited_chats import answers
 from splitlap.records.families import digest_of
 from splitlap.records.folder import read_listed
 from splitlap.records.lines import digests_of, lines_of
+from splitlap.records.old_lines import OldLines
 from splitlap.records.presence import Stamp
 from splitlap.records.report import Report
+from splitlap.records.rewrapping import Wrappings
 
 
 class KeptFiles:
     """Reads each version of a file once, and none whose bytes the listing has."""
 
-    def __init__(self, listing: Listing) -> None:
-        self._listing = listing
+    def __init__(self, listing: Listing, contents: Callable[[], Contents]) -> None:
+        self._listing, self._contents = listing, contents
         self._listed = {x.digest: name for name, x in listing.files.items() if x.digest}
         self._stamps: dict[str, Stamp] = {}
         self._read: dict[bytes, set[bytes]] = {}  # by the digest of a file's bytes
@@ -41,8 +43,14 @@ class KeptFiles:
         return self._read.get(stamp.digest, set())
 
     def _take(self, files: Mapping[str, Path]) -> None:
+        if not files:
+            return
+        wrappings, old = Wrappings(contents := self._contents()), OldLines(contents, {})
         self._read |= {self._stamps[name].digest: set() for name in files}
         for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1):
+            if isinstance(found, Text):
+                as_read = Text(wrappings.undo(old.undo(found.text)))
+                self._read[self._stamps[name].digest] |= _digests(as_read)
             if not isinstance(found, Unusable):
                 self._read[self._stamps[name].digest] |= _digests(found)
 

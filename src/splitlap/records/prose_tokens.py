@@ -31,7 +31,7 @@ class ProseTokens:
         """Takes the loss off the lines that are only read, and puts gaps between the stretches."""
         pieces = [piece for each in stretches for piece in each.pieces]
         is_learnt = np.array([bool(piece.digest) for piece in pieces])
-        if (len(stretches) == 1 and is_learnt.all()) or (of := self._find(tokens, pieces)) is None:
+        if (len(stretches) == 1 and is_learnt.all()) or (of := self.find(tokens, pieces)) is None:
             return tokens, pieces
         firsts = list(accumulate(len(each.pieces) for each in stretches[:-1]))
         for at in firsts:
@@ -46,7 +46,7 @@ class ProseTokens:
         left, is_joined = _survivors(pieces, present)
         if list(left.values()) == pieces and all(is_joined[1:]):
             return tokens, pieces
-        if not left or (of := self._find(tokens, pieces)) is None:
+        if not left or (of := self.find(tokens, pieces)) is None:
             is_whole = [x.digest for x in left.values()] == [x.digest for x in pieces]
             return (tokens, pieces) if is_whole else (np.full_like(tokens, ERASED), [])
         is_learnt = np.isin(of, [at for at, piece in left.items() if piece.digest])
@@ -79,7 +79,7 @@ class ProseTokens:
             self._breaks[new] = self._decode([new]).count("\n")
         return np.where(tokens == self._gap, 1, self._breaks[ids] * is_read).astype(np.int64)
 
-    def _find(self, tokens: Tokens, pieces: list[Piece]) -> Indices | None:
+    def find(self, tokens: Tokens, pieces: list[Piece]) -> Indices | None:
         """Finds each token's piece, unless the tokenizer has lost line breaks."""
         ends, breaks = np.cumsum([piece.lines for piece in pieces]), self.count(tokens)
         found: Indices = np.searchsorted(ends[:-1], np.cumsum(breaks) - breaks, "right")

@@ -32,6 +32,7 @@ from splitlap.records.held_out import Split, with_choice
 from splitlap.records.intake import Intake, read_now
 from splitlap.records.learnt import said, unlearnt
 from splitlap.records.lines import Piece
+from splitlap.records.new_names import name_keys
 from splitlap.records.presence import Stamp, is_within
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import Privacy, listed_names
@@ -128,6 +129,8 @@ class Reading:
         elif not is_rest:
             found = self._required(found, report)
         had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
+        names = set(name_keys(listed_names(self.privacy)))
+        contents.names = names & contents.names if had else names
         tags = self.node_dir / TAGS
         with TemporaryFile(dir=tags.parent) as texts, TemporaryFile(dir=tags.parent) as tokens:
             # Before pseudonyms, which would take the word inside a control token for a name.
@@ -135,7 +138,10 @@ class Reading:
             indents = earlier.indents(self.tokeniser) if earlier and contents.unrecorded else {}
             options = self.privacy, screen, self.on_progress
             is_asked = partial(contents.is_as_listed, listed=listed) if is_rest else None
-            segment = Segment(texts, found, report, contents, *options, indents, tested, is_asked)
+            back = earlier.unlearnt if earlier else set()
+            segment = Segment(
+                texts, found, report, contents, *options, indents, tested, is_asked, back
+            )
             unread, finds = contents.unread, (segment.held, segment.unread)
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
             # What has left the folder may be taught over, so it is new if it comes back.
@@ -147,6 +153,8 @@ class Reading:
             if earlier and is_rest:  # only files that were never read have yet to give their share
                 split = choose(first := [x for x in entries if is_within(x.file, unread)])
                 report.go_on_from(earlier.manifest.report, contents.held)
+                was_held = {name for name in back if not contents.erased[name][1]}
+                split.hold_out(x for x in entries if was_held and x.pieces <= was_held)
                 has_given = len(first) < len(entries)
             if (replay := self.recipe.replay) is not None and history.start:
                 # What is held out is a sample of the old text too, so scores count its fading.
@@ -271,7 +279,7 @@ class _Part:
             own = estimate([self.entries[at] for at in sides[0]], recipe, 0)[0]
             error = (made.micro_batches(training) + 1) / (own + 1)
             made = replace(made, pending=ceil(error * estimate(self.waiting, recipe, 0)[0]) or 1)
-        elif awaited := self.contents.awaited:
+        elif (awaited := self.contents.awaited) or self.contents.recalled:
             ready = [training, *([before.training, *before.later] if before else [])]
             each = sum(map(made.micro_batches, ready)) / max(1, len(self.contents.held))
             made = replace(made, pending=min(ceil(each * len(awaited)) or 1, MOST_ADDED - 1))

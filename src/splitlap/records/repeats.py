@@ -32,15 +32,17 @@ class Repeats:
         present: Container[bytes] = (),
         just_edited: EditedChats | None = None,
         only: Container[bytes] | None = None,
+        unlearnt: Collection[bytes] = (),
     ) -> None:
         """`seen` has the digests of earlier segments' pieces, and `withdrawn` of erased ones.
 
         `present` and `just_edited` have what the folder held when it was last read.
-        If `only` is given, no other piece is new.
+        If `only` is given, no other piece is new. An erased one that is `unlearnt` need not wait.
         """
         self.dropped, self._present, self._only = 0, present, only
         self.has_waiting = False  # text has been met that is left for the next job
         self._taught, self._seen, self._withdrawn = frozenset(seen), set(seen), set(withdrawn)
+        self._unlearnt = frozenset(unlearnt)
         self._edited = edited or EditedChats()
         self._just_edited = just_edited or self._edited
 
@@ -54,6 +56,7 @@ class Repeats:
             is_back = each.is_short and each.piece not in self._present
             if not is_back and (each in unchanged or each.piece in self._withdrawn):
                 stayed.add(each)
+        stayed = {each for each in stayed if each.piece not in self._unlearnt}
         self.has_waiting |= bool(stayed)
         old = {at for at, x in own.items() if self._seen & {x.piece, x.exchange} or x in stayed}
         old |= {at for at, x in own.items() if not self._admits([x.piece])}
@@ -79,6 +82,7 @@ class Repeats:
                 # A wrapped line comes and goes with the margin, while its words stay.
                 known = piece.digests - {piece.digest * line.is_wrapped}
                 waits = not (is_short or line.has_stayed or self._withdrawn.isdisjoint(known))
+                waits = waits and self._unlearnt.isdisjoint(piece.digests)
                 is_unseen = self._seen.isdisjoint(piece.digests) and self._admits(piece.digests)
                 new.append(is_unseen and not waits)
                 self.has_waiting |= is_unseen and waits

@@ -15,7 +15,7 @@ been learnt, even one that is not in the folder today, so it adds nothing for th
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain
 
 import numpy as np
@@ -25,10 +25,11 @@ from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Source, Withdrawal
+from splitlap.records.lines import Piece
 from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Indices, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
 from splitlap.records.report import Report
-from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Recipe, Writer
+from splitlap.records.snapshot_file import NAMES_KEPT, Forerunner, Manifest, Part, Recipe, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 
 
@@ -39,6 +40,8 @@ class Earlier:
     sequences: Tokens | None  # None if they are lost
     is_current: bool = False  # they are earlier parts of the same reading
     tested: Collection[bytes] = ()  # the test folder's, which go as if no file held them
+    recalled: Collection[bytes] = ()  # documents that go whole, to be prepared again
+    unlearnt: set[bytes] = field(default_factory=set)  # erased pieces that were never learnt
 
     def is_tested(self, source: Source) -> bool:
         return bool(self._tested_in(source))
@@ -68,11 +71,21 @@ class Earlier:
         present = set() if self.is_current else self.contents.present
         for source in filter(self.is_tested, self.contents.sources if self.tested else ()):
             present.difference_update([source.digest], self._tested_in(source))
+        erased: dict[bytes, set[int]] = defaultdict(set)
+        present.difference_update(self.recalled)
         for source, places in self._places(lambda x: not (self.is_current or x.digest in present)):
-            now = self._withdraw(source, flat[places], present, prose)
+            had, is_recalled = source.pieces, source.digest in self.recalled
+            now = self._withdraw(source, flat[places], () if is_recalled else present, prose)
+            left = {b"", *(piece.digest for piece in source.pieces)}
+            for piece, own in zip(had, _by_piece(had, source, flat, places, prose), strict=True):
+                for name in piece.digests if piece.digest not in left else ():
+                    erased[name] |= old.among_training(np.unique(own // width))
+                    self.contents.recalled.update([name] * is_recalled)
             for at in np.flatnonzero(now != flat[places]).tolist():
                 row, column = divmod(int(places[at]), width)
                 changed[row][column] = int(now[at])
+
+        self.contents.erased |= {name: (len(old.rereads), own) for name, own in erased.items()}
 
         def rows(part: Part) -> Iterator[Owned]:
             for row in range(part.start, part.start + part.sequences):
@@ -89,14 +102,15 @@ class Earlier:
             )
             for part in (old.training, old.held_out, *old.later)
         )
-        return replace(old, training=training, held_out=held_out, later=tuple(later))
+        copied = replace(old, training=training, held_out=held_out, later=tuple(later))
+        return replace(copied, erasures=(*old.erasures, len(old.rereads))) if erased else copied
 
     def joined(self, copied: Manifest, new: Manifest) -> Manifest:
         """With `new` as its last segment. Only a change of tokens is a reread for the servers."""
         old, is_lost = self.manifest, self.sequences is None
         tokens = [sum(p.tokens for p in (m.training, m.held_out, *m.later)) for m in (old, copied)]
         changed = is_lost or new.training.sequences or tokens[0] != tokens[1]
-        changed = changed or new.pending != old.pending
+        changed = changed or new.pending != old.pending or copied.erasures != old.erasures
         if changed and len(old.rereads) == MOST_REREADS:
             raise UserError(f"a job takes at most {MOST_REREADS} rereads. Leave out --reread.")
         if not is_lost and old.report.replaced is not None:
@@ -136,7 +150,17 @@ class Earlier:
         new = replace(
             old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report
         )
+        if self.contents.recalled:
+            had, left = (sum(x.tokens for x in (m.training, *m.later)) for m in (old, copied))
+            steps = (had - left) // (old.recipe.sequence_length * old.recipe.micro_batch)
+            new = replace(new, pending=max(1, old.pending + steps * bool(self.recalled)))
         writer.finish(self.joined(copied, new), self.contents)
+
+    def texts(self, tokeniser: Tokeniser) -> Iterator[tuple[Source, str]]:
+        """Yields each document with all of it that is read, with a loss or without."""
+        assert self.sequences is not None
+        for source, at in self._places(lambda each: bool(each.pieces)):
+            yield source, tokeniser.decode((self.sequences.reshape(-1)[at] % GOES_ON).tolist())
 
     def indents(self, tokeniser: Tokeniser) -> dict[bytes, str]:
         """Reads from the tokens how each line of prose is indented, by its digest."""
@@ -170,6 +194,15 @@ class Earlier:
         return tokens
 
 
+def _by_piece(
+    pieces: list[Piece], source: Source, flat: Tokens, places: Indices, prose: ProseTokens
+) -> list[Indices]:
+    """Divides a document's places among its pieces. If they cannot be told apart, each has all."""
+    if source.is_chat or not pieces or (of := prose.find(flat[places], pieces)) is None:
+        return [places] * len(pieces)
+    return np.split(places, np.searchsorted(of, range(1, len(pieces))))
+
+
 def _without(row: Owned, changes: dict[int, int], tokeniser: Tokeniser) -> Owned:
     filler, columns = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64), list(changes)
     marks = row[0] & (OPENS | GOES_ON)  # which keep every micro-batch's number
@@ -190,9 +223,14 @@ def lost(
 ) -> Earlier:
     """In place of the snapshot that `account` is of. `accepted` is the office's copy, if any."""
     rereads, contents, is_blind = account.rereads, Contents(), False
+    forerunners: tuple[Forerunner, ...] = ()
     if account.server_set.edges and not all_new:
         if accepted and _tells_what_was_learnt(accepted, account):
             contents = _without_untouched(accepted, account)
+            places = (place(account.per_epoch, seq) for seq in account.saved)
+            saved = Ranges.of(index for epoch, index in places if not epoch)
+            last = Forerunner(replace(accepted, forerunners=()), saved)
+            forerunners = (*accepted.forerunners, last)
         else:
             is_blind = True
     unlearnt = all_numbers(account.per_epoch, rereads.added, epochs) - account.server_set
@@ -206,13 +244,16 @@ def lost(
         rereads=rereads.digests,
         parts=rereads.parts,
         is_blind=is_blind,
+        forerunners=forerunners,
         unlearnt=Ranges() if is_blind or all_new else unlearnt,
     )
     return Earlier(emptied, contents, None)
 
 
 def _tells_what_was_learnt(copy: Manifest, account: Account) -> bool:
-    is_current = (copy.digest, copy.rereads) == (account.digest, account.rereads.digests)
+    """A later copy does too, as after a rollback, since no reread changes what a number means."""
+    told = account.rereads.digests
+    is_current = (copy.digest, copy.rereads[: len(told)]) == (account.digest, told)
     return is_current and not copy.is_blind and not copy.is_overtaken(account)
 
 
@@ -223,7 +264,10 @@ def _without_untouched(manifest: Manifest, account: Account) -> Contents:
         learnt[manifest.rows_of(*place(account.per_epoch, seq))] = True
     touched = spans[learnt[spans[:, 1] // (manifest.recipe.sequence_length + 1)], 0]
     untouched = set(spans[:, 0].tolist()) - set(touched.tolist())
+    owed = contents.owed or set()
     for owner in untouched:
-        contents.chats.pop(contents.sources[owner - 1].digest, None)
+        contents.chats.pop((source := contents.sources[owner - 1]).digest, None)
+        owed.update(*(piece.digests for piece in source.pieces))
+    contents.owed, contents.erased, contents.recalled = owed, {}, set()
     contents.sources = [s for n, s in enumerate(contents.sources, 1) if n not in untouched]
     return contents

@@ -94,11 +94,13 @@ class Segment:
         indents: dict[bytes, str] | None = None,
         tested: Collection[bytes] = (),
         is_as_listed: Callable[[str], bool] | None = None,
+        unlearnt: Collection[bytes] = (),
     ) -> None:
         """Keeps what `screen` makes of each document, and skips those for which it raises.
 
         Brings the `chats` and `wrappings` of `earlier` up to date, and `documents` its `doubts`.
         `indents` is for `OldLines`. What is `tested` counts as a repeat.
+        What was withdrawn `unlearnt` is taught if it has come back.
         With `is_as_listed` it is the rest of a reading: other files give only what is owed.
         """
         self._scratch, self._report, self._privacy = scratch, report, privacy
@@ -107,6 +109,7 @@ class Segment:
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         digests, usable = set(), []
         present, owed = earlier.present, earlier.owed or set()
+        due = owed.union(unlearnt)
         known = present & {*(source.digest for source in earlier.sources), *earlier.chats}
         has_taught = any(source.pieces for source in earlier.sources)
         earlier.chats = {name: own for name, own in earlier.chats.items() if name in present}
@@ -140,7 +143,7 @@ class Segment:
             said = [x.piece for _, x in answers(document)] if isinstance(document, Chat) else []
             in_file.update(said)
             # A line belongs to all that hold it, and the one that was to teach it may have gone.
-            if owed and not owed.isdisjoint(chain(said, *(line.piece.digests for line in own))):
+            if due and not due.isdisjoint(chain(said, *(line.piece.digests for line in own))):
                 known.discard(digest)
             if isinstance(document, Text) and not (digest in known and digest in earlier.wrappings):
                 earlier.wrappings[digest] = wrapping_of(document.text)
@@ -166,7 +169,8 @@ class Segment:
         if is_as_listed:
             whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
             only, self._listed = owed & present | whole - present, present | whole
-        repeats = Repeats(seen.union(tested), ever, earlier.withdrawn, present, just, only)
+        seen.update(tested)
+        repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, unlearnt)
         self._searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.

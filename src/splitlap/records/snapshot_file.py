@@ -7,9 +7,11 @@ import errno
 import hashlib
 import mmap
 import os
+import sqlite3
 import struct
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import lru_cache
 from itertools import pairwise
 from pathlib import Path
@@ -20,6 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitlap.errors import UserError
 from splitlap.job import Taught
 from splitlap.protocol.ledger import Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
@@ -27,7 +30,7 @@ from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
 from splitlap.records.report import Report
 from splitlap.records.tokenising import NO_LOSS, Tokens
-from splitlap.storage.files import read_sealed
+from splitlap.storage.files import locked, make_folder, read_sealed
 
 FORMAT = 1
 SNAPSHOT = Path("snapshot/tokens.bin")
@@ -81,6 +84,13 @@ class Part(msgspec.Struct, frozen=True):
         return self.start + np.delete(np.arange(self.sequences), later)
 
 
+class Forerunner(msgspec.Struct, frozen=True):
+    """A snapshot that was lost in the same job."""
+
+    manifest: "Manifest"
+    saved: Ranges  # the indices of its first epoch that were, by then
+
+
 class Manifest(msgspec.Struct, frozen=True):
     recipe: Recipe
     digest: str  # of the first segment as it was made
@@ -102,10 +112,17 @@ class Manifest(msgspec.Struct, frozen=True):
     pending: int = 0
     start: str = ""  # as in `Taught`
     breaks: bytes = b""  # the line breaks in each span, as uint32s; release 0.2.0 kept none
+    erasures: tuple[int, ...] = ()  # the places in `rereads` of those that erased text
+    forerunners: tuple[Forerunner, ...] = ()
 
     @property
     def rows(self) -> int:
         return sum(part.sequences for part in (self.training, self.held_out, *self.later))
+
+    def among_training(self, rows: Iterable[int]) -> set[int]:
+        """Numbers these rows without the held-out ones, of which a reread may add more."""
+        start, count = self.held_out.start, self.held_out.sequences
+        return {int(x - count * (x >= start)) for x in rows if not 0 <= x - start < count}
 
     def is_overtaken(self, account: Account) -> bool:
         """Whether the lost snapshot went on teaching, from another disk, after this was made."""
@@ -114,7 +131,7 @@ class Manifest(msgspec.Struct, frozen=True):
     def gave(self, taught: Taught) -> bool:
         """Tells whether that account is of this snapshot, as it is or before later rereads."""
         is_same = self.digest.startswith(taught.snapshot) and self.start in ("", taught.start)
-        return is_same and taught.reread in ("", *self.rereads)
+        return is_same and taught.reread in ("", *self.rereads) and not self.is_blind
 
     def spans_in(self, edges: Sequence[int]) -> NDArray[np.bool_]:
         """Tells which spans are in these ranges of the first epoch's micro-batches."""
@@ -238,6 +255,20 @@ class Writer:
     def _write(self, content: bytes) -> None:
         self._file.write(content)
         self._checksum.update(content)
+
+
+@contextmanager
+def writing_in(node_dir: Path) -> Iterator[None]:
+    try:
+        make_folder(folder := node_dir / SNAPSHOT.parent)
+        with locked(folder):
+            yield
+    except (OSError, sqlite3.OperationalError) as error:
+        cause = error.strerror if isinstance(error, OSError) else error
+        raise UserError(
+            f"cannot keep a snapshot of the text in {node_dir}: {cause}. "
+            "Use a folder that you can write to, with room for 24 bytes a token."
+        ) from error
 
 
 def insisting(read: Callable[[], T]) -> T:
