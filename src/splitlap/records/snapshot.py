@@ -3,11 +3,10 @@
 import hashlib
 import logging
 import os
-import sqlite3
 from collections import deque
-from collections.abc import Callable, Generator, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
-from functools import partial
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryFile
@@ -21,17 +20,20 @@ from splitlap.learning.positions import longest_input
 from splitlap.lengths import LONGEST_DERIVED
 from splitlap.protocol.ledger import Account
 from splitlap.records.batches import Snapshot as Snapshot
-from splitlap.records.contents import Contents
-from splitlap.records.earlier_jobs import History, history_under
+from splitlap.records.contents import Contents, Withdrawal
+from splitlap.records.earlier_jobs import history_under
 from splitlap.records.early import EarlyReading
-from splitlap.records.excluded_later import excluded_among, files_in
-from splitlap.records.folder import read_with_skipped_rows
+from splitlap.records.excluded_later import excluded_among, withdrawal
+from splitlap.records.folder import list_files, read_listed, require_text
 from splitlap.records.held_out import choice_in
+from splitlap.records.new_names import name_keys, showing_new_names
 from splitlap.records.prose_tokens import ProseTokens
-from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
+from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.reading import Reading, Size, privacy_mark
 from splitlap.records.report import NoUsableText, Report, some
 from splitlap.records.rereading import lost
+from splitlap.records.rest import Rest as Rest
+from splitlap.records.rest import Unfinished
 from splitlap.records.segment import Segment
 from splitlap.records.snapshot_file import (
     FORMAT,
@@ -41,12 +43,12 @@ from splitlap.records.snapshot_file import (
     Recipe,
     Writer,
     read_accepted,
+    writing_in,
 )
 from splitlap.records.snapshot_file import SNAPSHOT as SNAPSHOT
 from splitlap.records.tokenising import Tokeniser
 from splitlap.records.withheld import withheld
 from splitlap.storage.files import (
-    locked,
     make_folder,
     sync_folder,
 )
@@ -60,50 +62,12 @@ ONLY_WHOLE = (
     "{} is excluded, but release 0.1.0 made this job's snapshot, so it can only be withdrawn "
     "whole. To do that, start `client` with --reread."
 )
+NEW_NAMES = (
+    "Withdrawing %s with a name that is new in --names. What the model has not yet learnt of that "
+    "text is prepared again."
+)
 
 log = logging.getLogger(__name__)
-
-
-class Rest:
-    """The parts of a reading that are still to come. Iterating seals each, and yields the whole."""
-
-    def __init__(self) -> None:
-        self._paused: tuple[Reading, Generator[Snapshot, None, None], object] | None = None
-
-    def begin(
-        self,
-        reading: Reading,
-        parts: Generator[Snapshot, None, None],
-        path: Path,
-        first: Snapshot | None = None,
-    ) -> Snapshot:
-        """Takes the parts that follow `first`, or else makes the first of them."""
-        self.close()
-        first = first or next(parts)
-        self._paused = reading, parts, (path, first.checksum)
-        if not first.manifest.pending:
-            self.close()
-        return first
-
-    def goes_on_from(self, kept: Snapshot, path: Path, recipe: Recipe) -> bool:
-        """Tells whether it does, and then takes `recipe`: the job may have been resolved since."""
-        if self._paused and self._paused[2] == (path, kept.checksum):
-            self._paused[0].recipe = recipe
-            return True
-        return False
-
-    def __iter__(self) -> Iterator[Snapshot]:
-        while self._paused:
-            reading, parts, _ = self._paused
-            with _writing_in(reading.node_dir):
-                if not (snapshot := next(parts)).manifest.pending:
-                    self.close()
-            yield snapshot
-
-    def close(self) -> None:
-        paused, self._paused = self._paused, None
-        if paused:
-            paused[1].close()
 
 
 def open_snapshot(
@@ -137,7 +101,8 @@ def open_snapshot(
     """
     train, job_dir = job.train, job_dir or node_dir
     path, recipe = job_dir / SNAPSHOT, _recipe(job, model_folder)
-    with _writing_in(node_dir):
+    loaded = cache(lambda: tokeniser or Tokeniser(model_folder))
+    with writing_in(node_dir):
         make_folder(path.parent)
         earlier, kept = None, _kept(path, recipe, train.sequence_length is None)
         if choice and not (kept and choice_in(kept.digest) == choice):
@@ -146,16 +111,17 @@ def open_snapshot(
             choice = None
         if kept:
             _require_privacy(kept, privacy, path)
-            files = files_in(kept.manifest)  # a reread tells by their text which of them are gone
-            if excluded := excluded_among(files, data, privacy.exclude, if_unsure=not reread):
-                if kept.manifest.contents:
-                    tokeniser = tokeniser or Tokeniser(model_folder)
-                    kept = _without_files(kept, excluded, path, tokeniser, keep)
-                elif not reread:
-                    raise UserError(ONLY_WHOLE.format(min(excluded)))
-            if kept.manifest.contents and privacy.test_data and privacy.test_data.exists():
-                tokeniser = tokeniser or Tokeniser(model_folder)
-                kept = _without_tested(kept, withheld(privacy, columns), path, tokeniser, keep)
+            if kept.manifest.contents:
+                if change := withdrawal(kept.manifest, data, privacy.exclude, bool(reread)):
+                    kept = _without_files(kept, change, path, loaded(), keep)
+                if privacy.test_data and privacy.test_data.exists():
+                    kept = _without_tested(kept, withheld(privacy, columns), path, loaded(), keep)
+                if kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)) and privacy.names:
+                    kept = _without_names(kept, privacy, path, loaded(), keep)
+            elif not reread and (
+                named := excluded_among(dict.fromkeys(kept.report.read), data, privacy.exclude)
+            ):
+                raise UserError(ONLY_WHOLE.format(min(named)))
             if kept.manifest.is_blind and reread == "all":
                 other = other or kept.account(train.epochs)
             is_due = other or (
@@ -164,22 +130,26 @@ def open_snapshot(
             if not (is_due or (keep and kept.manifest.pending)):
                 return kept
             if is_due and kept.manifest.contents:  # one of release 0.1.0 can only be given up
-                earlier = kept.as_earlier()
+                earlier = kept.as_earlier(job_dir)
         if other:
             earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
         cores = cores or len(os.sched_getaffinity(0))
-        tokeniser = tokeniser or Tokeniser(model_folder)
         history = history_under(job.model, node_dir, job_dir)
-        history.is_lacking = bool(job.model.start_is_export) and not (history.taught or choice)
-        reading = Reading(data, node_dir, recipe, tokeniser, cores, privacy, columns, on_progress)
-        own = rest or Rest()
+        has_record = history.taught and history.learnt is not None
+        history.is_lacking = bool(job.model.start_is_export) and not (has_record or choice)
+        reading = Reading(data, node_dir, recipe, loaded(), cores, privacy, columns, on_progress)
+        own, seal = rest or Rest(), partial(_written, path, loaded())
+        unfinished = partial(Unfinished, reading, history, job_dir, seal)
         if kept and not is_due:
-            if not own.goes_on_from(snapshot := kept, path, recipe):
-                own.begin(reading, _resumed(kept, path, reading, history), path, kept)
+            if not own.goes_on_from(snapshot := kept, job_dir, recipe):
+                own.begin(unfinished(kept))
         else:
-            seal = partial(_written, path, tokeniser, lambda _: keep)
-            parts = reading.parts(seal, earlier, history, choice, early, on_estimate)
-            snapshot = own.begin(reading, parts, path)
+            own.close()
+            known = earlier.contents.files if earlier else {}
+            intake = (early and early.take()) or reading.intake(known)
+            how = partial(seal, lambda _: keep), earlier, history, choice, on_estimate
+            parts = reading.parts(intake, *how)
+            own.begin(unfinished(snapshot := next(parts)), parts)
     if not (rest and snapshot.manifest.pending):
         (snapshot,) = deque(chain([snapshot], own), maxlen=1)
     snapshot.replaced, snapshot.lots, snapshot.is_fresh = reading.replaced, reading.lots, not kept
@@ -215,44 +185,17 @@ def _written(
         unfinished.unlink(missing_ok=True)
 
 
-def _resumed(
-    kept: Snapshot, path: Path, reading: Reading, history: History
-) -> Generator[Snapshot, None, None]:
-    """Yields the parts that are left of a reading that was broken off.
-
-    An unchanged folder gives the same parts again. What is left of any other is taken as a reread.
-    """
-    own = kept.account(1)
-
-    def is_later(snapshot: Snapshot) -> bool:
-        return own.precedes(snapshot.account(1))
-
-    changes = partial(kept.differences, reading.data, reading.node_dir, reading.privacy.exclude)
-    if not (own.rereads.was_reread or changes()):
-        history.is_lacking = kept.manifest.lacks_history
-        seal = partial(_written, path, reading.tokeniser, is_later)
-        with closing(reading.parts(seal, None, history, choice_in(kept.digest))) as again:
-            for snapshot in again:
-                if is_later(snapshot):
-                    yield from chain([snapshot], again)
-                    return
-                if (now := snapshot.account(1)) != own and not now.precedes(own):
-                    break
-    seal = partial(_written, path, reading.tokeniser, lambda _: True)
-    yield from reading.parts(seal, kept.as_earlier(), history)
-
-
 def _without_files(
-    kept: Snapshot, files: set[str], path: Path, tokeniser: Tokeniser, keep: bool
+    kept: Snapshot, change: Withdrawal, path: Path, tokeniser: Tokeniser, keep: bool
 ) -> Snapshot:
     if keep:
         log.warning(
             "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the "
             "model has learnt.",
-            counted(len(files), "excluded file"),
-            some(files),
+            counted(len(change.files), "excluded file"),
+            some(change.files),
         )
-    write = partial(kept.as_earlier().write_without, files, tokeniser=tokeniser)
+    write = partial(kept.as_earlier().write_without, change, tokeniser=tokeniser)
     return _written(path, tokeniser, lambda _: keep, write)
 
 
@@ -268,8 +211,20 @@ def _without_tested(
             "the test scores may flatter.",
             counted(copies, "document"),
         )
-    write = partial(earlier.write_without, (), tokeniser=tokeniser)
+    write = partial(earlier.write_without, Withdrawal(set(), set(), {}), tokeniser=tokeniser)
     return _written(path, tokeniser, lambda _: keep, write)
+
+
+def _without_names(
+    kept: Snapshot, privacy: Privacy, path: Path, tokeniser: Tokeniser, keep: bool
+) -> Snapshot:
+    earlier, names = kept.as_earlier(), listed_names(privacy)
+    earlier.recalled = showing_new_names(earlier, names, tokeniser)
+    if keep and earlier.recalled:
+        log.warning(NEW_NAMES, counted(len(earlier.recalled), "document"))
+    earlier.contents.names = set(name_keys(names))
+    write = partial(earlier.write_without, Withdrawal(set(), set(), {}), tokeniser=tokeniser)
+    return _written(path, tokeniser, lambda _: keep, write) if earlier.recalled else kept
 
 
 def find_names_ahead(
@@ -277,27 +232,15 @@ def find_names_ahead(
 ) -> Report:
     """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
     cores, report = cores or len(os.sched_getaffinity(0)), Report()
-    with _writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
-        found = read_with_skipped_rows(data, report, node_dir, columns, cores, privacy.exclude)
+    with writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
+        files = list_files(data, report, node_dir, privacy.exclude)
+        found = read_listed(files, report, columns, cores)
         segment = Segment(texts, found, report, Contents(), privacy)
+        require_text(data, report)
         if not segment.entries:
             raise NoUsableText(data, report)
         deque(segment.documents([segment.entries], node_dir / TAGS, cores), maxlen=0)
     return report
-
-
-@contextmanager
-def _writing_in(node_dir: Path) -> Iterator[None]:
-    try:
-        make_folder(folder := node_dir / SNAPSHOT.parent)
-        with locked(folder):
-            yield
-    except (OSError, sqlite3.OperationalError) as error:
-        cause = error.strerror if isinstance(error, OSError) else error
-        raise UserError(
-            f"cannot keep a snapshot of the text in {node_dir}: {cause}. "
-            "Use a folder that you can write to, with room for 24 bytes a token."
-        ) from error
 
 
 def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
@@ -308,7 +251,11 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
             own = snapshot.recipe
             if any_length:
                 recipe = replace(recipe, sequence_length=own.sequence_length)
-            if any_length or snapshot.manifest.longest_example <= recipe.longest < own.longest:
+            added = (each - 1 for each in snapshot.long_chats())
+            if (
+                any_length
+                or max(snapshot.manifest.longest_example, 0, *added) <= recipe.longest < own.longest
+            ):
                 recipe = replace(recipe, longest_chat=own.longest_chat)  # it would be the same
             return snapshot if own == recipe else None
     except Damaged:
@@ -327,10 +274,10 @@ def _require_privacy(kept: Snapshot, privacy: Privacy, path: Path) -> None:
             "--keep-names again (for `run`, local.pseudonymise = false). If this office has not "
             "begun to train, you can delete it instead."
         )
-    if kept.privacy != privacy_mark(privacy) and not (privacy.keep_names and not kept.privacy):
+    if (kept.privacy in ("", NAMES_KEPT)) != privacy.keep_names:
         log.warning(
             "Your text was prepared %s. It stays as it is for this job.",
-            "with another --names or --keep-names"
+            f"{'without' if privacy.keep_names else 'with'} --keep-names"
             if kept.privacy
             else "by a release that kept names",
         )
