@@ -282,7 +282,7 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the last group scores the model"
+    strict=True, raises=AssertionError, reason="only one group scores the model"
 )
 def test_a_job_of_two_equal_groups_is_not_called_unchecked():
     assert run([40, 40], *taking_turns(2, [0])).status.notice == ""
