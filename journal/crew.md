@@ -1,58 +1,34 @@
-# One crew for all of a server's passes
+# One rule for any absence
 
-## The problem
+The [cut rate](absent-offices.md) and [two shifts](shifts.md) were tuned on loss, and [lost whole offices' answers](bugs/absent-offices-not-learnt.md).
+The rules that replace them are in `protocol/leader/crew.py`.
 
-At the [real size](real-size.md) a server's cores were 17% idle while its lanes read 99% busy. `benchmarks/studies/lane_pace.py` shows it on one machine:
-real lanes, beside a neighbour that takes half a core. Unless noted, times are one run of 8 to 15 s of phi-1_5 at 512 tokens on a busy Zen 5 virtual machine. Like runs differ by a tenth or more.
+## What was tried
 
-We blamed `FairShare`, which gave up a core for the neighbour's half. It did, at all 507 looks. But with that rule off, the idle share only went from 9.5 to 8.5%.
-**The cause is that a thread belongs to one lane.** It sleeps through that lane's serial parts, and whenever its partner has lost its core.
+These are screens of a prototype, in one process on pythia-14m, and most are one seed. The late office has 3% of the text. The *rival* is a small office that was never away.
 
-## Options
-
-| ms a trip, with the neighbour | 4 cores, 12 layers | idle | 8 cores, 23 layers | idle | MiB |
-|---|---|---|---|---|---|
-| Two threads for each lane, as it was | 1,079 | 9.5% | 766, 862 | 12% | 6,687, 6,156 |
-| The same, and no core is given up | 975 | 8.5% | | | |
-| Two threads, and [reused buffers](memory.md#reusing-the-kernels-buffers) | | | 836 | 12% | 4,863 |
-| A lane on each core, and reused buffers | | | 789 | 5% | 6,457 |
-| **A crew, and reused buffers** (0677fd4) | 721 | 2% | 729 | 5% | 4,735 |
-
-So it gains about 1.1 times on 8 cores, and the first column's 1.5 is partly the machine's drift. Eight more runs on 8 cores are left out, since other programs shared the cores.
-In a real run with a lane on each of three cores, the old code made 0.474 trips/s in 7,797 MiB, and the new 0.496 in 5,947.
-
-A lane on each core needs ten graphs at 8 cores, and its trips last twice as long. In a crew (`team.c`) each lane has one thread, and every other core helps with the loop of any lane.
-Layers in floats spend their time in torch, so they keep the old sharing. A server of 32 cores now has eight lanes, and twice the budget for their graphs.
-
-## What a trip's time goes on
-
-The int8 loop makes 408 billion multiply-adds a second on a core whose peak is 421. It is 67% of a layer. Attention is 9%, and rounding, mixing, the adapter and the activation 15%. At a cut of 15 the shares were nearly the same.
-
-| a layer on one core, beside the unchanged code | ms | |
+| rule | the late office's answers, % | the rival's |
 |---|---|---|
-| Two trips in one product | 176 each, against 179 | Not built |
-| Huge pages (507201f) | 185, against 190, with the same shares | Taken back |
-| Winograd's product in 7 bits, a mock-up for speed alone | 164, against 179 | It [doubles the error](eight-bits.md). Going backward only, it would gain 4 to 7% |
+| All present | 100 | 100 |
+| The cut rate | 51 to 64 | 0 to 17 |
+| The laggard's own rate, with four times the reserve | 32 | 4 |
+| The crew's own rate and a small batch | 100 | 0 |
+| That with anchors drawn by size | 100 | 0 |
+| **That with anchors drawn by drift, at equal weights, and an early probe** | 100 | 100 |
+| The same with the job's progress, the cut rate or a whole batch | 0 | |
 
-| billions of multiply-adds a second on 4 cores, taking turns | SmolLM2-360M | phi-1_5, with the neighbour |
-|---|---|---|
-| **A thread spins for 0.3 ms before it sleeps** | 447 | 902 |
-| For 0.03 ms; for 5 ms | 426; 438 | 822; 869 |
-| One more helping thread than cores; two more | 411; 419 | 870; 848 |
+Limiting each office's lead over the absent took four times the days, and still lost one of six zones. One teacher for all idle offices gave a zone 0.
+Anchors at their whole weight, 30 times the trips', left the late office 58%, so they weigh at most 3 times.
 
-SmolLM2-360M gained nothing that we could see: 699 and 793 ms before on 4 cores, and 762 and 773 after. Two lanes took 667, so its four queue for the interpreter.
-One of its layers takes 71 ms on one core, against a floor of 43.
+## What differs from the prototype
 
-## The interpreter
+- An anchor keeps its own target, in the budget. A set of weights for each idle office would grow with their number.
+- A turn waits for lost anchors, and recalled ones get their targets from the weights that waited. A majority does not wait for an office that worked beside it, or each restart would stall a large job.
+- The offices' layers are slowed only while anchors stand for a quarter of the crew's text, not a sixteenth. This and the next were reasoned, not measured.
+- An office that left near its start counts by what it has taught.
 
-On separate machines, servers with about 50 offices at deep cuts were still 30% idle. A profile put half of their lanes' time in calls that do next to nothing, such as `torch.empty`, and
-half of the main thread's in TLS. Each such call lets go of the interpreter. From the samples and our estimate of the calls, getting it back took 0.2 to 0.35 ms. So there are now fewer:
+## Costs
 
-- A fold evens all layers in the same calls. It had made about a thousand.
-- A product's scratch is in C, a saved tensor is not detached or cast for nothing, and a gradient is flattened in one call.
-- TLS is read only at a record's end.
-
-Beside threads that stand for the folds and TLS, the first two together took a trip of 6 layers from 581 ms to 487, and a fold from 28 ms to 15. The third was not timed.
-Here a wait is far shorter than on those machines. Threads that keep idle cores awake gained nothing here (797 against 795), and were not tried there.
-
-Python is about 4.5% of a layer, so by arithmetic one process cannot use much over 20 cores. Left to try: replaying a layer's calls from C.
+Every job now keeps anchors. A laggard's text is added to the job's end, at its own link's speed. An office that falls idle costs a server 24 forward passes. None of this was timed.
+The offices' layers still learn at a 64th in a turn: a server has no tokens, so it cannot anchor them. With no balance, only the last group scores the last checkpoint.
+Drift steers the draw only within a server. Deep cuts, large tiers and larger models were not measured.

@@ -107,8 +107,8 @@ def test_every_zone_round_the_clock_is_held_while_it_is_closed(versions):
     turns = [([(hour + each) % 6 for each in range(3)], 30) for hour in range(40)]
     status = by_turns([80] * 6, turns).status
     assert (status.ending, status.is_doubted) == ("complete", False)
-    opposite = [x for x in versions() if "client-3" in x.trained]
-    assert opposite and all("client-0" in x.held | x.trained for x in opposite)
+    opposite = [x for x in versions() if x.trained >= named(2, 4)]
+    assert opposite and all("client-0" in x.held for x in opposite)
 
 
 @pytest.mark.parametrize("mode", ["async", "sync"])
@@ -281,9 +281,7 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
     assert status.is_doubted == (0 not in last)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only one group scores the model"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one group scores the model")
 def test_a_job_of_two_equal_groups_is_not_called_unchecked():
     assert run([40, 40], *taking_turns(2, [0])).status.notice == ""
 

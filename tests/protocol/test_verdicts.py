@@ -327,7 +327,7 @@ def evaluate(leader, number, kept=None, **losses):
     """Only these offices are there. `kept` has their losses on earlier checkpoints, if asked."""
     leader.directory.owners = dict.fromkeys(losses, "server")
     leader.directory.scorers.update(losses)
-    leader.measures.count_absence(set(losses), set(), 1)
+    leader.measures.count_absence(set(losses), 1)
     leader.measures.record = replace(leader.measures.record, number=number)
     assert leader.evaluator.score(leader.measures.record, 0)
     while leader.evaluator.scoring:

@@ -122,6 +122,7 @@ class Unsaved(Generic[T]):
             return None
         new, turns = newly_merged(base.accounts, accounts), base.turns | self._turns
         steps = {client: len(each.saved) for client, each in accounts.items()}
+        sizes = {client: each.whole_epoch for client, each in accounts.items()}
         record = Record(
             number=number,
             generation=origin[0],
@@ -132,7 +133,7 @@ class Unsaved(Generic[T]):
             accounts=accounts,
             merged=new,
             absent_seconds={x: away for x, away in base.absent_seconds.items() if x not in new},
-            history=replace(base.history, unbalanced=in_doubt(turns, steps)),
+            history=replace(base.history, unbalanced=in_doubt(turns, steps, sizes)),
             turns=turns,
             missed_versions=self._missed_versions,
         )

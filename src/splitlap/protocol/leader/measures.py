@@ -178,7 +178,8 @@ class Measures:
         is_complete = not any(count_unsent(each, self.job.train.epochs) for each in own.values())
         steps = {client: len(each.saved) for client, each in own.items()}
         early: Reach = "cut off" if self.limit_left(self.tokens) else "limit"
-        doubted = in_doubt(self.crew.turns, steps, "complete" if is_complete else early)
+        sizes = {client: each.whole_epoch for client, each in own.items()}
+        doubted = in_doubt(self.crew.turns, steps, sizes, "complete" if is_complete else early)
         return replace(history, unbalanced=doubted)
 
     def count_work(self) -> None:
