@@ -1,0 +1,189 @@
+"""Trains whoever is at work, the *crew*, as they would be trained with everyone there.
+
+1. The rate is never cut. While much of the text is idle, its decay follows the crew's own progress.
+2. A small crew gets a small batch, so that its text is spread over enough steps.
+3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
+   They cannot hold the offices' layers, so those all but stop while the idle have taught much.
+4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for
+   a reserve of its own, while one is kept for others.
+5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from splitlap.job import Train
+from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.turns import LITTLE, Turns
+
+MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
+WHOLE_BATCH_FROM = 1 / 4  # of the text
+MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach
+FAR_BEHIND = 2.2  # times the job's share of work left. The reserve keeps large offices within 2
+
+
+class Crew:
+    def __init__(self, train: Train, start: Record, attendance: Attendance) -> None:
+        self._attendance, self._has_limit = attendance, train.has_limit
+        self._is_sum = train.optimizer == "sgd"  # whose weights are the plain sum of the gradients
+        self.has_anchors = train.has_anchors
+        self._steps = start.steps
+        self.turns = dict(start.turns) or _from_shifts(start)
+        self.is_outdated = True
+        # What `follow` decides.
+        self.progress: float | None = None  # None: the job's
+        self.batch_share = 1.0
+        self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
+        self.slows_offices = False
+        self.waiting: frozenset[str] = frozenset()
+        self.is_held = False  # nobody may train
+        self.resting: set[str] = set()  # here but idle, while others are yet to train
+        self.owing_anchors: set[str] = set()  # absent offices for which the crew waits
+        # What the servers say of the offices that are here.
+        self._left: dict[str, int] = {}
+        self._ready: set[str] = set()
+        self._on_time: set[str] = set()
+        self._unmixed: Counter[str] = Counter()  # steps since most of the text last made any
+        self._reserves: dict[str, int] = {}
+        self._members: Collection[str] = ()
+        self._was_anchored = False
+        self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
+
+    @property
+    def takes_turns(self) -> bool:
+        return any(map(self._is_apart, self.turns))
+
+    def take(self, work: Mapping[str, tuple[int, bool]]) -> None:
+        """Takes a tally's news of its offices."""
+        for office, (left, is_ready) in work.items():
+            was = office in self._ready, self._is_able(office)
+            if made := self._left.get(office, left) - left:
+                self._unmixed[office] += made
+            self._left[office] = left
+            (self._ready.add if is_ready else self._ready.discard)(office)
+            self.is_outdated |= was != (is_ready, self._is_able(office))
+
+    def note_step(self) -> Collection[str]:
+        """Records that the crew has trained, and returns its members."""
+        self._was_anchored = self.slows_offices
+        for office, is_held in self._missing_turn.items():
+            self.turns[office] = self._turns_of(office).missing_one(self._steps[office], is_held)
+        return self._members
+
+    def follow(
+        self,
+        work: Mapping[str, tuple[int, int]],
+        unknown: int,
+        present: set[str],
+        closing: set[str],
+        held: Collection[str],
+        outdated: Collection[str],
+    ) -> None:
+        """Applies the rules.
+
+        `work` has the micro-batches, left and in all, of each office with text that is not given
+        up. `unknown` more have never come. Those `held` have anchors, which may be `outdated`.
+        """
+        self.is_outdated, keep = False, self._attendance.keep
+        self._left = {office: left for office, left in self._left.items() if office in present}
+        self._ready &= present
+        sizes = {office: size for office, (_, size) in work.items()}
+        lefts = {x: min(size, self._left.get(x, left)) for x, (left, size) in work.items()}
+        self._steps |= {office: sizes[office] - left for office, left in lefts.items()}
+        self._reserves = {office: int(keep * size) for office, size in sizes.items()}
+        crew = self._choose(lefts, sizes, closing)
+        self.owing_anchors = set()
+        self.resting = {x for x in self._ready & sizes.keys() - crew if self._steps[x]}
+        lacking = {x for x in sizes if self._steps[x] and x not in held and x not in crew}
+        if not crew:  # what is still to be applied is from those who were
+            self.is_held = self.has_anchors and bool(keep or lacking) and any(lefts.values())
+            self.resting = self.resting if any(lefts.values()) or unknown else set()
+            return
+        text, total = sum(sizes[office] for office in crew), sum(sizes.values())
+        progress = 1 - sum(lefts[office] for office in crew) / text
+        idle = [office for office in sizes if office not in crew]
+        if progress > 1 - NEARLY_DONE and not (self._was_anchored or self.takes_turns):
+            idle = [office for office in idle if lefts[office]]  # it is chance who ends first
+        rest = sum(sizes[office] for office in idle)
+        self._members, is_minority = crew, text <= rest + unknown * total / len(sizes)
+        self._count_alone(is_minority, sizes)
+        self.progress = progress if rest > MUCH * text else None
+        self.batch_share = 1 if self._is_sum else min(1, text / (text + rest) / WHOLE_BATCH_FROM)
+
+        # One that left near its start has taught little, and must not hold the model back there.
+        stakes = {
+            office: min(sizes[office], 2 * self._steps[office] / max(progress, LITTLE))
+            for office in idle
+            if self._steps[office]
+        }
+        in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
+        missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
+        self._missing_turn = {office: office not in lacking for office in sorted(missing)}
+        self._anchor(stakes if self.has_anchors else {}, in_turn, text)
+        self.resting &= self.anchored.keys() | closing
+        awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
+        if sum(stakes[x] for x in awaited) > LITTLE * text and all(map(self._can_wait, crew)):
+            self.owing_anchors = awaited
+        is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn)
+        self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
+
+    def _choose(self, lefts: dict[str, int], sizes: dict[str, int], closing: set[str]) -> set[str]:
+        """Applies rule 4, and returns the crew."""
+        able, total = set(filter(self._is_able, sizes)), max(1, sum(sizes.values()))
+        if not self.has_anchors:  # so nothing would hold the others meanwhile
+            return able
+        job_left = 1 if self._has_limit else sum(lefts.values()) / total  # a limit has no last turn
+        most = max(NEARLY_DONE, FAR_BEHIND * job_left)
+        behind = {office for office, size in sizes.items() if lefts[office] > most * size}
+        behind -= self._on_time  # the data plan paces those, however few steps they have
+        self._on_time = able - behind
+        crew = able - closing - behind or able - closing
+        if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:
+            crew = set()
+        self.waiting = frozenset(behind - crew | closing)
+        return crew
+
+    def _count_alone(self, is_minority: bool, sizes: Mapping[str, int]) -> None:
+        """Counts back, since a box that is switched off seems to stay a moment longer."""
+        for office, made in self._unmixed.items() if is_minority else ():
+            own = self._turns_of(office)
+            self.turns[office] = replace(own, alone=max(0, own.alone + made))
+        if is_minority or 2 * sum(sizes.get(x, 0) for x in self._unmixed) > sum(sizes.values()):
+            self._unmixed.clear()
+
+    def _anchor(self, stakes: Mapping[str, float], in_turn: set[str], text: int) -> None:
+        """Applies rule 3. `stakes` has the text that each idle office's anchors stand for."""
+        self.slows_offices = sum(stakes.values()) > MUCH * text
+        scale = max(text, sum(stakes.values()) / MOST_ANCHORED)
+        self.anchored = {
+            office: stake / scale
+            for office, stake in stakes.items()
+            if self.slows_offices or office in in_turn or self._attendance.is_away(office)
+        }
+
+    def _is_able(self, office: str) -> bool:
+        return office in self._ready and self._left[office] > self._reserves.get(office, 0)
+
+    def _is_worth_a_wait(self, office: str) -> bool:
+        """One that has to teach again anyway is not."""
+        is_mended = self._steps[office] >= self._turns_of(office).unheld_mended_at
+        return self.has_anchors and is_mended and self._can_wait(office)
+
+    def _can_wait(self, office: str) -> bool:
+        return self._attendance.can_wait_for_anchors(office)
+
+    def _is_apart(self, office: str) -> bool:
+        return office in self.turns and self.turns[office].is_apart(self._steps.get(office, 0))
+
+    def _turns_of(self, office: str) -> Turns:
+        return self.turns.get(office, Turns())
+
+
+def _from_shifts(start: Record) -> dict[str, Turns]:
+    """Carries on the doubt of a checkpoint of release 0.3.0, which recorded only the groups."""
+    steps = start.steps
+    doubted = (office for group in start.history.unbalanced for office in group if office in steps)
+    return {office: Turns(steps[office]).missing_one(steps[office], False) for office in doubted}

@@ -1,0 +1,61 @@
+"""What a checkpoint records of offices that took turns, and whether that puts its model in doubt.
+
+Anchors have no labels, so only an office that teaches again shows that its answers are still there.
+
+1. An office is *apart* if it made most of its steps while half of the text or more was not at work.
+2. One that is away while others take such a turn is *mended* by half as many steps again. That is
+   always due after an absence without anchors. A job that is cut off also needs it after the last
+   absence, and one that has slowed down toward its limit only after the first.
+3. A model is in doubt if an office is apart, and more than a little of the text is not mended.
+"""
+
+from collections.abc import Mapping
+from math import ceil
+from typing import Literal
+
+from msgspec import Struct
+
+LITTLE = 1 / 16  # of the text
+MIXED = 1 / 3  # of an office's steps, if it made them beside most of the text
+MENDING = 1.5
+
+Reach = Literal["complete", "limit", "cut off"]
+
+
+class Turns(Struct, frozen=True, array_like=True):
+    """One office's, in its own steps."""
+
+    alone: int = 0
+    first_mended_at: int = 0
+    unheld_mended_at: int = 0
+    last_mended_at: int = 0
+
+    def is_apart(self, steps: int) -> bool:
+        return steps > 0 and self.alone > (1 - MIXED) * steps
+
+    def missing_one(self, steps: int, is_held: bool) -> "Turns":
+        """Applies rule 2."""
+        due = ceil(MENDING * steps)
+        is_first = steps > 2 * self.first_mended_at  # for most of what it has taught
+        first = due if is_first else self.first_mended_at
+        return Turns(self.alone, first, self.unheld_mended_at if is_held else due, due)
+
+    def mended_at(self, reach: Reach) -> int:
+        due = {"complete": 0, "limit": self.first_mended_at, "cut off": self.last_mended_at}
+        return max(self.unheld_mended_at, due[reach])
+
+
+def in_doubt(
+    turns: Mapping[str, Turns], steps: Mapping[str, int], reach: Reach = "cut off"
+) -> tuple[tuple[str, ...], ...]:
+    """Applies rule 3. If so, returns the offices that may be forgotten, and the other teachers."""
+    own = {office: turns.get(office, Turns()) for office in sorted(steps) if steps[office]}
+    unmended = {
+        office: steps[office]
+        for office, each in own.items()
+        if steps[office] < each.mended_at(reach)
+    }
+    took_turns = any(each.is_apart(steps[office]) for office, each in own.items())
+    if not took_turns or len(own) < 2 or sum(unmended.values()) <= LITTLE * sum(steps.values()):
+        return ()
+    return tuple(unmended), tuple(office for office in own if office not in unmended)

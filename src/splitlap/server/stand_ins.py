@@ -1,0 +1,84 @@
+"""Pulls the model back to what each idle office left it predicting on that office's anchors.
+
+Few anchors run in a version, so most are drawn from the offices that the model has lately drifted
+from. They have equal weights, since unbiased ones pull back too weakly. See journal/crew.md.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from itertools import accumulate
+from math import ceil
+from random import Random
+
+from msgspec.structs import replace
+from torch import Tensor
+
+from splitlap.protocol.shard.effects import Anchor, StandIn
+from splitlap.protocol.tier_messages import Close
+from splitlap.server.lanes import Lanes
+from splitlap.server.worker import Done, Item, Task
+
+EXPLORING = 0.1  # of the draws, shared equally
+FEWEST = 3  # anchors in a version, unless they weigh less than a trip
+LEAST_DRIFT = 1e-3
+
+
+class StandIns:
+    """Use it from the thread that steps the server block."""
+
+    def __init__(self, lanes: Lanes, item: Callable[[str, bytes], Item], seed: int) -> None:
+        self._lanes, self._item, self._random = lanes, item, Random(seed)
+        self._drifts: dict[str, float] = {}  # by office: its anchors' squared gradient
+        self._offices: set[str] = set()
+        self._age = 0  # versions since another office fell idle
+
+    def gradients(self, idle: Sequence[StandIn], weights: Tensor, close: Close) -> Iterator[Tensor]:
+        """Yields the weighted gradients that join this version."""
+        offices = {each.office for each in idle}
+        self._age, self._offices = self._age + 1 if offices <= self._offices else 0, offices
+        self._fix_targets(idle, weights)
+        if close.probes and self._age.bit_count() == 1:  # an answer can go within four steps
+            for _ in self._pull(idle, weights):
+                pass
+        total = sum(each.weight for each in idle)
+        count = min(ceil(FEWEST * total), max(FEWEST, close.anchors))
+        for gradient in self._pull(list(self._draw(idle, count)), weights):
+            yield gradient * (total / count)
+
+    def _fix_targets(self, idle: Sequence[StandIn], weights: Tensor) -> None:
+        new = [(each.office, x) for each in idle for x in each.anchors if not x.target]
+        for (_, anchor), done in zip(new, self._run(new, weights), strict=True):
+            anchor.target = done.outcomes[0].payload
+        self._age *= not new
+
+    def _draw(self, idle: Sequence[StandIn], count: int) -> Iterator[StandIn]:
+        unknown = max(self._drifts.values(), default=1)
+        odds = [x.weight * (self._drifts.get(x.office, unknown) + LEAST_DRIFT) for x in idle]
+        scale, phase, drawn = (1 - EXPLORING) / sum(odds), self._random.random(), 0
+        edges = accumulate(scale * each + EXPLORING / len(odds) for each in odds)
+        for each, edge in zip(idle, edges, strict=True):
+            while drawn < count and drawn + phase < edge * count:
+                drawn += 1
+                yield each
+
+    def _pull(self, drawn: Sequence[StandIn], weights: Tensor) -> Iterator[Tensor]:
+        """Runs one anchor for each, and notes how far the model has drifted from it."""
+        anchors = [(each.office, self._random.choice(each.anchors)) for each in drawn]
+        for each, done in zip(drawn, self._run(anchors, weights), strict=True):
+            if done.gradient is not None:
+                drift = done.length**2
+                self._drifts[each.office] = (self._drifts.get(each.office, drift) + drift) / 2
+                yield done.gradient
+
+    def _run(self, anchors: Sequence[tuple[str, Anchor]], weights: Tensor) -> Iterator[Done]:
+        """Has no more under way than there are lanes, since each holds a whole gradient."""
+        running: list[Future[Done]] = []
+        for office, anchor in anchors:
+            item = self._item(office, anchor.activation)
+            item = replace(item, mask=anchor.mask, output=anchor.target, weight=1)
+            task = Task("anchor" if anchor.target else "target", [item])
+            running.append(self._lanes.submit(task, weights))
+            if len(running) >= self._lanes.count:
+                yield running.pop(0).result()
+        while running:
+            yield running.pop(0).result()
