@@ -34,6 +34,7 @@ class End:
     peer, bytes_received, last_progress = SimpleNamespace(role="client", name="office"), 0, 0
 
     def __init__(self, inbox, outbox, server):
+        self.ended = asyncio.Future()
         self.inbox, self.outbox, self.server = inbox, outbox, server
 
     def send(self, message):
