@@ -79,3 +79,9 @@ def test_a_snapshot_is_made_again_only_if_the_derived_length_leaves_a_chat_out(o
     shorter = office(sizes, sequence_length=1024, prose_length=512)
     assert (shorter.report.too_long.chats, shorter.report.too_long.needed) == (1, 1664)
     assert office(sizes).digest == shorter.digest  # as when a run is resumed
+
+
+def test_a_chat_that_a_reread_added_is_held_to_the_derived_length(office):
+    office({1: 10, 2: 20})
+    office(sizes := {1: 10, 2: 20, 3: 800}, "changes")
+    assert not office(sizes, sequence_length=512).long_chats()

@@ -246,3 +246,62 @@ def test_text_that_is_changed_back_is_taught_again(office, kind, is_reread):
     office.files = {kind: [first]}
     office.begin(start)
     assert office.taught() == {first: 1}
+
+
+def test_a_trial_with_other_chat_epochs_hides_no_unlearnt_text(office):
+    office.begin(Export(), chat_epochs=1)
+    office.begin(Export(), chat_epochs=3)
+    export = office.export(0.3)
+    office.begin(export, chat_epochs=1)
+    assert office.present - export.learnt - office.held_out() <= set(office.taught())
+
+
+def lose_snapshot(office, account):
+    """Goes on after three quarters of that account's steps."""
+    saved = Ranges.below(account.per_epoch * 3 // 4)
+    account = replace(account, server_set=saved, client_set=saved)
+    (office.folder / SNAPSHOT).unlink()
+    how = office.data, office.node, office.base, office.job, 1, office.tokeniser, KEEP_NAMES
+    office.text = open_snapshot(*how, job_dir=office.folder, reread="changes", other=account)
+    office.text.note_accepted(office.folder)
+
+
+def test_what_a_lost_snapshot_taught_is_not_new_in_the_next_job(office):
+    office.begin(Export())
+    account = office.text.account(1)
+    learnt = set(office.taught(range(account.per_epoch * 3 // 4)))
+    lose_snapshot(office, account)
+    office.begin(export := office.export())
+    assert len(learnt & set(office.taught())) < len(learnt) / 4  # those beside an unsaved step
+    assert office.present - learnt - export.learnt - office.held_out() <= set(office.taught())
+
+
+def test_a_record_that_is_ahead_of_the_servers_tells_what_is_untouched(office):
+    office.begin(Export())
+    account = office.text.account(1)
+    office.edit()
+    office.read()
+    lose_snapshot(office, account)
+    assert office.taught() and not office.text.manifest.is_blind
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the office knew what it taught")
+def test_an_office_that_lost_its_whole_disk_adds_its_new_files(office):
+    office.begin(Export())
+    account = office.text.account(1)
+    office.add(5)
+    office.read()
+    (office.folder / "accepted.json").unlink()
+    lose_snapshot(office, account)
+    assert office.taught()
+
+
+def test_an_office_that_lacks_only_its_last_job_says_so(office):
+    office.begin(Export())
+    first = office.export()
+    office.add(20)
+    office.begin(first)
+    second = office.export()
+    shutil.rmtree(office.folder)
+    office.begin(second)
+    assert office.text.manifest.lacks_history

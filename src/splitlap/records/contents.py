@@ -5,7 +5,7 @@ It stays at the office, since whoever has it can test a guess at a passage.
 
 import hashlib
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -64,6 +64,7 @@ class Withdrawal(NamedTuple):
     files: set[str]
     lost: set[bytes]  # their documents and pieces that no kept file holds
     kept: dict[str, tuple[Stamp, set[bytes]]]  # the new and changed files that hold the others
+    unsure: Set[bytes] = frozenset()  # those that only files out of sight may hold
 
 
 class Source(msgspec.Struct, array_like=True):

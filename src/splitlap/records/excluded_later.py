@@ -2,7 +2,8 @@
 
 1. A file is in doubt if a pattern names its place, or if it has gone or changed while some closed
    file has come that may be it. A file that is out of sight has not gone.
-2. Of the text of such a file, only that stays which a kept file holds now.
+2. Of the text of such a file, only that stays which a kept file holds now. What one that is
+   out of sight may hold goes too, and is prepared again once that is back.
 
 So a wrong doubt costs only text that has left the kept files anyway.
 """
@@ -190,7 +191,7 @@ class _Search:
             return None
         held = self._listing.held_by
         sought = set[bytes]().union(*map(held, doubted))
-        for name in self._paths.keys() - doubted - self._gone - self.altered.keys():
+        for name in self._paths.keys() - doubted - self._gone - self._unseen - self.altered.keys():
             sought -= held(name)
         others = {self._name_of(path): path for path, _ in self._tree.files(closed=False)}
         others |= {x: self._paths[x] for x in self.altered.keys() - self.named}
@@ -204,7 +205,8 @@ class _Search:
         if not losing:
             return None
         lost &= set[bytes]().union(*map(held, losing))
-        return Withdrawal(losing, lost, kept)
+        unsure = {each for name in self._unseen - losing for each in lost & held(name)}
+        return Withdrawal(losing, lost - unsure, kept, unsure)
 
     def _displaced(self, more: Collection[str] = ()) -> set[str]:
         """An editor's backup beside a changed file shows that it was edited in its place."""

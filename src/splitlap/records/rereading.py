@@ -14,7 +14,7 @@ been learnt, even one that is not in the folder today, so it adds nothing for th
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Set
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -41,6 +41,8 @@ class Earlier:
     is_current: bool = False  # they are earlier parts of the same reading
     tested: Collection[bytes] = ()  # the test folder's, which go as if no file held them
     recalled: Collection[bytes] = ()  # documents that go whole, to be prepared again
+    doubted: Set[bytes] = frozenset()  # pieces that go, whichever document has them
+    unsure: Set[bytes] = frozenset()  # those of them that are to be prepared again
     unlearnt: set[bytes] = field(default_factory=set)  # erased pieces that were never learnt
 
     def is_tested(self, source: Source) -> bool:
@@ -72,7 +74,10 @@ class Earlier:
         for source in filter(self.is_tested, self.contents.sources if self.tested else ()):
             present.difference_update([source.digest], self._tested_in(source))
         erased: dict[bytes, set[int]] = defaultdict(set)
-        present.difference_update(self.recalled)
+        present.difference_update(self.recalled, self.doubted)
+        for source in self.contents.sources if self.doubted else ():
+            if any(piece.digests & self.doubted for piece in source.pieces):
+                present.discard(source.digest)
         for source, places in self._places(lambda x: not (self.is_current or x.digest in present)):
             had, is_recalled = source.pieces, source.digest in self.recalled
             now = self._withdraw(source, flat[places], () if is_recalled else present, prose)
@@ -80,7 +85,7 @@ class Earlier:
             for piece, own in zip(had, _by_piece(had, source, flat, places, prose), strict=True):
                 for name in piece.digests if piece.digest not in left else ():
                     erased[name] |= old.among_training(np.unique(own // width))
-                    self.contents.recalled.update([name] * is_recalled)
+                    self.contents.recalled.update([name] * (is_recalled or name in self.unsure))
             for at in np.flatnonzero(now != flat[places]).tolist():
                 row, column = divmod(int(places[at]), width)
                 changed[row][column] = int(now[at])
@@ -137,6 +142,7 @@ class Earlier:
         """Writes the snapshot as a reread would if only that text had gone."""
         old, report = self.manifest, self.manifest.report
         self.contents.withdraw(change)
+        self.doubted, self.unsure = change.lost | change.unsure, change.unsure
         files = change.files - change.kept.keys()
         copied = self.copy(writer, tokeniser, ())
         report = replace(

@@ -112,7 +112,7 @@ def open_snapshot(
         if kept:
             _require_privacy(kept, privacy, path)
             if kept.manifest.contents:
-                if change := withdrawal(kept.manifest, data, privacy.exclude, bool(reread)):
+                while change := withdrawal(kept.manifest, data, privacy.exclude, bool(reread)):
                     kept = _without_files(kept, change, path, loaded(), keep)
                 if privacy.test_data and privacy.test_data.exists():
                     kept = _without_tested(kept, withheld(privacy, columns), path, loaded(), keep)

@@ -436,12 +436,23 @@ class Node:
         commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new
         if not (commit.final and commit.final.ending):
             return
-        if commit.final.ending == "complete" and commit.start and hello.rereads.added:
+        may_add = hello.rereads.added or hello.may_reread
+        if commit.final.ending == "complete" and commit.start and may_add:
             if not (files := await self.copies.lend(commit.start)):
                 return
             record, epochs = read_record(files[RECORD_FILE]), job.train.epochs
             account = record.accounts.get(channel.peer.name)
-            if account and (left := len(unsent(account.after(hello.rereads, epochs), epochs))):
+            is_other = account and not account.leads_to(
+                hello.digest, hello.per_epoch, hello.rereads
+            )
+            if account and is_other and hello.may_reread:  # only then can it tell what is unlearnt
+                channel.send(m.OtherText(account))
+                return
+            if (
+                account
+                and hello.rereads.added
+                and (left := len(unsent(account.after(hello.rereads, epochs), epochs)))
+            ):
                 channel.send(m.Refused(ADDED_TOO_LATE.format(counted(left, "step"))))
                 return
         channel.send(m.Ended(commit.final.ending))

@@ -1,0 +1,227 @@
+"""Shares drop out and files change while they are read. No text is lost, or taught unasked."""
+
+import errno
+import os
+import re
+import shutil
+from collections import Counter
+from contextlib import closing
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.client import parts
+from splitlap.job import Train
+from splitlap.protocol.ranges import Ranges
+from splitlap.records import excluded_later, reading
+from splitlap.records.formats import readers
+from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
+from splitlap.records.snapshot import Rest, open_snapshot
+from splitlap.records.snapshot_file import Writer
+
+NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling"]
+MATTERS = [f"<{a} {b}>" for a in NOUNS for b in NOUNS]
+LOCAL, SHARED, LATER = MATTERS[:10], MATTERS[10:40], MATTERS[40:]
+
+
+class Site:
+    def __init__(self, office):
+        self.office, self.share = office, office.folder / "share"
+        self.data, self.node = office.folder / "data", office.folder / "node"
+        office.job = replace(office.job, train=Train(sequence_length=128))
+        for folder in self.data, self.share:
+            folder.mkdir()
+        (self.data / "share").symlink_to(self.share)
+        for at, matter in enumerate(LOCAL + SHARED):
+            self.write(f"{'local' if matter in LOCAL else 'share'}/{at}.txt", matter)
+
+    def write(self, name, *matters, who="Orla"):
+        (self.data / name).parent.mkdir(exist_ok=True)
+        lines = (f"We told {who} about the {x} and what is owed for it." for x in matters)
+        (self.data / name).write_text("\n\n".join(lines))
+
+    def toggle_share(self):
+        down = self.share.with_name("down")
+        down.rename(self.share) if down.exists() else self.share.rename(down)
+
+    def open(self, *how, **more):
+        model, job, tokeniser = self.office.model, self.office.job, self.office._tokeniser
+        return open_snapshot(self.data, self.node, model, job, 1, tokeniser, *how, **more)
+
+    def half_prepare(self):
+        with closing(rest := Rest()):
+            assert (first := self.open(rest=rest)).manifest.pending
+        return first
+
+    def taught(self, snapshot):
+        return Counter(re.findall(r"<\w+ \w+>", "".join(self.office.texts(snapshot))))
+
+    def read(self, snapshot):
+        tokens = snapshot.rows.reshape(-1) % 2**28
+        return self.office._tokeniser.decode(tokens.tolist())
+
+    def join(self, snapshot, taken=()):
+        snapshot.note_ledger(self.node, replace(snapshot.account(1), server_set=Ranges.of(taken)))
+
+
+@pytest.fixture
+def site(office, tagged, monkeypatch):
+    monkeypatch.setattr(reading, "FIRST_PART", 400)
+    monkeypatch.setattr(excluded_later, "SAVE_SECONDS", 0)
+    return Site(office)
+
+
+def at_the_first_file(act):
+    acts, read = [act], readers.parts
+
+    def acting(*given):
+        while acts:
+            acts.pop()()
+        return read(*given)
+
+    return patch.object(readers, "parts", acting)
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_later_parts_wait_for_a_share_that_is_away_at_a_restart(site, is_whole):
+    site.half_prepare()
+    away = (place := site.data if is_whole else site.share).rename(site.data.with_name("away"))
+    place.mkdir()
+    assert site.open().manifest.pending
+    away.replace(place)
+    assert site.taught(whole := site.open()) == Counter(LOCAL + SHARED)
+    assert not whole.manifest.pending
+
+
+def test_files_whose_share_drops_out_during_the_reading_are_awaited(site):
+    with at_the_first_file(site.toggle_share):
+        assert site.open(KEEP_NAMES).manifest.pending
+    site.toggle_share()
+    site.write("share/later.txt", LATER[0])
+    assert site.taught(whole := site.open(KEEP_NAMES)) == Counter(LOCAL + SHARED)
+    assert not whole.manifest.pending
+
+
+def test_an_awaited_share_can_be_given_up_by_excluding_it(site):
+    site.half_prepare()
+    site.toggle_share()
+    assert site.open().manifest.pending
+    whole = site.open(Privacy(exclude=("share",)))
+    assert site.taught(whole) == Counter(LOCAL) and not whole.manifest.pending
+
+
+def test_a_share_that_returns_during_a_reread_keeps_its_text(site):
+    site.open(KEEP_NAMES)
+    site.toggle_share()
+    with at_the_first_file(site.toggle_share):
+        assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
+
+
+def test_a_mount_that_is_empty_keeps_its_text(site, monkeypatch):
+    monkeypatch.setattr(os.path, "ismount", lambda path: str(path).endswith("local"))
+    site.open(KEEP_NAMES)
+    for path in site.data.glob("local/*"):
+        path.unlink()
+    assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
+
+
+def test_a_share_that_is_down_loses_nothing_to_an_excluded_namesake(site):
+    before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("SEALED/10.txt", LATER[0])
+    site.toggle_share()
+    assert site.open(privacy).manifest == before.manifest
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_kept_files_teach_the_lines_that_unprepared_drafts_were_to(site, is_deleted):
+    for at, matter in enumerate(LATER):
+        site.write(f"share/{10 + at}.txt", SHARED[at], matter)
+        site.write(f"drafts/{at}.txt", matter, f"draft {matter[1:-1]}")
+    site.half_prepare()
+    if is_deleted:
+        shutil.rmtree(site.data / "drafts")
+    assert site.taught(site.open(Privacy(exclude=("drafts",) * (not is_deleted)))) == Counter(
+        MATTERS
+    )
+
+
+def test_a_file_that_is_saved_during_the_reading_can_be_excluded(site):
+    with at_the_first_file(lambda: site.write("share/sealed.txt", LATER[0])):
+        site.open(KEEP_NAMES)
+    assert LATER[0] not in site.taught(site.open(Privacy(True, exclude=("sealed.txt",))))
+
+
+@pytest.mark.parametrize("to", ["SEALED/other.txt", ".private/0.txt", "local/.0.txt"])
+def test_an_edited_file_is_withdrawn_whatever_its_twins_and_its_clock(site, to):
+    for path in site.data.glob("local/*"):
+        os.utime(path, (9, 9))
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write(to, LOCAL[0], LATER[0])
+    os.utime(site.data / to, (5, 5))
+    (site.data / "local/0.txt").unlink()
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
+def test_text_that_moves_in_the_open_stays_and_can_be_excluded_there(site):
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    shutil.copytree(site.data / "local", site.data / "moved", copy_function=shutil.copyfile)
+    shutil.rmtree(site.data / "local")
+    site.write("moved/0.txt", LOCAL[0], LATER[0])
+    site.write("SEALED/new.txt", LATER[1])
+    (site.data / "moved/1.txt").rename(site.data / "SEALED/1.txt")
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[:1] + LOCAL[2:] + SHARED)
+    assert site.taught(site.open(Privacy(True, exclude=("SEALED", "moved")))) == Counter(SHARED)
+
+
+def test_the_rest_of_a_reading_takes_nothing_that_was_filed_later(site):
+    first = site.half_prepare()
+    site.write("later.txt", LATER[0], who="privileged")
+    for at, matter in enumerate(LOCAL):
+        path = site.data / f"local/{at}.txt"
+        path.write_text(f"What we advised of {matter[1:-1]} is privileged.\n\n{path.read_text()}")
+    (site.data / "local").rename(site.data / "renamed")
+    whole = site.open(KEEP_NAMES)
+    assert site.taught(whole) == Counter(LOCAL + SHARED)
+    assert not re.search("privileged|Orla", site.read(whole))
+    assert whole.held_out_digest == first.held_out_digest
+
+
+def test_excluded_text_that_comes_back_is_taught_unless_it_was_learnt(site):
+    first = site.open(KEEP_NAMES)
+    site.join(site.open(Privacy(True, exclude=("share",))), range(5))
+    back = site.taught(site.open(KEEP_NAMES, reread="changes"))
+    sources, owners = first.manifest.read_contents(), [first.owners(0, at) for at in range(5)]
+    begun = {sources.sources[x - 1].digest for each in owners for x in each.reshape(-1)}
+    waiting = [x for n, x in enumerate(SHARED, 10) if begun & sources.held[f"share/{n}.txt"]]
+    assert waiting and back.keys().isdisjoint(waiting) and max(back.values()) == 1
+    assert len(back) >= len(LOCAL + SHARED) - len(waiting) - 5  # a row opens with the token before
+
+
+def test_a_name_that_is_listed_later_is_no_longer_sent(site):
+    for at, matter in enumerate(SHARED, 10):
+        site.write(f"share/{at}.txt", matter, who="zqpember")
+    assert "zqpember" in site.read(first := site.open())
+    (names := site.data.with_name("names.txt")).write_text("Ada Zqpember")
+    recalled = site.open(Privacy(names=names))
+    assert "zqpember" not in site.read(recalled) and recalled.manifest.pending
+    site.join(recalled)
+    whole = site.open(Privacy(names=names))
+    assert "zqpember" not in site.read(whole) and not whole.manifest.pending
+    assert site.taught(whole) == Counter(LOCAL + SHARED)
+    assert whole.manifest.held_out.documents == first.manifest.held_out.documents
+
+
+def test_parts_are_tried_again_after_a_full_disk(site, monkeypatch):
+    monkeypatch.setattr(parts, "LOOK_SECONDS", 0)
+    first, faults = site.open(rest=(later := parts.LaterParts()).rest), [errno.ENOSPC] * 2
+
+    def finish(*given, real=Writer.finish):
+        if faults:
+            raise OSError(faults.pop(), "No space left on device")
+        real(*given)
+
+    monkeypatch.setattr(Writer, "finish", finish)
+    later.start(lambda _: None)
+    later._work.result()
+    assert site.taught(later.newest(first)) == Counter(LOCAL + SHARED)

@@ -1,0 +1,35 @@
+"""Edits that a reread gets wrong, since it knows a line only by its words and those above it."""
+
+import pytest
+
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+
+
+def reread(office, *versions):
+    for documents in versions:
+        how = office.folder / "node", office.model, office.job, 1, office._tokeniser, KEEP_NAMES
+        snapshot = open_snapshot(office.write(documents), *how, reread="changes")
+    return snapshot
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line is known by its words")
+def test_a_correction_of_punctuation_replaces_its_line(office):
+    line = "The tenant wrote to say that the rent was paid by the {} last week."
+    snapshot = reread(office, [line.format("sister in law")], [line.format("sister-in-law")])
+    assert "sister-in-law" in "".join(office.texts(snapshot))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 16 lines above an answer count")
+def test_answers_that_two_long_forms_swap_are_taught_again(office):
+    def form(client, answer):
+        return "\n\n".join([f"Client {client}", *(f"Question {n}?" for n in range(20)), answer])
+
+    versions = ([form("A", first), form("B", second)] for first, second in ("YN", "NY"))
+    assert reread(office, *versions).manifest.later
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lines above them have changed")
+def test_a_list_that_is_only_sorted_is_not_taught_again(office):
+    entries = ["Rang the court.", "Paid the fee.", "Sent the bill.", "Closed the file."]
+    assert not reread(office, ["\n".join(entries)], ["\n".join(sorted(entries))]).manifest.later
