@@ -51,7 +51,8 @@ class Site:
 
     def half_prepare(self):
         with closing(rest := Rest()):
-            assert (first := self.open(rest=rest)).manifest.pending
+            first = self.open(rest=rest)
+        assert first.manifest.pending
         return first
 
     def taught(self, snapshot):

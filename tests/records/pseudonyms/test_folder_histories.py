@@ -175,9 +175,9 @@ class World:
         self.shown = set(MARK.findall(self.read_whole(text)))
         assert self.shown <= self.asked
         assert all(len(each) == 1 for each in self.places.values())
-        for own in () if self.is_up else self.steady.values():
+        for lines in () if self.is_up else self.steady.values():
             # Such a line goes while its other holders cannot be seen, and may have been learnt.
-            own -= self.stirred & self.touched - self.places.keys()
+            lines -= self.stirred & self.touched - self.places.keys()
         text.note_accepted(self.job_dir)
         text.note_ledger(self.job_dir, replace(own, server_set=self.sent))
 
@@ -274,12 +274,11 @@ STEPS = {
 }
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("N", 12))))
+@pytest.mark.parametrize("seed", range(32))
 def test_any_history_teaches_what_was_asked_for_and_is_kept(office, tagged, monkeypatch, seed):
     monkeypatch.setattr(reading, "FIRST_PART", 600)
     monkeypatch.setattr(excluded_later, "SAVE_SECONDS", 0)
     world = World(office, seed)
     for step in world.draw.choices([*STEPS], [*STEPS.values()], k=24):
-        print(step.__name__)
         step(world)
     world.finish()
