@@ -61,6 +61,8 @@ A link was judged by its own path and its last target. With `SEALED` itself a li
 
 ## A file that is edited and then moved
 
+[One rule](what-a-reading-owes.md) has since replaced the guesses from here on.
+
 Its size and time no longer show it, and an excluded file may not be opened. At first only the last of these was built.
 
 | a file that has gone is taken to be | why not |

@@ -305,3 +305,11 @@ def test_an_office_that_lacks_only_its_last_job_says_so(office):
     shutil.rmtree(office.folder)
     office.begin(second)
     assert office.text.manifest.lacks_history
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not say which it was")
+def test_a_trial_with_other_chat_epochs_has_no_learnt_text_taught_again(office):
+    office.begin(Export(), chat_epochs=3)
+    office.begin(Export(), chat_epochs=1)
+    office.begin(office.export(), chat_epochs=1)
+    assert not office.taught()

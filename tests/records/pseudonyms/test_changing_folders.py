@@ -6,19 +6,22 @@ import re
 import shutil
 from collections import Counter
 from contextlib import closing
+from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from splitlap.client import parts
-from splitlap.job import Train
+from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
+from splitlap.records.contents import stamps
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
-from splitlap.records.snapshot import Rest, open_snapshot
+from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
 from splitlap.records.snapshot_file import Writer
+from splitlap.storage.jobs import job_folder
 
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling"]
 MATTERS = [f"<{a} {b}>" for a in NOUNS for b in NOUNS]
@@ -226,3 +229,59 @@ def test_parts_are_tried_again_after_a_full_disk(site, monkeypatch):
     later.start(lambda _: None)
     later._work.result()
     assert site.taught(later.newest(first)) == Counter(LOCAL + SHARED)
+
+
+@pytest.mark.parametrize("change", ["none", "outage", "filing"])
+def test_a_snapshot_that_the_third_release_left_half_prepared_is_finished(site, change):
+    """That release stored it for this fixture's files, with `half_prepare`."""
+    shutil.copytree(Path(__file__).parent / "half-prepared", site.node / "snapshot")
+    old = Snapshot.load(site.node)
+    if change == "outage":
+        site.toggle_share()
+        assert site.open().manifest.pending
+        site.toggle_share()
+    elif change == "filing":
+        site.write("later.txt", LATER[0])
+    whole = site.open()
+    assert site.taught(whole) == Counter(LOCAL + SHARED) and not whole.manifest.pending
+    assert old.account(1).precedes(whole.account(1))
+
+    whole.note_accepted(site.node)
+    site.write("later.txt", LATER[0])
+    job, last = site.office.job, whole.manifest.rereads[-1]
+    taught = Taught("a", "", whole.digest, last, saved=(0, 10**6))
+    model = replace(job.model, start_digest="0" * 64, start_taught=(taught,))
+    site.office.job = replace(job, model=model, train=replace(job.train, text="new", replay=0))
+    held = re.findall(r"<\w+ \w+>", "".join(site.office.texts(whole, held_out=[True])))
+    second = site.open(job_dir=job_folder(site.node, "2-abcdef"))
+    assert site.taught(second) == Counter([LATER[0], *held])
+
+
+def test_a_file_that_left_a_share_can_be_excluded_while_that_is_down(site):
+    site.write("local/copy.txt", SHARED[1])
+    site.open(KEEP_NAMES)
+    (site.share / "10.txt").rename(site.data / "local/moved.txt")
+    site.toggle_share()
+    site.open(KEEP_NAMES, reread="changes")
+    site.join(without := site.open(privacy := Privacy(True, exclude=("local",))))
+    assert site.taught(without) == Counter(SHARED[2:]) and without.manifest.pending
+    site.toggle_share()
+    assert site.taught(whole := site.open(privacy)) == Counter(SHARED[1:])
+    assert not whole.manifest.pending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its backup passes it off as edited")
+def test_a_replaced_file_is_withdrawn_though_its_backup_lies_beside_it(site):
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").rename(site.data / "local/0.bak")
+    site.write("SEALED/0.txt", LOCAL[0], LATER[0])
+    site.write("local/0.txt", LATER[1])
+    assert LOCAL[0] not in site.taught(site.open(privacy))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deal keeps no lines of its files")
+def test_a_dealt_run_sees_a_file_that_is_edited_renamed_and_excluded(site):
+    dealt = stamps(site.data, site.node, {})
+    (site.data / "local/0.txt").unlink()
+    site.write("SEALED/other.txt", LOCAL[0], LATER[0])
+    assert excluded_later.excluded_among(dealt, site.data, ["SEALED"])
