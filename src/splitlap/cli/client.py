@@ -3,6 +3,8 @@
 import argparse
 import logging
 import os
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryFile
 from typing import NoReturn
@@ -10,14 +12,17 @@ from typing import NoReturn
 from splitlap.cli.accept import add_policy_argument
 from splitlap.cli.node import add_office_arguments, node_folder, office_options, run_node
 from splitlap.cli.text_options import add_text_arguments, text_options
+from splitlap.client.dialler import OfficeOptions
 from splitlap.client.fetcher import Fetcher
 from splitlap.client.hours import Hours
 from splitlap.client.node import run_client
+from splitlap.client.patience import reached_among, start_patiently
 from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 from splitlap.errors import UserError
 from splitlap.records.withheld import require_apart
 
+PATHS = "data", "test_data", "names", "detector", "model", "policy", "fetch_to"
 HOW_IT_ENDED = {
     "complete": "it has learnt the text of the offices that took part",
     "limit": "it has reached the size or the time that the operator set",
@@ -47,13 +52,24 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    node, given = node_folder(arguments), [*filter(None, map(vars(arguments).get, PATHS))]
+    options = start_patiently(partial(_checked_options, arguments), node, given)
+    read = [each for each in given if each not in (arguments.policy, arguments.fetch_to)]
+    ending = run_node(run_client(replace(options, reached=reached_among(read, node))))
+    if ending is None:
+        _stop_at_once()
+    print(f"The job has ended: {HOW_IT_ENDED[ending]}. `splitlap fetch` downloads the model.")
+    return 0
+
+
+def _checked_options(arguments: argparse.Namespace, away: list[Path]) -> OfficeOptions:
     hours = Hours.parse(arguments.hours) if arguments.hours else Hours()
     if arguments.test_data:
         written = filter(None, [node_folder(arguments), arguments.fetch_to])
         require_apart(arguments.test_data, *written)
     options = office_options(
         arguments,
-        **text_options(arguments),
+        **text_options(arguments, away),
         hours=hours,
         policy=load_policy(arguments.policy),
         stay=arguments.stay,
@@ -61,11 +77,7 @@ def run(arguments: argparse.Namespace) -> int:
         reread=arguments.reread or "",
     )
     require_data(options)
-    ending = run_node(run_client(options))
-    if ending is None:
-        _stop_at_once()
-    print(f"The job has ended: {HOW_IT_ENDED[ending]}. `splitlap fetch` downloads the model.")
-    return 0
+    return options
 
 
 def _fetcher(arguments: argparse.Namespace) -> Fetcher:

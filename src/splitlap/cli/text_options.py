@@ -1,9 +1,11 @@
 """The options of the commands that read an office's files."""
 
 import argparse
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
+from splitlap.errors import UserError
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.withheld import require_apart, require_none_excluded, withheld
@@ -36,19 +38,22 @@ def add_text_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def text_options(arguments: argparse.Namespace) -> dict[str, Any]:
+def text_options(arguments: argparse.Namespace, away: Collection[Path] = ()) -> dict[str, Any]:
     """As fields of an office's options."""
-    privacy, columns = chosen_privacy(arguments), tuple(arguments.column)
+    privacy, columns = chosen_privacy(arguments, away), tuple(arguments.column)
     return {"data": arguments.data, "privacy": privacy, "columns": columns}
 
 
-def chosen_privacy(arguments: argparse.Namespace) -> Privacy:
+def chosen_privacy(arguments: argparse.Namespace, away: Collection[Path] = ()) -> Privacy:
+    """The paths that are `away` for now are checked when they are read."""
     exclude, test_data = tuple(arguments.exclude), arguments.test_data
     privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude, test_data)
-    listed_names(privacy)  # refuses a bad list before any slow work
-    Exclusions(arguments.data, exclude, to_read=False)  # and bad patterns
+    if privacy.names not in (None, *away) and not listed_names(privacy):  # before any slow work
+        raise UserError(f"--names {privacy.names} lists nobody. Fill it, or leave the option out.")
+    Exclusions(arguments.data, exclude, to_read=False)  # refuses bad patterns
     if test_data:
         require_apart(test_data, arguments.data)
+    if test_data and test_data not in away:
         require_none_excluded(test_data, arguments.data, exclude)
         withheld(privacy, arguments.column)
     return privacy

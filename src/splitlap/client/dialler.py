@@ -86,6 +86,7 @@ class OfficeOptions:
     job: str = FIRST_JOB  # the one that a server has named
     early: EarlyReading | None = None  # the folder as it was at the start
     parts: "LaterParts | None" = None  # with it, an office trains on those that are ready
+    reached: tuple[Path, ...] = ()  # the paths that it reads, if known not to be mistyped
 
     @property
     def job_folder(self) -> Path:
@@ -103,6 +104,7 @@ class Dialler:
         self.address = self.home
         self.commentary = Commentary()
         self.joined: str | None = None  # the job
+        self.first_job: str | None = None  # that this process has heard of
         self._untried = [self.home]
         self._channel: Channel | None = None
         self._failures = 0

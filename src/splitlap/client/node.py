@@ -19,6 +19,7 @@ from splitlap.client.dialler import (
 )
 from splitlap.client.introduction import introduce
 from splitlap.client.parts import LaterParts
+from splitlap.client.patience import WILL_RETRY, is_passing, pauses
 from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import (
     OutOfHours,
@@ -75,12 +76,10 @@ async def run_client(options: OfficeOptions) -> Ending:
         options = dataclasses.replace(options, parts=(parts := LaterParts()))
         dialler, compute = await Dialler.open(options), executor("compute", options.cores)
         just_ended = None  # a server may take a moment to hear of it
-        first_job = None  # a reread that was asked for waits for it, as it was read at the start
+        waits = pauses()
         while True:
             channel, settings = await _connect(dialler)
             await _fetch_finished(dialler, settings)
-            if settings.id != (first_job := first_job or settings.id):
-                end_early_reading(options)
             if options.stay and (settings.ending in LAST_ENDINGS or settings.id == just_ended):
                 just_ended = None
                 _end_unless_rereading(dialler.options)
@@ -89,6 +88,7 @@ async def run_client(options: OfficeOptions) -> Ending:
             dialler.turn_to(settings.id)
             _log.info("Joining job %d.", job_number(settings.id))
             dialler.put_back(channel, settings)
+            began = time.monotonic()
             try:
                 with (
                     closing(EventLog(dialler.options.job_folder / LOG_NAME)) as log,
@@ -105,10 +105,16 @@ async def run_client(options: OfficeOptions) -> Ending:
                 just_ended = settings.id if ending in LAST_ENDINGS else None
             except Exception as error:
                 dialler.hang_up()
-                note_trial(options.folder, "failed")
                 await report(dialler, error)
-                may_pass = isinstance(error, UserError | RunError)
-                if not (options.stay and may_pass) or isinstance(error, TurnedAway):
+                is_own = not isinstance(error, Refusal | JobDeclined)
+                if is_own and await asyncio.to_thread(is_passing, error, options.paths):
+                    _log.warning(WILL_RETRY, error)
+                    waits = pauses() if time.monotonic() - began > RETRY_SECONDS else waits
+                    await asyncio.sleep(next(waits))
+                    continue
+                note_trial(options.folder, "failed")
+                is_explained = isinstance(error, UserError | RunError)
+                if not (options.stay and is_explained) or isinstance(error, TurnedAway):
                     raise
                 await _sit_out_job(dialler, error)
             _end_unless_rereading(dialler.options)
@@ -135,6 +141,9 @@ async def _connect(dialler: Dialler, to_train: bool = True) -> tuple[Channel, m.
             channel.close()
             dialler.avoid()
             continue
+        dialler.first_job = dialler.first_job or settings.id
+        if settings.id != dialler.first_job:  # a later job takes the folder as it then is
+            end_early_reading(dialler.options)
         if to_train and not settings.is_included:
             if not dialler.options.stay:
                 raise Refusal(NOT_INCLUDED)

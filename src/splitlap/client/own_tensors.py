@@ -58,10 +58,19 @@ def own_tensors(options: OfficeOptions, settings: Settings, on_hub: bool, patien
                 receive = partial(download.from_server, wanted)
                 asyncio.run(ask_for_files(options, receive, download.has_advanced, patience))
             shards = {path.stem: path.name for path in folder.glob(TENSOR_FILES)}
-            write_file(folder / INDEX, json.dumps({"weight_map": shards}).encode())
+            index, listed = folder / INDEX, {"weight_map": shards}
+            if not _holds(index, listed):  # an office that has it all needs no room
+                write_file(index, json.dumps(listed).encode())
     except OSError as error:
         raise UserError(f"cannot write to {folder}: {error.strerror}. Make room.") from error
     return folder
+
+
+def _holds(path: Path, value: object) -> bool:
+    try:
+        return bool(json.loads(path.read_bytes()) == value)
+    except (OSError, ValueError):
+        return False
 
 
 def has_own_tensors(folder: Path, layers: int) -> bool:

@@ -26,6 +26,8 @@ CURES: dict[Objection, str] = {
     "consent": "To join it, run `splitlap accept` with this office's invite.",
 }
 
+_unwritten: dict[Path, Terms] = {}  # each JOINED for which the disk has had no room yet
+
 
 class Policy(Section, frozen=True):
     # Gains `adapter = "full"`, `sgd` and added optimizers. Off, since other offices may then read
@@ -55,7 +57,9 @@ def load_policy(path: Path | None) -> Policy:
     if path is None:
         return Policy()
     try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), Policy)
+        if not (terms := tomllib.loads(path.read_text(encoding="utf-8-sig"))):
+            raise UserError(f"--policy {path} sets no term. Write yours, or leave the option out.")
+        return msgspec.convert(terms, Policy)
     except OSError as error:
         raise UserError(f"cannot read --policy {path}: {error.strerror}. Check it.") from error
     except (tomllib.TOMLDecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -84,12 +88,16 @@ def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | 
     return None
 
 
-def note_joined(settings: Settings, node: Path) -> None:
-    """Records the terms on which the office trains. A full disk must not stop it."""
+def note_joined(settings: Settings, node: Path) -> bool:
+    """Records the terms on which the office trains. Returns False if the disk did not take them."""
     path, terms = job_folder(node, settings.id) / JOINED, _terms(settings)
     if not _read_terms(path).include(terms):
+        _unwritten[path] = terms
+    if path in _unwritten:
         with suppress(OSError):
-            write_file(path, encode_sealed(terms))
+            write_file(path, encode_sealed(_unwritten[path]))
+            del _unwritten[path]
+    return path not in _unwritten
 
 
 def give_consent(settings: Settings, node: Path) -> None:
@@ -119,15 +127,19 @@ def _terms(settings: Settings) -> Terms:
 def _read_terms(path: Path) -> Terms:
     """A missing or damaged record agrees to nothing."""
     try:
-        return read_sealed(path, Terms)
+        return _unwritten.get(path) or read_sealed(path, Terms)
     except (OSError, ValueError):
         return Terms("no model", 0, has_cover=True)
 
 
 def _began_before_policies(folder: Path) -> bool:
-    """Tells whether release 0.2.0, or 0.1.0, which left only a log, trained in this job."""
-    if os.path.exists(folder / JOINED):
+    """Tells whether release 0.2.0, or 0.1.0, which left only a log, trained in this job.
+
+    This one logs `joined` before its first step, and writes ACCEPTED only after JOINED. So no full
+    disk can leave its folder looking like theirs.
+    """
+    if folder / JOINED in _unwritten or os.path.exists(folder / JOINED):
         return False
-    return os.path.exists(folder / ACCEPTED) or any(
-        each["event"] == "apply" for each in read_events(folder)
-    )
+    logged = {each["event"] for each in read_events(folder)}
+    has_trained = "apply" in logged or os.path.exists(folder / ACCEPTED)
+    return has_trained and logged.isdisjoint({"joined", "lost"})

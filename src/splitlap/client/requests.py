@@ -16,7 +16,7 @@ from splitlap.client.dialler import FROM_SERVER, SILENCE_SECONDS, Dialler, Offic
 from splitlap.client.enrol import enrol
 from splitlap.client.policy import JobDeclined
 from splitlap.client.trouble import kind_of
-from splitlap.errors import RunError, UserError
+from splitlap.errors import Outage, UserError
 from splitlap.job import FIRST_JOB, job_number
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
@@ -95,7 +95,7 @@ async def ask_for_files(
 ) -> T:
     """Tries `receive` on each server in turn, with the seconds for which that one may stall.
 
-    Raises `RunError` once no server has sent anything that was kept for `patience` seconds.
+    Raises `Outage` once no server has sent anything that was kept for `patience` seconds.
     One that stalls may have the only copy, so it is given twice as long after the others' turn.
     """
     until, stall_seconds = time.monotonic() + patience, STALL_SECONDS
@@ -103,7 +103,7 @@ async def ask_for_files(
         try:
             dialler = await open_dialler(options)
         except ChannelClosed as closed:
-            raise RunError(f"no server answers ({closed.reason}).") from closed
+            raise Outage(f"no server answers ({closed.reason}).") from closed
         progressed = stalled = False
         for address in dialler.servers:
             channel = None
@@ -121,7 +121,7 @@ async def ask_for_files(
         elif stalled:
             stall_seconds *= 2
         elif time.monotonic() >= until:
-            raise RunError(f"no server has a good copy to give ({problem}).")
+            raise Outage(f"no server has a good copy to give ({problem}).")
         await asyncio.sleep(RETRY_SECONDS * random.random())
 
 

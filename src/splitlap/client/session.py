@@ -20,6 +20,7 @@ from splitlap.client.dialler import (
     TurnedAway,
 )
 from splitlap.client.learner import Learner
+from splitlap.client.lookout import Lookout
 from splitlap.client.parts import LaterParts
 from splitlap.client.policy import note_joined
 from splitlap.client.preparation import (
@@ -39,6 +40,8 @@ from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import Account, place
 from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.records.excluded_later import ExclusionWatch
+from splitlap.records.snapshot import Snapshot
+from splitlap.records.snapshot_file import read_accepted
 from splitlap.storage.events import EventLog
 from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -98,7 +101,13 @@ class Office:
         self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()
-        self._exclusions = self._watch()
+        data, test_data = dialler.options.data, dialler.options.privacy.test_data
+        assert data is not None
+        self._data = data
+        self._watched: tuple[Snapshot, ExclusionWatch] | None = None
+        self._exclusions, self._changes = Lookout(data, self._is_settling), Lookout(data)
+        self._test_exclusions = Lookout(test_data) if test_data else None
+        self._is_recorded = True  # the terms and the snapshot that were last accepted
         self._failure: BaseException | None = None
         self._results = self._output_bytes = 0
         self._job_progress: float | None = None
@@ -109,13 +118,22 @@ class Office:
 
     async def look_at_folder(self) -> None:
         self._looked_at = time.monotonic()
-        if news := await asyncio.to_thread(outdated, self.dialler.options, self.learner.snapshot):
+        look = partial(outdated, self.dialler.options, self.learner.snapshot)
+        try:
+            news = await asyncio.to_thread(self._changes.ask, look)
+        except (UserError, OSError):  # it is only news, and the next look may work
+            return
+        if news:
             self.dialler.commentary.say(news, gap=IDLE_NEWS_SECONDS)
 
-    def _watch(self) -> ExclusionWatch:
-        data, patterns = self.dialler.options.data, self.dialler.options.privacy.exclude
-        assert data is not None
-        return ExclusionWatch(self.learner.snapshot.manifest, data, patterns)
+    def _has_excluded_file(self) -> bool:
+        snapshot, patterns = self.learner.snapshot, self.dialler.options.privacy.exclude
+        if not self._watched or self._watched[0] is not snapshot:
+            self._watched = snapshot, ExclusionWatch(snapshot.manifest, self._data, patterns)
+        return self._watched[1].finds_any()
+
+    def _is_settling(self) -> bool:
+        return bool(self._watched and self._watched[1].is_settling)
 
     def take_new_parts(self) -> None:
         """Moves to the newest snapshot, between two sessions. Raises what broke off its making."""
@@ -123,7 +141,6 @@ class Office:
         if snapshot is not self.learner.snapshot:
             self.learner.snapshot, self._has_new_parts = snapshot, True
             self.core.take_up(snapshot.account(self.core.train.epochs), snapshot.held_out)
-            self._exclusions = self._watch()  # a folder that had changed may have given more files
             if not snapshot.manifest.pending:
                 _log.info("All of your text is prepared.\n%s", snapshot.describe())
 
@@ -179,9 +196,13 @@ class Office:
                 texts=self.learner.texts,
             )
         )
-        reporter = asyncio.create_task(self._keep_reporting(channel))
-        renewer = asyncio.create_task(self.dialler.keep_renewed())
-        watcher = asyncio.create_task(self.dialler.replace_if_dead(channel))
+        chores = [
+            asyncio.create_task(self._keep_reporting(channel)),
+            asyncio.create_task(self.dialler.keep_renewed()),
+            asyncio.create_task(self.dialler.replace_if_dead(channel)),
+        ]
+        for chore in chores:
+            chore.add_done_callback(partial(self._end_if_failed, channel))
         try:
             return await self._listen(channel)
         except ChannelClosed as closed:
@@ -195,9 +216,8 @@ class Office:
                 self.dialler.avoid()  # a paused server would take as long again to fail
             return None
         finally:
-            reporter.cancel()
-            renewer.cancel()
-            watcher.cancel()
+            for chore in chores:
+                chore.cancel()
             if not self._is_regrouping or self._failure:
                 channel.close("the office has gone")
             self._carry_out(self.core.disconnected(), channel)
@@ -205,6 +225,12 @@ class Office:
                 raise self._failure
             if self._is_regrouping:
                 self.dialler.keep(channel)
+
+    def _end_if_failed(self, channel: Channel, chore: asyncio.Task[None]) -> None:
+        """Without its chores, a session would outlast the office's hours and its certificate."""
+        if not chore.cancelled() and (error := chore.exception()):
+            self._failure = self._failure or error
+            channel.close("the office has failed")
 
     async def _listen(self, channel: Channel) -> Ending | None:
         manifest = self.learner.snapshot.manifest
@@ -221,6 +247,7 @@ class Office:
                     self._job_progress = progress
                 case m.Saved(account=account):
                     self._loop.run_in_executor(None, self.log.sync)  # for the audit
+                    self._record()
                     if self._results:
                         note_trial(self.dialler.options.folder, "trained")
                     self.dialler.worked()
@@ -244,7 +271,7 @@ class Office:
                         return None
                     self._mark = message.marks[-1:]
                     if self._has_new_parts or not self.core.generation:
-                        self._note_accepted()
+                        self._note_accepted(generation)
                     self.dialler.served()
                     self._say(f"Training with {self.dialler.address}.")
                 case m.Regroup():
@@ -269,6 +296,7 @@ class Office:
                     # A copy that stayed, and tried again, would push the other out in its turn.
                     raise (TurnedAway if reason == SUPERSEDED else Refusal)(printable(reason))
                 case m.Ended(ending):
+                    self._record()
                     return ending
             self._carry_out(self.core.receive(message), channel)
 
@@ -278,13 +306,24 @@ class Office:
         if not self._is_behind and (self.dialler.options.reread or self.wants_account):
             self.other_text = account
 
-    def _note_accepted(self) -> None:
+    def _note_accepted(self, generation: int) -> None:
         """The office asked for one reread. It is not done again when the job is resumed."""
         options, self._has_new_parts = self.dialler.options, False
-        note_joined(self.settings, options.folder)
-        self.learner.snapshot.note_accepted(options.job_folder)
+        self.log.write("joined", generation)
+        self._is_recorded = False
+        self._record()
         end_early_reading(options)
         self.dialler.options = dataclasses.replace(options, reread="")
+
+    def _record(self) -> None:
+        """Writes what the servers have accepted, until the disk has had room for it."""
+        options, snapshot = self.dialler.options, self.learner.snapshot
+        if self._is_recorded or self._has_new_parts:
+            return
+        if note_joined(self.settings, options.folder):
+            snapshot.note_accepted(options.job_folder)
+            own = snapshot.manifest
+            self._is_recorded = not own.contents or read_accepted(options.job_folder) == own
 
     def _say(self, text: str) -> None:
         self.dialler.commentary.say(text, gap=RECONNECT_NEWS_SECONDS)
@@ -332,7 +371,9 @@ class Office:
 
     @blaming("files")
     def _require_none_excluded(self) -> None:
-        if self._exclusions.finds_any() or self.learner.test.has_excluded_file():
+        if self._exclusions.ask(self._has_excluded_file) or (
+            self._test_exclusions and self._test_exclusions.ask(self.learner.test.has_excluded_file)
+        ):
             raise FilesExcluded
 
     def _trace(self, work: Any, span: tuple[float, float]) -> Callable[[], None] | None:

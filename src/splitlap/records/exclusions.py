@@ -10,6 +10,7 @@ import re
 import stat
 import unicodedata
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
@@ -22,7 +23,11 @@ IGNORE_FILE = ".splitlapignore"
 LONGEST_FILE = 2**20  # bytes
 MOST_LINKS = 40  # in one path, as in Linux
 # Git would take the first as an escape and the rest as part of a name, and so match nothing.
-MISTYPED = re.compile(r"""\\\w|^!?\s+\S|^["\u201c].*["\u201d]\s*$|\S\s*[^\S ]\s*$|\ufeff""")
+QUOTE = "[\"'`\u00ab\u00bb\u2018-\u201f]"
+MISTYPED = re.compile(
+    r"\\[^][#! ]|^!?\s+\S|\S\s*[^\S ]\s*$|\ufeff" rf"|(^!?|/){QUOTE}.*{QUOTE}\s*(/|,?\s*$)"
+)
+MISNAMED = re.compile(r"[\s._]*splitlap[\s._-]?ignore(\.(txt|text|rtf|docx?|odt))*[\s.]*", re.I)
 NAMED_CLASS = re.compile(r"\[.*\[:[a-z]+:\].*\]")  # git knows these, and the library misreads them
 
 
@@ -33,7 +38,12 @@ class Exclusions:
         """Unless files are `to_read`, a folder that is out of reach counts as having no rules."""
         self._to_read = to_read
         self._roots = {Path(os.path.abspath(data)), Path(os.path.realpath(data))}
+        # An option is never a comment.
+        patterns = [re.sub(r"^(\s*)#", r"\1\\#", each) for each in patterns]
         self._given = _parse(patterns, "--exclude", [data, *self._roots])
+        self._signed = [(root, x) for root in self._roots for x in patterns if x.startswith("!")]
+        self._data = data
+        self._shares: dict[Path, set[Path]] | None = None
         self._own = list(self._given)  # and those of the ignore files within `data`
         self._used: set[int] = set()
         self._rules, self._covers = cache(self._find_rules), cache(self._covers_folder)
@@ -43,7 +53,10 @@ class Exclusions:
     def excludes(self, path: Path) -> bool:
         """The path need not exist, and is never opened."""
         is_folder = os.path.isdir(path)
-        return any(self._matches(x, is_folder) for x in _places(path))
+        own, *led_to = _places(path)
+        if any(self._matches(x, is_folder) for x in (own, *led_to)):
+            return True
+        return any(self._matches(x, is_folder) for each in led_to for x in self._aliases(each))
 
     def enter(self, folder: Path) -> bool:
         """Reads a folder's ignore file, or returns False since the folder is excluded."""
@@ -55,6 +68,15 @@ class Exclusions:
         """Lists those that have excluded nothing so far, as a mistyped one would."""
         idle = (each for each in self._own if each.include and id(each) not in self._used)
         return [printable(str(each.pattern)) for each in idle]
+
+    def _aliases(self, place: Path) -> list[Path]:
+        """Lists the paths by which the data folder's links to shares reach a place outside it."""
+        if any(map(place.is_relative_to, self._roots)):
+            return []
+        if self._shares is None:
+            self._shares = _linked_shares(self._data)
+        shares = [x for x in (place, *place.parents) if x in self._shares]
+        return [link / place.relative_to(x) for x in shares for link in self._shares[x]]
 
     def _covers_folder(self, folder: Path) -> bool:
         return folder != folder.parent and self._matches(folder, True)
@@ -71,7 +93,22 @@ class Exclusions:
                 if _names(rule, name, is_folder):
                     self._used.add(id(rule))
                     return bool(rule.include)
+        if path.name.startswith(("#", "!")):
+            self._refuse_unescaped(path, is_folder)
         return False
+
+    def _refuse_unescaped(self, path: Path, is_folder: bool) -> None:
+        """Refuses a line that spells a kept entry's name, but is a comment or an exception."""
+        for folder, line in self._signed:
+            if folder in path.parents and line[1:2] not in "*?[":
+                with suppress(ValueError, re.error):  # a comment need be no pattern
+                    first, slash, _ = line.partition("/")
+                    rule = Pattern(_composed(f"\\{first}{slash}"))
+                    if _names(rule, _composed(path.name), is_folder):
+                        raise UserError(
+                            f"the pattern `{printable(line)}` would not exclude anything of "
+                            f"{printable(str(path))}. Put \\ before its {line[0]}."
+                        )
 
     def _find_rules(self, folder: Path) -> list[tuple[Path, list[Pattern]]]:
         """Lists the ignore files that govern a folder's entries, the nearest first."""
@@ -79,7 +116,8 @@ class Exclusions:
         if not (self._to_read or os.path.isdir(folder)):  # a share that is down stops no training
             return above
         path = folder / IGNORE_FILE
-        own = _parse(_read_lines(path), printable(str(path)), [folder])
+        own = _parse(lines := _read_lines(path), printable(str(path)), [folder])
+        self._signed += [(folder, x) for x in lines if x.startswith(("#", "!"))]
         self._own += own if any(map(folder.is_relative_to, self._roots)) else []
         return [(folder, own), *above] if own else above
 
@@ -95,6 +133,20 @@ def _places(path: Path) -> list[Path]:
     return places
 
 
+def _linked_shares(data: Path) -> dict[Path, set[Path]]:
+    """Finds each folder outside `data` that a link leads to, with those links' paths."""
+    top, shares = Path(os.path.realpath(data)), dict[Path, set[Path]]()
+    queue = [Path(os.path.abspath(data))]
+    for start in queue:
+        for folder, inner, _ in os.walk(start):
+            inner[:] = [name for name in inner if not name.startswith(".")]
+            for link in filter(os.path.islink, (Path(folder, name) for name in inner)):
+                if not (real := Path(os.path.realpath(link))).is_relative_to(top):
+                    queue += [link] * (real not in shares)
+                    shares.setdefault(real, set()).add(link)
+    return shares
+
+
 def _composed(text: str) -> str:
     """Gives accents one form, also where the locale did not decode a name's UTF-8."""
     decoded = text.encode(errors="surrogateescape").decode(errors="surrogateescape")
@@ -108,12 +160,23 @@ def _names(rule: Pattern, name: str, is_folder: bool) -> bool:
     return any(each.lastgroup is None or each.end() == len(name) for each in found)
 
 
+def _refuse_misnamed(folder: Path) -> None:
+    """Refuses what was meant as an ignore file, such as one that Notepad has given `.txt`."""
+    try:
+        names = os.listdir(folder)
+    except OSError:  # a folder above may be entered, but not listed
+        names = [x for x in [f"{IGNORE_FILE}.txt"] if os.path.lexists(folder / x)]
+    for name in filter(MISNAMED.fullmatch, names):
+        if name not in (IGNORE_FILE, f"._{IGNORE_FILE}"):  # macOS leaves the second beside it
+            named = printable(str(folder / name))
+            raise UserError(f"{named} would exclude nothing. Rename it to {IGNORE_FILE}.")
+
+
 def _read_lines(path: Path) -> list[str]:
     def refusal(problem: str) -> UserError:
         return UserError(f"{printable(str(path))}{problem}")
 
-    if os.path.lexists(f"{path}.txt"):  # as Notepad saves it
-        raise refusal(f".txt would exclude nothing. Rename it to {IGNORE_FILE}.")
+    _refuse_misnamed(path.parent)
     try:
         seen = path.stat()
         if not stat.S_ISREG(seen.st_mode) or seen.st_size > LONGEST_FILE:
@@ -136,7 +199,10 @@ def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> list[P
     for line in (each for each in lines if each.strip() and not each.lstrip().startswith("#")):
         where = f"{source} has the pattern `{printable(line)}`"
         if MISTYPED.search(line):
-            raise UserError(f"{where}. Write it with / between folders, and no quotes or padding.")
+            raise UserError(
+                f"{where}. Write it with / between folders, and no quotes or padding. If such a "
+                "sign is part of a name, put it in brackets, as in [*]."
+            )
         if NAMED_CLASS.search(line):
             raise UserError(f"{where}. Write a class such as [:digit:] as a range, such as 0-9.")
         if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in folders):

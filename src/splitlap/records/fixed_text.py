@@ -24,6 +24,7 @@ from splitlap.records.reading import privacy_mark
 from splitlap.records.report import some
 from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
 from splitlap.records.withheld import withheld
+from splitlap.storage.files import is_away
 from splitlap.text import counted, printable
 
 FOLDER = "test"  # within the job's
@@ -108,7 +109,7 @@ def open_fixed_text(
     if (folder := privacy.test_data) is None:
         return FixedText()
     own = job_dir / FOLDER
-    if folder.exists():
+    if not is_away(folder):
         withheld(privacy, columns)  # refuses one that has grown too large
         with suppress(UserError):
             kept = Snapshot.load(own)

@@ -53,6 +53,15 @@ def locked(folder: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def is_away(path: Path) -> bool:
+    """Tells whether it is as on a share that is down: out of reach, or an empty mount point."""
+    try:
+        with os.scandir(path) as entries:
+            return next(entries, None) is None
+    except OSError as error:
+        return not isinstance(error, NotADirectoryError | PermissionError)
+
+
 def make_folder(path: Path) -> None:
     """Makes whatever is missing of `path`, durably and with mode 0700."""
     if not path.is_dir():

@@ -1,0 +1,80 @@
+"""Tells passing trouble from a mistake, and waits it out.
+
+A path that is missing or empty may be mistyped, or on a share that is down. It is no mistake if
+this office's client has started with it before.
+"""
+
+import logging
+import os
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec import Struct
+
+from splitlap.errors import RunError, UserError, causes, may_pass
+from splitlap.storage.files import encode_sealed, is_away, read_sealed, write_file
+
+T = TypeVar("T")
+
+REACHED = "reached.json"
+FIRST_SECONDS, LONGEST_SECONDS = 2.0, 600.0
+WILL_RETRY = "This may pass, so the client will try again: %s"
+
+_log = logging.getLogger(__name__)
+
+
+class _Reached(Struct):
+    paths: list[bytes]
+
+
+def pauses() -> Iterator[float]:
+    """Yields the seconds to wait before each further try."""
+    pause = FIRST_SECONDS
+    while True:
+        yield pause
+        pause = min(1.5 * pause, LONGEST_SECONDS)
+
+
+def is_passing(error: Exception, reached: Sequence[Path]) -> bool:
+    """`reached` has the office's paths that are known not to be mistyped."""
+    unread = {str(each.filename) for each in causes(error) if isinstance(each, FileNotFoundError)}
+    # A mistake in one file is still a mistake while another is away.
+    named = (each for each in reached if str(each) in str(error))
+    return may_pass(error) or any(str(each) in unread or is_away(each) for each in named)
+
+
+def start_patiently(start: Callable[[list[Path]], T], node: Path, given: Sequence[Path]) -> T:
+    """Calls `start`, with those of the `given` paths that are away, until it works or cannot."""
+    known, reached, waits = _read_reached(node), reached_among(given, node), pauses()
+    while True:
+        try:
+            started = start([*filter(is_away, reached)])
+            break
+        except (UserError, RunError, OSError) as error:
+            if not is_passing(error, reached):
+                raise
+            _log.warning(WILL_RETRY, error)
+            time.sleep(next(waits))
+    if new := {_key(each) for each in given if os.path.exists(each)} - known:
+        with suppress(OSError):  # the next start notes them
+            write_file(node / REACHED, encode_sealed(_Reached(sorted(known | new))))
+    return started
+
+
+def reached_among(given: Sequence[Path], node: Path) -> tuple[Path, ...]:
+    known = _read_reached(node)
+    return tuple(each for each in given if _key(each) in known)
+
+
+def _key(path: Path) -> bytes:
+    return os.fsencode(os.path.abspath(path))
+
+
+def _read_reached(node: Path) -> set[bytes]:
+    try:
+        return set(read_sealed(node / REACHED, _Reached).paths)
+    except (OSError, ValueError):
+        return set()
