@@ -91,7 +91,9 @@ def test_a_client_outlasts_a_disk_that_is_full_as_it_sets_up(site, monkeypatch):
 def test_an_office_that_has_its_tensors_needs_no_room(site):
     settings = m.Settings(site.job, "f1", [])
     folder = site.options.folder / FILES_FOLDER / "f1.own"
-    write_file(catalogue_path(folder, site.job.model.cut), encode_sealed(Catalogue({})))
+    write_file(
+        catalogue_path(folder, site.job.model.cut), encode_sealed(Catalogue(files={}, int8=False))
+    )
     own_tensors(site.options, settings, False, 0)
     with patch("os.replace", side_effect=FULL):
         assert own_tensors(site.options, settings, False, 0) == folder

@@ -107,7 +107,7 @@ async def run_client(options: OfficeOptions) -> Ending:
                 dialler.hang_up()
                 await report(dialler, error)
                 is_own = not isinstance(error, Refusal | JobDeclined)
-                if is_own and await asyncio.to_thread(is_passing, error, options.paths):
+                if is_own and await asyncio.to_thread(is_passing, error, options.reached):
                     _log.warning(WILL_RETRY, error)
                     waits = pauses() if time.monotonic() - began > RETRY_SECONDS else waits
                     await asyncio.sleep(next(waits))
