@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
@@ -30,8 +30,11 @@ from splitlap.protocol.leader.directory import OTHER_DATA
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.records.early import changes_since_reading
+from splitlap.records.folder import read_documents
 from splitlap.records.formats.found import NEEDS
-from splitlap.records.snapshot import SNAPSHOT
+from splitlap.records.held_out import choice_in
+from splitlap.records.report import Report
+from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec, office_codec
@@ -80,11 +83,30 @@ def examine(options: OfficeOptions) -> Iterator[Finding]:
         if not settings.is_included:
             yield Finding("note", "job", "The current job does not include this office.")
             if not (options.model or settings.job.model.name):
-                return  # the rest needs the base model, which only the servers have
+                yield from _without_model(options)
+                return
         elif objection := objection_to(settings, options.policy, options.folder):
             why = f"As things are, {JobDeclined(settings, objection)}"
             yield Finding("note" if objection == "consent" else "FAILED", "policy", why)
         yield from _box_and_files(options, settings)
+
+
+def _without_model(options: OfficeOptions) -> Iterator[Finding]:
+    """Only the servers have the base model, and they keep it from an office outside the job."""
+    assert options.data is not None
+    yield Finding(
+        "note", "memory", "Not tested without the base model. Check again in a later job."
+    )
+    yield _disk(options.folder, LOG_BYTES)
+    report, how = Report(), (options.columns, options.cores, options.privacy.exclude)
+    try:
+        deque(read_documents(options.data, report, bool, options.folder, *how), maxlen=0)
+    except UserError as error:
+        summary, _, details = str(error).partition("\n")
+        yield Finding("FAILED", "files", summary, details)
+    else:
+        text = "Read. The steps, the replacements and a sample need the base model."
+        yield Finding("note", "files", text, str(report))
 
 
 def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Finding]:
@@ -188,8 +210,15 @@ def _disk(folder: Path, needed: int) -> Finding:
 def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple[Finding, int]:
     """Also returns the size of the snapshot that the client has yet to make."""
     kept = (options.job_folder / SNAPSHOT).exists()
+    known = _account(options)  # first, since a running client's snapshot may move on
     # One that was kept would pin the text before its files are put right.
     snapshot = office_snapshot(options, model, job, keep=False)
+    is_refused = _is_refused(snapshot, known)
+    if is_refused and known and job.model.start_digest and (choice := choice_in(known.digest)):
+        snapshot = office_snapshot(
+            options, model, job, keep=False, choice=choice
+        )  # as `client` does
+        is_refused = _is_refused(snapshot, known)
     size = 0 if kept else snapshot.size
     own = snapshot.account(job.train.epochs)
     steps = own.size(job.train.epochs)
@@ -208,7 +237,7 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     )
     leaves_out = snapshot.report.needs_a_look or snapshot.manifest.is_blind
     verdict: Verdict = "STALE" if changes else "note" if leaves_out else "ok"
-    if not kept and _joined_with_other_text(options, own):
+    if is_refused:
         verdict, text = "FAILED", f"`client` would be refused, because {OTHER_DATA}"
     return Finding(verdict, "files", text, details), size
 
@@ -225,8 +254,14 @@ def _unseen_by_client(options: OfficeOptions) -> str:
     )
 
 
-def _joined_with_other_text(options: OfficeOptions, own: Account) -> bool:
+def _account(options: OfficeOptions) -> Account | None:
     with suppress(UserError):  # no server that has the checkpoint answers
-        if known := asyncio.run(ask_account(options)):
-            return not known.leads_to(own.digest, own.per_epoch, own.rereads)
-    return False
+        return asyncio.run(ask_account(options))
+    return None
+
+
+def _is_refused(snapshot: Snapshot, known: Account | None) -> bool:
+    own = snapshot.account(1)
+    if known is None or (snapshot.manifest.pending and own.precedes(known)):  # it would catch up
+        return False
+    return not known.leads_to(own.digest, own.per_epoch, own.rereads)

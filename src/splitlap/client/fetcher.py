@@ -13,9 +13,8 @@ from splitlap.client.commentary import Commentary
 from splitlap.job import job_number
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import LAST_ENDINGS
-from splitlap.storage.events import LOG_NAME
 from splitlap.storage.files import write_file
-from splitlap.storage.jobs import job_folder, job_folders, job_path
+from splitlap.storage.jobs import job_folder, job_path
 from splitlap.wire.channel import Channel, ChannelClosed
 
 FETCHED = "fetched"  # in a job's folder: which ending's model was fetched, and where to
@@ -36,13 +35,12 @@ class Fetcher:
         self._due_at, self._gap = -math.inf, FIRST_RETRY_SECONDS
 
     async def catch_up(self, current: Settings, greet: Greet) -> None:
-        """Fetches what is missing of the current job, and of each that this office has joined."""
+        """Fetches what is missing of each job so far. It may have slept through any of them."""
         if (state := (current.id, current.resumed_at, current.ending)) != self._seen:
             self._seen, self._due_at, self._gap = state, -math.inf, FIRST_RETRY_SECONDS
         if time.monotonic() < self._due_at:
             return
-        joined = [job for job, at in job_folders(self._node).items() if (at / LOG_NAME).exists()]
-        numbers = sorted({*map(job_number, [*joined, current.id])})
+        numbers = range(1, job_number(current.id) + 1)
         settled = [await self._settle(number, greet) for number in numbers]
         self._due_at = math.inf if all(settled) else time.monotonic() + self._gap
         self._gap = min(2 * self._gap, LONGEST_RETRY_SECONDS)

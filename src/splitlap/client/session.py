@@ -21,6 +21,7 @@ from splitlap.client.dialler import (
 )
 from splitlap.client.learner import Learner
 from splitlap.client.lookout import Lookout
+from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
 from splitlap.client.policy import note_joined
 from splitlap.client.preparation import (
@@ -351,6 +352,8 @@ class Office:
         try:
             for each in work:
                 if self._failure is None:
+                    if self.learner.snapshot.manifest.pending:
+                        pace(self.dialler.options.cores).rest()
                     began = time.time()
                     message = self.learner.carry_out(each)
                     if isinstance(each, m.Evaluate):

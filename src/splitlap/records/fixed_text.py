@@ -5,6 +5,7 @@ a job derives, nor its seed, changes what is scored.
 """
 
 import hashlib
+import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -33,6 +34,8 @@ IN_OTHER_CONTEXT = (
     "These teach a test's question and answer under another system prompt or after other turns, so "
     "the test scores may flatter: {}."
 )
+
+_log = logging.getLogger(__name__)
 
 
 class Scored(NamedTuple):
@@ -110,7 +113,10 @@ def open_fixed_text(
         return FixedText()
     own = job_dir / FOLDER
     if not is_away(folder):
-        withheld(privacy, columns)  # refuses one that has grown too large
+        if not withheld(privacy, columns):  # which refuses one that has grown too large
+            _log.warning("Every file of the test folder is excluded, so it is not scored.")
+            (own / SNAPSHOT).unlink(missing_ok=True)
+            return FixedText()
         with suppress(UserError):
             kept = Snapshot.load(own)
             has_changed = kept.is_outdated(folder, node_dir, columns, privacy.exclude)

@@ -4,7 +4,6 @@ The formats that are read whole go to other processes, even on one core. Their p
 code, so there a file that crashes one, or takes too much time or memory, costs only itself.
 """
 
-import ctypes
 import io
 import os
 import resource
@@ -12,6 +11,7 @@ import signal
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Future
+from contextlib import closing, suppress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Any
@@ -21,14 +21,13 @@ from splitlap.records.formats import guard, readers
 from splitlap.records.formats.found import MIB, Attachment, damage
 from splitlap.records.formats.guard import TOO_HARD, Attempt
 from splitlap.records.formats.readers import Result
+from splitlap.records.processes import Pool
 
 MOST_MEMORY = 3072 * MIB  # for one file
 LEAST_SECONDS, MOST_SECONDS = 60, 1800  # of processor time, for one file
 BYTES_A_SECOND = 1000  # between those; a page of a PDF has more, and takes a tenth as long
 MOST_FATAL_PARTS = 3
 AHEAD = 8  # files for each core
-IDLE_SECONDS = 20  # after which a worker gives its memory back
-PR_SET_PDEATHSIG = 1
 
 Source = Path | Attachment
 
@@ -37,8 +36,7 @@ class Workers:
     def __init__(self, columns: Sequence[str], cores: int | None) -> None:
         self._columns = tuple(columns)
         self._cores = cores or len(os.sched_getaffinity(0))
-        self._pool: Any = None
-        self._prover: Any = None
+        self._pool, self._prover = _new_pool(self._cores), _new_pool(1)
 
     def read(
         self, files: Iterable[tuple[str, Path]]
@@ -53,9 +51,8 @@ class Workers:
             while waiting:
                 yield self._collect(waiting)
         finally:
-            self._stop()
-            if self._prover:
-                self._prover.shutdown(kill_workers=True)
+            self._pool.close()
+            self._prover.close()
 
     def _jobs(
         self, files: Iterable[tuple[str, Path]]
@@ -80,21 +77,13 @@ class Workers:
         """Parquet is streamed, but by native code. So a worker of its own decodes it first."""
         if readers.reader(path.name) != "parquet:read":
             return None
-        self._prover = self._prover or _new_pool(1)
         try:
-            problem: Unusable | None = self._prover.submit(_decode_parquet, path).result()
+            return self._prover.submit(_decode_parquet, path).result()
         except BrokenExecutor:
-            self._prover, problem = None, Unusable(TOO_HARD)
-        return problem
+            return Unusable(TOO_HARD)
 
-    def _submit(self, source: Source, *attempt: Attempt) -> Future[list[Result]]:
-        self._pool = self._pool or _new_pool(self._cores)
-        future: Future[list[Result]] = Future()
-        try:
-            future = self._pool.submit(_read, source, self._columns, *attempt)
-        except BrokenExecutor as error:
-            future.set_exception(error)
-        return future
+    def _submit(self, source: Source) -> Future[list[Result]]:
+        return self._pool.submit(_read, source, self._columns)
 
     def _collect(self, waiting: deque[Any]) -> tuple[str, list[Result]]:
         name, job, future = waiting.popleft()
@@ -103,49 +92,27 @@ class Workers:
         try:
             return name, future.result()
         except BrokenExecutor:
-            self._stop()
-        # Any of the files in hand may have been the cause, so this one is tried alone.
-        results = self._alone(job)
-        for at, (other, source, lost) in enumerate(list(waiting)):
-            if lost and (not lost.done() or lost.exception()):
-                waiting[at] = other, source, self._submit(source)
-        return name, results
+            return name, self._alone(job)
 
     def _alone(self, source: Source) -> list[Result]:
+        """Tries it in a new process, since an earlier file may have been the cause."""
         fatal: tuple[str, ...] = ()
-        with NamedTemporaryFile("r") as note:
+        with NamedTemporaryFile("r") as note, closing(_new_pool(1)) as pool:
             while len(fatal) <= MOST_FATAL_PARTS:
-                try:
-                    return self._submit(source, Attempt(Path(note.name), fatal)).result()
-                except BrokenExecutor:
-                    self._stop()
+                with suppress(BrokenExecutor):
+                    attempt = Attempt(Path(note.name), fatal)
+                    return pool.submit(_read, source, self._columns, attempt).result()
                 if (place := Path(note.name).read_text()) in ("", *fatal):
                     break
                 fatal += (place,)
         return [(source.name if isinstance(source, Attachment) else None, Unusable(TOO_HARD))]
 
-    def _stop(self) -> None:
-        if self._pool:
-            self._pool.shutdown(kill_workers=True)
-        self._pool = None
+
+def _new_pool(size: int) -> Pool:
+    return Pool(size, _confine)
 
 
-def _new_pool(size: int) -> Any:
-    # Unlike `multiprocessing`, it neither forks threads nor runs the caller's script again.
-    import loky
-
-    one_thread = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
-    return loky.ProcessPoolExecutor(
-        size, timeout=IDLE_SECONDS, initializer=_confine, initargs=(os.getpid(),), env=one_thread
-    )
-
-
-def _confine(office: int) -> None:
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != office:  # it ended while this worker started
-        os._exit(1)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the office stops its workers
-    os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # openpyxl prints, which spoilt `preview --json`
+def _confine() -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # a dump would hold the file's text
     limits = resource.getrlimit(resource.RLIMIT_DATA)
     most = min([MOST_MEMORY, *(n for n in limits if n != resource.RLIM_INFINITY)])
