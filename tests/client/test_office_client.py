@@ -215,6 +215,8 @@ def test_an_office_reports_only_the_kind_of_what_stopped_it(site, monkeypatch, e
         heard.append(request)
 
     monkeypatch.setattr(node, "prepare", Mock(side_effect=error))
+    # A full disk is waited out, so the first pause ends the test.
+    monkeypatch.setattr(node, "pauses", lambda: iter(Mock(side_effect=error), None))
     with pytest.raises(type(error)):
         with_servers(site, script, lambda: node.run_client(site.options))
     assert heard == [m.Trouble(kind)]

@@ -213,12 +213,12 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     known = _account(options)  # first, since a running client's snapshot may move on
     # One that was kept would pin the text before its files are put right.
     snapshot = office_snapshot(options, model, job, keep=False)
-    is_refused = _is_refused(snapshot, known)
+    is_refused = _joined_with_other_text(snapshot, known)
     if is_refused and known and job.model.start_digest and (choice := choice_in(known.digest)):
         snapshot = office_snapshot(
             options, model, job, keep=False, choice=choice
         )  # as `client` does
-        is_refused = _is_refused(snapshot, known)
+        is_refused = _joined_with_other_text(snapshot, known)
     size = 0 if kept else snapshot.size
     own = snapshot.account(job.train.epochs)
     steps = own.size(job.train.epochs)
@@ -260,7 +260,7 @@ def _account(options: OfficeOptions) -> Account | None:
     return None
 
 
-def _is_refused(snapshot: Snapshot, known: Account | None) -> bool:
+def _joined_with_other_text(snapshot: Snapshot, known: Account | None) -> bool:
     own = snapshot.account(1)
     if known is None or (snapshot.manifest.pending and own.precedes(known)):  # it would catch up
         return False

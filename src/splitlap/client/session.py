@@ -106,7 +106,7 @@ class Office:
         assert data is not None
         self._data = data
         self._watched: tuple[Snapshot, ExclusionWatch] | None = None
-        self._exclusions, self._changes = Lookout(data), Lookout(data)
+        self._exclusions, self._changes = Lookout(data, self._is_settling), Lookout(data)
         self._test_exclusions = Lookout(test_data) if test_data else None
         self._is_recorded = True  # the terms and the snapshot that were last accepted
         self._failure: BaseException | None = None
@@ -132,6 +132,9 @@ class Office:
         if not self._watched or self._watched[0] is not snapshot:
             self._watched = snapshot, ExclusionWatch(snapshot.manifest, self._data, patterns)
         return self._watched[1].finds_any()
+
+    def _is_settling(self) -> bool:
+        return bool(self._watched and self._watched[1].is_settling)
 
     def take_new_parts(self) -> None:
         """Moves to the newest snapshot, between two sessions. Raises what broke off its making."""
