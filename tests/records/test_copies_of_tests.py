@@ -8,7 +8,7 @@ from splitlap.records.fixed_text import open_fixed_text
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import open_snapshot
 
-FORM = "".join(f"Flat <{n}>: let\n" for n in range(8))
+FORM = "".join(f"Flat <{n}>: let.\n" for n in range(8))
 PARAGRAPH = " ".join(map(LINE.format, range(8)))
 
 
