@@ -3,6 +3,9 @@
 A's gradient is a sum of the layer's inputs, at their whole width, where B's sees only `rank` of
 their directions. So it takes that much more text to hide a word. B steps at every merge, and A
 when it has that text. See journal/deep-cuts-learn.md.
+
+Each step of B makes A's sum a version older. So B's steps are spaced for A to have its text before
+its oldest gradient passes K. See journal/a-within-k.md.
 """
 
 import math
@@ -14,7 +17,7 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.learning.layout import Layout, is_a, widest_input
 
-SUM, COUNTS = "gathered", "gathered_counts"
+SUM, COUNTS, AGE = "gathered", "gathered_counts", "gathered_age"
 EQUAL_INPUTS = 1300  # at which A has B's rate. Its entries shrink with their root, and so its rate
 DAMPING_SHARE, WARM_UP_STEPS = 0.4, 3
 
@@ -36,6 +39,40 @@ class RareSteps:
             name: torch.zeros(shape, device=device) for name, shape in shapes if is_a(name)
         }
         self.steps, self._squared_rates, self._cover = 0, 0.0, 0.0
+        self._bound = job.train.bound
+        # Of the oldest gradient that A has yet to step on. Servers of 0.3.0 keep no count.
+        self.age: int | None = 0
+        self.drops = 0
+
+    def expect(self, oldest: int | None) -> None:
+        """Notes the age of a merge's oldest gradient, or None if some server cannot tell."""
+        if oldest is not None and self.age is None:
+            self._drop()
+            oldest = self._bound  # which a sum that waits for B may have reached
+        self.age = None if oldest is None else max(oldest, self.age or 0)
+
+    def keeps_pace(self, rate: float, tokens: float) -> bool:
+        """Tells whether steps like this one would bring A its text within K."""
+        return self.age is None or self._is_covered(rate, tokens, 1 + self._bound - self.age)
+
+    def note_step(self, has_stepped: bool) -> None:
+        """Counts a step of the block, in which A `has_stepped` or not."""
+        if self.age is not None:
+            self.age = 0 if has_stepped else self.age + 1
+            if self.age > self._bound:
+                self._drop()
+
+    def _is_covered(self, rate: float, tokens: float, merges: int) -> bool:
+        """Goes by Kish's effective sample size: text that weighs little hides little."""
+        cover = self._cover + merges * rate * math.sqrt(tokens)
+        squared_rates = self._squared_rates + merges * rate**2
+        return cover**2 > self._least_tokens * squared_rates * (1 - 1e-6)
+
+    def _drop(self) -> None:
+        self.drops += bool(self._cover)
+        for total in self._sums.values():
+            total.zero_()
+        self.age, self._squared_rates, self._cover = 0, 0, 0
 
     def gather(self, gradients: dict[str, Tensor], rate: float, tokens: float) -> StepOfA | None:
         """Takes one merge's gradients of A, and returns its step if one is due.
@@ -47,8 +84,7 @@ class RareSteps:
             gradients[name].zero_()
         self._squared_rates += rate**2
         self._cover += rate * math.sqrt(tokens)
-        # Kish's effective sample size: text that weighs little hides little.
-        if self._cover**2 <= self._least_tokens * self._squared_rates * (1 - 1e-6):
+        if not self._is_covered(rate, tokens, 0):
             return None
         length = math.sqrt(self._squared_rates)
         for name, total in self._sums.items():
@@ -61,10 +97,11 @@ class RareSteps:
     def state(self) -> dict[str, Tensor]:
         counts = torch.tensor([self.steps, self._squared_rates, self._cover])
         sums = {f"{name}/{SUM}": total.to("cpu", copy=True) for name, total in self._sums.items()}
-        return sums | {COUNTS: counts}
+        return sums | {COUNTS: counts, AGE: torch.tensor(-1 if self.age is None else self.age)}
 
     def load(self, state: dict[str, Tensor]) -> None:
         steps, self._squared_rates, self._cover = state[COUNTS].tolist()
-        self.steps = int(steps)
+        self.steps, age = int(steps), int(state.get(AGE, -1))
+        self.age = None if age < 0 else age
         for name, total in self._sums.items():
             total.copy_(state[f"{name}/{SUM}"])

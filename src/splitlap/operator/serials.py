@@ -1,11 +1,13 @@
 """Numbers the operator's commands. The cluster folder counts too, in case of a restore."""
 
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from splitlap.protocol.lifecycle.commands import Order
+from splitlap.protocol.lifecycle.orders import serial_after
 from splitlap.storage.changes import change, newest_serial
 from splitlap.storage.commit import Commit, JobRegistry
 from splitlap.storage.files import locked, write_file
@@ -24,7 +26,7 @@ def last_serial(folder: Path) -> int:
 
 def next_serial(folder: Path, shared: Registry) -> int:
     """Takes a number above all that the folder, the registry and waiting servers know of."""
-    serial = 1 + max(newest_serial(shared), last_serial(folder))
+    serial = serial_after(max(newest_serial(shared), last_serial(folder)), time.time())
     _note(folder, serial)
     return serial
 

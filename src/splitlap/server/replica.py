@@ -6,6 +6,7 @@ that addition is done twice, so replicas stay bit-identical even on different pr
 
 import math
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -17,6 +18,7 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import (
     BlockOptimizer,
+    Step,
     owners,
     server_step,
     shared_step,
@@ -73,6 +75,23 @@ class Total(NamedTuple):
         )
 
 
+class Merging(NamedTuple):
+    """What decides whether a merge steps the shared block, beside its size."""
+
+    oldest: int = 0  # in merges, of the gradients that this server gives it
+    is_unmixed: bool = False  # it has too few offices, and others can join
+    is_last: bool = False  # no more text is on its way
+
+
+class Made(NamedTuple):
+    """What the last step made of its sum, for the audit."""
+
+    weight: float | None = None  # of a micro-batch, over that in one full batch. None: no step
+    share: float = 1  # of the rate, as the leader ordered
+    age: int | None = None  # of the oldest gradient, if A stepped
+    dropped: bool = False  # A's sum, for its age
+
+
 class Replica:
     """Sums and steps one block together with the other servers.
 
@@ -83,6 +102,7 @@ class Replica:
     """
 
     summed: Summed  # by the last step
+    made = Made()
 
     def __init__(
         self,
@@ -158,8 +178,30 @@ class Replica:
         self._rehearsed += rehearsed
         self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
-    def step(self, batch: int, progress: float, share: float = 1) -> Tensor:
-        """Steps on every server, by `share` of the rate. Returns the weights as a new tensor."""
+    def step(
+        self, batch: int, progress: float, share: float = 1, merging: Merging | None = None
+    ) -> Tensor:
+        """Steps on every server, by `share` of the rate. Returns the weights as a new tensor.
+
+        A merge has no `merging` while a server of 0.3.0 takes part.
+        """
+        self.made = Made()
+        if (rare := self._optimizer.rare) is None:
+            return self._step(batch, progress, share, merging)
+        steps, steps_of_a, drops = self._optimizer.steps, rare.steps, rare.drops
+        rare.expect(self._tiers_oldest(merging.oldest) if merging else None)
+        self._step(batch, progress, share, merging)
+        if rare.steps > steps_of_a:
+            self.made = self.made._replace(age=rare.age)
+        if self._optimizer.steps > steps:
+            rare.note_step(rare.steps > steps_of_a)
+        self.made = self.made._replace(dropped=rare.drops > drops)
+        return self.weights
+
+    def _tiers_oldest(self, own: int) -> int:
+        return int(self._gather(self._gradient.new_tensor([own]), [1] * len(self._sizes)).max())
+
+    def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
         sent, terms = self._gradient.to(self._dtype), []
         if sent is not self._gradient:  # so that rounding needs no wider tolerance
             terms.append(Term(checksums.change(checksum(self._gradient), checksum(sent))))
@@ -174,32 +216,45 @@ class Replica:
         if self._shared_width is None:
             if not tokens:
                 return self.weights
-            step = server_step(self._job, progress, tokens, count / batch, age_sum / count)
+            step_for = partial(server_step, self._job, progress, lag=age_sum / count)
         elif filled < self._job.fewest_merged or not tokens:  # a server may have run some layers
             self._waiting = total
             return self.weights
         else:
             age, (gradient, tokens) = age_sum / count, self._by_layer(total)
-            if self._job.model.rehearsal:
-                gradient = gradient + self._reduce_rehearsed() * (tokens / count)
-            step = shared_step(self._job, progress, tokens, count / batch, age, self._shared_width)
-        own_share = share_for_padding(self._job, padding / count)
+            step_for = partial(shared_step, self._job, progress, age=age, width=self._shared_width)
+        step, usual = step_for(tokens, count / batch), step_for(tokens * batch / count, 1)
+        own_share, fullest = share_for_padding(self._job, padding / count), self._fullest
         if self._job.train.optimizer == "soap":
-            self._fullest = max(self._fullest, math.ceil(tokens * batch / count))
-            own_share = min(own_share, share_of_rate(tokens * batch / count, self._fullest))
-        share *= own_share
+            fullest = max(fullest, math.ceil(tokens * batch / count))
+            own_share = min(own_share, share_of_rate(tokens * batch / count, fullest))
+        step = replace(step, rate=step.rate * (share * own_share))
+        if merging and self._must_wait(step, merging):
+            self._waiting = total
+            return self.weights
+        self._fullest = fullest
+        if usual_weight := usual.rate * usual.scale * own_share:
+            self.made = Made(round(step.rate * step.scale / usual_weight, 6), share)
+        if self._shared_width and self._job.model.rehearsal:
+            gradient = gradient + self._reduce_rehearsed() * (tokens / count)
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
         with self.stopwatch.timing("reduce"):
             squares = self._gather(square, [1] * len(self._sizes))
         norm = math.sqrt(math.fsum(squares.tolist()))
         own = self.weights.split(self._sizes)[self._collective.rank]
-        step = replace(step, rate=step.rate * share)
         with self.stopwatch.timing("optimizer"):
             change = self._optimizer.change(gradient, step, norm, own)
         change = hardshrink(change, SMALLEST_CHANGE).to(self._dtype)
         with self.stopwatch.timing("gather"):
             self.weights = self.weights + self._gather(change, self._sizes)
         return self.weights
+
+    def _must_wait(self, step: Step, merging: Merging) -> bool:
+        """Tells whether a merge that hides its words still needs more. SGD stays a plain sum."""
+        if merging.is_last or self._job.train.optimizer == "sgd" or not step.rate:
+            return False
+        rare = self._optimizer.rare
+        return merging.is_unmixed or bool(rare and not rare.keeps_pace(step.rate, step.tokens))
 
     def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
         """Gathers the whole block's state on every server. All of them must call it together."""

@@ -104,7 +104,7 @@ class Witness:
             require_known(folder, commit)
         self.registry = JobRegistry(server.registry, commit.job)
         self._began, self._resumed_at = commit, commit.resumed_at
-        self._was_resolved = False
+        self._was_resolved, self._ended_revision = False, 0
         with unless_lost():
             self.other_jobs = other_jobs(server.registry, self.registry.job)
 
@@ -131,12 +131,23 @@ class Witness:
             raise JobChanged
         if has_settings:
             self._was_resolved = True
-        if commit.resumed_at != self._resumed_at:  # as after every recovery
-            if have_changed(self.other_jobs, other_jobs(self._server.registry, commit.job)):
-                raise JobChanged
-            self._resumed_at = commit.resumed_at
+        self._follow_other_jobs(commit)
         self.note_commit(commit, revision, asked_at)
         return commit, revision
+
+    def _follow_other_jobs(self, commit: Commit) -> None:
+        """Takes up an approval of an earlier job. After a recovery, revisions say nothing."""
+        registry, since = self._server.registry, self._ended_revision + 1
+        has_news = self.other_jobs and registry.scan(keys.ENDED_KEYS, since)
+        if not has_news and commit.resumed_at == self._resumed_at:
+            return
+        revisions = [each.revision for each in registry.scan(keys.ENDED_KEYS).values()]
+        with unless_lost():
+            jobs = other_jobs(registry, commit.job)
+        if have_changed(self.other_jobs, jobs):
+            raise JobChanged
+        self.other_jobs, self._resumed_at = jobs, commit.resumed_at
+        self._ended_revision = max(revisions, default=0)
 
     def _read_any_commit(self, jobs: Sequence[KeptJob] = ()) -> tuple[Commit, int]:
         """Reads the commit. Raises `RegistryUnavailable` if this server has seen a newer one."""

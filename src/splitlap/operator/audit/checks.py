@@ -176,4 +176,5 @@ def _name_gaps(evidence: Evidence, nodes: Collection[str], report: Report) -> No
     if report.counts["client apply"] and not report.counts["adopt"]:
         report.pass_over("Whether all offices got the same shared block: no log has its digest.")
     unseen = "what the optimizer made of each sum" if report.counts["sums"] else "the weights"
+    unseen = "each step's direction" if report.counts["weights"] else unseen
     report.pass_over(f"What crossed the network, and {unseen}: these logs cannot show either.")

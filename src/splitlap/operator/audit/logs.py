@@ -199,6 +199,8 @@ class LogReader:
                 evidence.generations[generation].restated = restated
             case "step":
                 self._steps.take(event, self.node in evidence.partial, self.node in evidence.holed)
+                if (age := event.get("age")) is not None:
+                    self._note_oldest(event, age, f"stepped LoRA's A in merge {event['number']}")
             case "share":
                 evidence.spool.add("block", *_block(event), str(event["digest"]), self.node)
             case "adopt":

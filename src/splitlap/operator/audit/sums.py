@@ -1,11 +1,12 @@
 """Checks that each step's gradient was the sum of the logged gradients, and of nothing else.
 
 A server's `step` line has a projection of each gradient that it gave to the step, and one of its
-own part of the tier's sum. Over all the servers, the two must be equal.
+own part of the tier's sum. Over all the servers, the two must be equal. The line also has the
+weight that the step gave a micro-batch, which must not depend on how many there were.
 """
 
 from collections import Counter, defaultdict
-from math import fsum
+from math import fsum, isclose
 from typing import Any
 
 from splitlap.operator.audit.report import Report
@@ -13,6 +14,7 @@ from splitlap.operator.audit.spool import Spool
 from splitlap.text import counted
 
 STEPS = {"server": "version", "client": "merge"}
+WEIGHT_TOLERANCE = 1e-5
 MOST_AWAITED = 1000  # steps. Releases up to 0.2.0 logged none, so theirs are never matched
 
 
@@ -49,10 +51,20 @@ class StepReader:
             where = f"{STEPS[side]} {number} of generation {generation}"
             message = f"{self._server} gave {summed} to {where}, and logged {logged:,}."
             self._report.violate("once", message)
+        self._check_weight(event)
         if None not in (numbers := [event["tolerance"], event["sum"], *event["terms"]]):  # overflow
             excess = event["sum"] - fsum(event["terms"])
             row = excess, float(numbers[0]), int(event["servers"])
             self._spool.add(STEPS[side], generation, number, *row)
+
+    def _check_weight(self, event: dict[str, Any]) -> None:
+        if (weight := event.get("weight")) is None:
+            return
+        self._report.counts["weights"] += 1
+        if not isclose(weight, event["share"], abs_tol=WEIGHT_TOLERANCE):
+            where = f"{STEPS[event['side']]} {event['number']} of generation {event['generation']}"
+            message = f"{self._server} gave each micro-batch of {where} a weight of {weight:.3g}."
+            self._report.violate("once", message)
 
     def _awaited_in(self, generation: int, side: str) -> Counter[int]:
         if generation != self._generation:

@@ -48,6 +48,14 @@ class Orders(Struct, frozen=True, omit_defaults=True):
         return self != other and merged([self, other]) != self
 
 
+def serial_after(known: int, now: float) -> int:
+    """Numbers a command, above all that are `known` and no lower than the Unix time.
+
+    Only the clock can order it after one that another folder gave, and the registry has lost.
+    """
+    return max(known + 1, int(now))
+
+
 def merged(copies: Iterable[Orders]) -> Orders:
     """Takes the latest order of each kind."""
     every = [Orders(), *copies]

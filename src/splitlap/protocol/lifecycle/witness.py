@@ -72,9 +72,9 @@ def must_restart(began: Commit, commit: Commit, lost_settings: bool) -> bool:
 
 
 def have_changed(then: Sequence[KeptJob], now: Sequence[KeptJob]) -> bool:
-    """Tells whether a recovery has mended the earlier jobs, which a process reads only once."""
+    """Tells whether the earlier jobs differ by more than new orders, as after a recovery."""
     before, after = ([(x.commit.position, x.job) for x in jobs] for jobs in (then, now))
-    return before != after
+    return before != after or bool(lacking((each.commit for each in now), then))
 
 
 def still_ahead(
