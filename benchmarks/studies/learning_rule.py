@@ -93,6 +93,11 @@ class Merge:
         self._gradient[part] += gradient[part]
         self._trips[first_layer:stop] += 1
 
+    def join(self, waiting: "Merge") -> None:
+        self._gradient += waiting._gradient
+        self._trips += waiting._trips
+        self.ages += [age + 1 for age in waiting.ages]
+
     def sum(self) -> Tensor:
         """Returns each layer's mean gradient, times the number of contributions."""
         pairs = zip(self._gradient.tensor_split(len(self._trips)), self._trips, strict=True)
@@ -222,7 +227,19 @@ class Study:
             if (merge := inbox.pop(version, None)) and (count := len(merge.ages)):
                 sizes = count * length, count / self.batch, fmean(merge.ages)
                 step = shared_step(job, progress, *sizes, self.base.width)
-                client = learnt.put(client, learnt.take(client) + lower.change(merge.sum(), step))
+                if rare := lower.rare:
+                    rare.expect(max(merge.ages) // every)
+                if (
+                    rare
+                    and version < self.versions - 1
+                    and not rare.keeps_pace(step.rate, step.tokens)
+                ):
+                    inbox[min(self.versions - 1, version + every)].join(merge)
+                else:
+                    steps, moved = rare.steps if rare else 0, lower.change(merge.sum(), step)
+                    client = learnt.put(client, learnt.take(client) + moved)
+                    if rare:
+                        rare.note_step(rare.steps > steps)
             server, copies[version + 1] = server + change, client
             passes.appendleft((client, server + change if any(options.lags) else server))
             copies.pop(version - every - options.late[1] // 2, None)

@@ -619,6 +619,18 @@ def test_a_stopped_job_that_is_taken_back_keeps_its_verdict(
     assert job.is_doubted == job.final.is_doubted == is_doubted
 
 
+def test_a_running_server_keeps_the_approval_of_an_earlier_job_for_a_recovery(cluster):
+    commit(cluster, write(S0, 2), final=ENDED)
+    next_job(cluster, 2)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0.resolve())
+    control.approve(Path("cluster"), 1)
+    asyncio.run(watch.look())
+    watch._disk.shutdown()
+    lose(cluster)
+    recovered(S0)
+    assert cluster.commits()[0].is_approved
+
+
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):
     commit(cluster, last := write(S1, 8), final=ENDED)
     look(S1)

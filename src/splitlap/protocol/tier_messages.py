@@ -3,6 +3,8 @@
 These links are ordered and lose nothing: if one breaks, the generation ends.
 """
 
+from typing import Literal
+
 from msgspec import field
 
 from splitlap.protocol.evaluation import Scores
@@ -71,6 +73,7 @@ class Tally(Message, frozen=True):
     folded: int = 0  # micro-batches in this generation's contributions, or retired
     folded_tokens: int = 0
     lent: dict[str, int] = field(default_factory=dict)  # trips with a pass or graph, by lender
+    can_hold: bool = False  # it heeds `Close.holding`, which servers of 0.3.0 do not
 
 
 class Closed(Message, frozen=True):
@@ -199,6 +202,8 @@ class Close(Message, frozen=True):
     trips: int = 0  # in this version, as far as the leader has heard
     settles: bool = False  # the servers first tell each other which lent gradients they took
     beside_merge: bool = False  # some server has yet to finish the last merge
+    # Whether the merge may have to wait for more. None: some server could not follow that.
+    holding: Literal["usual", "unmixed", "last"] | None = None
 
 
 class Merged(Message, frozen=True):

@@ -137,6 +137,8 @@ class Member:
         )
         # The shared block after the last merge that has closed, and the one that passes run on.
         self._newest_shared = self._served = self._merger.submit(self._held)
+        # How many merges that one trails by, in this version and in each before it.
+        self._served_ages = [0] * (1 + self.job.train.bound)
         self._measured_at = (time.monotonic(), lanes.busy_seconds)
         self._waits: Waits = {}
 
@@ -396,6 +398,8 @@ class Member:
                 self._version_terms.append(Term(done.checksum, effect.count))
                 if not effect.is_lent:
                     self._run(self._tier, None, self._accumulate, done, effect)
+                if self.job.model.serves_shared_block:
+                    self._merge.ages.append(self._served_ages[effect.lag])
                 if not effect.is_lent and self._has_shared_part(done):
                     merge = self._merge, self._merge_terms
                     self._run(self._folder, None, self._fold_own, *merge, done, effect)
@@ -462,6 +466,8 @@ class Member:
             if not 0 < train.lag_bound < train.bound:
                 self._served = self._newest_shared
             self._tier.submit(self._served.result)
+        earlier = (age + close.merge for age in self._served_ages[:-1])
+        self._served_ages = [int(self._served is not self._newest_shared), *earlier]
         self._run(self._tier, self._stepped, self._next_for_passes, before, self._served)
         if keeping := self._gatherings.close(close):
             above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
@@ -520,6 +526,7 @@ class Member:
         fields = step_event(
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
+        fields |= replica.made._asdict()
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
@@ -648,6 +655,7 @@ class Member:
         terms.append(Term(checksum(gradient), len(seqs)))
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
         merge.prose_padding += fold.prose_padding
+        merge.ages.append(fold.age)
         return share < 1
 
     def _fold_own(

@@ -229,7 +229,7 @@ class Replica:
             fullest = max(fullest, math.ceil(tokens * batch / count))
             own_share = min(own_share, share_of_rate(tokens * batch / count, fullest))
         step = replace(step, rate=step.rate * (share * own_share))
-        if merging and self._must_wait(step, merging):
+        if merging and self._must_wait(total, step, merging):
             self._waiting = total
             return self.weights
         self._fullest = fullest
@@ -249,8 +249,10 @@ class Replica:
             self.weights = self.weights + self._gather(change, self._sizes)
         return self.weights
 
-    def _must_wait(self, step: Step, merging: Merging) -> bool:
-        """Tells whether a merge that hides its words still needs more. SGD stays a plain sum."""
+    def _must_wait(self, total: Total, step: Step, merging: Merging) -> bool:
+        """Tells whether a merge of enough contributions needs more. SGD stays a plain sum."""
+        if any(0 < count < self._job.fewest_merged for count in total.layers[:, 1].tolist()):
+            return True  # with own cuts, each layer has other trips
         if merging.is_last or self._job.train.optimizer == "sgd" or not step.rate:
             return False
         rare = self._optimizer.rare

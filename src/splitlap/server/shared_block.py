@@ -1,6 +1,6 @@
 """One server's copy of the shared client block: contributions in, coded blocks out."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import torch
 from torch import Tensor
@@ -10,7 +10,7 @@ from splitlap.learning.layout import Learnt, is_a
 from splitlap.protocol.shifts import ANCHORED_RATE, Blend
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
-from splitlap.server.replica import Replica, no_layer_counts
+from splitlap.server.replica import Merging, Replica, no_layer_counts
 from splitlap.server.turns import Turns
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
@@ -30,6 +30,7 @@ class PartialMerge:
     rehearsed: Tensor | float = 0  # see `Rehearsal.add`
     padding: float = 0  # in micro-batches
     prose_padding: float = 0
+    ages: list[int] = field(default_factory=lambda: [0])  # in merges, of what it has taken
 
     @classmethod
     def empty(cls, size: int, job: Job) -> "PartialMerge":
@@ -90,7 +91,9 @@ class SharedBlock:
             part.prose_padding,
         )
         share = close.share * (ANCHORED_RATE if close.absent else 1)
-        weights = self.replica.step(close.batch, close.progress, share).cpu()
+        merging = Merging(max(part.ages), close.holding == "unmixed", close.holding == "last")
+        given = merging if close.holding else None
+        weights = self.replica.step(close.batch, close.progress, share, given).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)

@@ -31,7 +31,7 @@ from splitlap.storage.commit import (
 )
 from splitlap.storage.declines import read_declines
 from splitlap.storage.files import encode_sealed, write_file
-from splitlap.storage.jobs import (
+from splitlap.storage.jobs import KeptJob, (
     job_folder,
 )
 from splitlap.storage.registry import RegistryUnavailable
@@ -106,6 +106,10 @@ class Watch:
             return commit
         except JobChanged as error:
             raise RegistryUnavailable("the cluster has moved to another job") from error
+
+    @property
+    def other_jobs(self) -> tuple[KeptJob, ...]:
+        return self._witness.other_jobs
 
     @property
     def record(self) -> RegistryCopy | None:
@@ -231,7 +235,7 @@ class Watch:
     def _first_look(self) -> None:
         self._witness = witness = Witness(self.server, self.folder, self._disk)
         # From here on, the keys and the folder are those of the job that is current now.
-        self.registry, self.other_jobs = witness.registry, witness.other_jobs
+        self.registry = witness.registry
         self.folder = job_folder(self.folder, witness.registry.job)
         try:
             self._look()

@@ -15,6 +15,7 @@ average.
 from collections import Counter
 from collections.abc import Collection, Mapping
 from heapq import heappop, heappush
+from typing import Literal
 
 from splitlap.protocol.tier_messages import Tally
 
@@ -113,6 +114,16 @@ class Batching:
         contributors = self.total("contributors")
         enough = contributors >= FEWEST_CONTRIBUTORS or not self.total("could_contribute")
         return enough and contributors > 0
+
+    def holding(self, is_idle: bool) -> Literal["usual", "unmixed", "last"] | None:
+        """Says how to take the merge that closes now. A cut cannot wait for more offices."""
+        if not all(tally.can_hold for tally in self.tallies.values()):
+            return None
+        if is_idle:
+            return "last"
+        return (
+            "unmixed" if self.total("could_contribute") and not self.has_mixed_merge() else "usual"
+        )
 
     def _in_transit(self, server: str) -> int:
         return self._granted[server] - self.tallies[server].slots_received

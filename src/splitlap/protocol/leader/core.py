@@ -543,6 +543,9 @@ class Leader(Core):
         turn = shifts.at_work, blend, absent, withdrawn, trips
         close = t.Close(self.batch, self.progress, merge, number, share, *turn)
         settles, is_merging = self.broker.close_version(), self.batching.is_merging()
+        if merge:
+            is_idle = self.batching.is_idle(self.plan.admitting)
+            close = replace(close, holding=self.batching.holding(is_idle))
         self._broadcast(replace(close, settles=settles, beside_merge=is_merging))
         self._withdrawn.clear()
         self.batching.close(self.batch)

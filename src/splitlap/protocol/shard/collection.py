@@ -66,7 +66,7 @@ class Collection:
         else:
             session.release(trip.base)
 
-    def close_version(self, merge: bool, cut: bool) -> int:
+    def close_version(self, merge: bool, cut: bool, is_unmixed: bool = False) -> int:
         """Returns the summed ages, in versions, of the micro-batches in the merge."""
         ages = self._in_open_merge * self._version - self._base_versions
         self._version += 1
@@ -74,7 +74,9 @@ class Collection:
             return 0
         expired = self.merges - self.train.bound
         self.merges, self._merged_at = self.merges + 1, self._version
-        self._contributors, self._base_versions, self._in_open_merge = set(), 0, 0
+        self._base_versions = self._in_open_merge = 0
+        if not is_unmixed:  # or its sum waits for the next
+            self._contributors = set()
         for session in self.sessions:
             if expired in session.bases and expired >= session.missed_at:
                 session.misses, session.missed_at = session.misses + 1, self.merges
@@ -143,6 +145,7 @@ class Collection:
                     trips += len(held)
                     tokens += sum(each.tokens for each in held.values())
         return {
+            "can_hold": True,
             "oldest": oldest,
             "contributors": len(self._contributors),
             "could_contribute": others,
@@ -224,5 +227,5 @@ class Collection:
         base = min((each.base.merges for each in taken), default=0)
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
         paddings = (sum(x.padding for x in taken if x.is_prose == kind) for kind in (False, True))
-        self.core.emit(Fold(session.client, offer, tokens, *paddings))
+        self.core.emit(Fold(session.client, offer, tokens, *paddings, age=self.merges - base))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

@@ -271,7 +271,8 @@ class Shard(Core):
     def _close_version(self, close: t.Close) -> None:
         if close.cut is not None:  # so that the audit can tell a log that has lost its end
             self.log("cut", checkpoint=close.cut)
-        ages = self.collection.close_version(close.merge, close.cut is not None)
+        is_unmixed = close.holding == "unmixed"
+        ages = self.collection.close_version(close.merge, close.cut is not None, is_unmixed)
         self.emit(step := Step(close, ages, self.anchors.close_version(close), {}))
         self.pipeline.version += 1
         self.trips.close_version(self.now)

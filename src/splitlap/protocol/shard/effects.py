@@ -56,6 +56,7 @@ class Fold(Effect):
     tokens: int
     padding: float  # in micro-batches
     prose_padding: float = 0
+    age: int = 0  # in merges, of its oldest micro-batch
 
 
 @dataclass(slots=True)

@@ -1,0 +1,131 @@
+"""When a merge waits for more, and what the audit sees of each step's weight and age."""
+
+from dataclasses import replace
+from random import Random
+
+import pytest
+import torch
+from tier_helpers import on_tier
+
+from splitlap.job import Cut, Job, Model, Train, Wire
+from splitlap.learning.layout import Layout
+from splitlap.learning.optimizer import server_step
+from splitlap.learning.rare_steps import AGE, RareSteps
+from splitlap.operator.audit.checks import audit_events
+from splitlap.protocol.leader.batching import Batching
+from splitlap.protocol.tier_messages import Tally
+from splitlap.server.checksums import step_event
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Merging, Replica
+
+NAMES = tuple(f"layers.{layer}.up.lora_{factor}.weight" for layer in (0, 1) for factor in "AB")
+LAYOUT = Layout(NAMES, ((4, 1024), (16, 4)) * 2)
+BATCH, LENGTH = 12, 128  # A needs about 43 such merges
+
+
+def job_with(bound=10, **model):
+    model = Model("unused", client_layers=2, lora_rank=4, **{"learns_a": True} | model)
+    return Job(model, train=Train(max_staleness=bound, sequence_length=LENGTH), wire=Wire("fp32"))
+
+
+def shared(job, collective=None, state=None, layout=LAYOUT):
+    collective = collective or Collective.alone("cpu")
+    return Replica(layout, job, collective, torch.zeros(layout.size), state, shared_width=64)
+
+
+def merge(replica, merging, count=BATCH, layers=None):
+    before = replica.weights
+    replica.accumulate(torch.randn(len(before)), count * LENGTH, count, layers=layers)
+    return replica.step(BATCH, 0, merging=merging) - before
+
+
+@pytest.mark.parametrize("bound", [0, 3, 10])
+def test_no_gradient_of_a_is_applied_more_than_k_steps_late_or_left_out(bound):
+    draw = Random(bound)
+    ages = [[draw.randint(0, bound // 2) for _ in range(2)] for _ in range(100)]
+
+    def work(collective):
+        replica, rank = shared(job_with(bound), collective), collective.rank
+        changes = [merge(replica, Merging(each[rank]), BATCH // 2) for each in ages]
+        assert not replica._optimizer.rare.drops
+        return changes
+
+    (changes, others), waiting, covered = on_tier(2, work), [], []
+    assert all(map(torch.equal, changes, others))
+    for both, change in zip(ages, changes, strict=True):
+        waiting.append(max(both))
+        if LAYOUT.views(change)[NAMES[2]].any():
+            assert max(waiting) <= bound
+            covered.append(len(waiting) * BATCH * LENGTH)
+            waiting = []
+        waiting = [age + bool(change.any()) for age in waiting]
+    assert len(covered) == 2 and min(covered) >= job_with().tokens_to_hide(1024)
+    assert sum(bool(each.any()) for each in changes) >= 2 * (1 + bound // 2)
+
+
+def test_the_last_merge_steps_b_and_reports_a_sum_that_this_makes_too_old():
+    replica = shared(job_with(0))
+    assert not merge(replica, Merging()).any()
+    change = LAYOUT.views(merge(replica, Merging(is_last=True)))
+    assert change[NAMES[3]].any() and not change[NAMES[2]].any() and replica.made.dropped
+
+
+def test_a_sum_of_unknown_age_from_an_earlier_release_is_dropped():
+    merge(earlier := shared(job_with()), None)
+    state = {key: tensor for key, tensor in earlier.optimizer_state().items() if key != AGE}
+    merge(replica := shared(job_with(), state=state), Merging())
+    assert replica.made.dropped
+
+
+ONLY_B = Layout(NAMES[1::2], LAYOUT.shapes[1::2])
+
+
+@pytest.mark.parametrize(("contributors", "others", "waits"), [(1, 7, 1), (4, 4, 0), (2, 0, 0)])
+def test_a_cut_with_too_few_offices_leaves_its_sum_for_the_next_merge(contributors, others, waits):
+    batching, replica = Batching(["s"]), shared(job_with(learns_a=False), layout=ONLY_B)
+    batching.tallies["s"] = Tally(contributors=contributors, could_contribute=others, can_hold=True)
+    assert merge(replica, Merging(is_unmixed=batching.holding(False) == "unmixed")).any() != waits
+    assert merge(replica, Merging(), count=0).any() == waits
+
+
+def test_no_merge_is_held_beside_a_server_that_would_step_on_it():
+    batching = Batching(["new", "old"])
+    batching.tallies["new"] = Tally(contributors=1, could_contribute=7, can_hold=True)
+    assert batching.holding(False) is None
+
+
+def test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cuts():
+    replica = shared(job_with(learns_a=False, cuts={"small": Cut(1)}), layout=ONLY_B)
+    layers = torch.tensor([[BATCH * LENGTH, BATCH], [2 * LENGTH, 2]])
+    assert [bool(merge(replica, Merging(), layers=layers).any()) for _ in "12"] == [False, True]
+
+
+def audited(replica, side, counts):
+    lines = []
+    for number, count in enumerate(counts):
+        replica.accumulate(torch.zeros(LAYOUT.size), count * LENGTH, count)
+        replica.step(BATCH, 0, merging=Merging() if side == "client" else None)
+        fields = step_event(b"", side, number, [], replica.summed) | replica.made._asdict()
+        lines.append({"event": "step", "generation": 1, "servers": 1, **fields})
+    resume = {"event": "resume", "generation": 1, "checkpoint": 0, "version": 0, "merges": 0}
+    return audit_events({"server": [resume, *lines]}, job_with()).broken
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_the_audit_sees_a_step_of_a_on_gradients_that_are_too_old(monkeypatch, is_faulty):
+    if is_faulty:
+        monkeypatch.setattr(RareSteps, "keeps_pace", lambda *_: True)
+        monkeypatch.setattr(RareSteps, "_drop", lambda _: None)
+    assert audited(shared(job_with()), "client", [BATCH] * 50) == {*["fresh"] * is_faulty}
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch(monkeypatch, is_faulty):
+    def capped(job, progress, tokens, batches, lag):
+        step = server_step(job, progress, tokens, batches, lag)
+        return replace(step, rate=step.rate / max(1, batches))
+
+    if is_faulty:
+        monkeypatch.setattr("splitlap.server.replica.server_step", capped)
+    replica = Replica(LAYOUT, job_with(), Collective.alone("cpu"), torch.zeros(LAYOUT.size), None)
+    assert audited(replica, "server", [6, 12, 18]) == {*["once"] * is_faulty}
