@@ -7,7 +7,7 @@ import pytest
 import torch
 from tier_helpers import on_tier
 
-from splitlap.job import Cut, Job, Model, Train, Wire
+from splitlap.job import Job, Model, OwnCut, Train, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import server_step
 from splitlap.learning.rare_steps import AGE, RareSteps
@@ -95,7 +95,7 @@ def test_no_merge_is_held_beside_a_server_that_would_step_on_it():
 
 
 def test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cuts():
-    replica = shared(job_with(learns_a=False, cuts={"small": Cut(1)}), layout=ONLY_B)
+    replica = shared(job_with(learns_a=False, cuts=(OwnCut("small", 1, 4),)), layout=ONLY_B)
     layers = torch.tensor([[BATCH * LENGTH, BATCH], [2 * LENGTH, 2]])
     assert [bool(merge(replica, Merging(), layers=layers).any()) for _ in "12"] == [False, True]
 

@@ -31,9 +31,7 @@ from splitlap.storage.commit import (
 )
 from splitlap.storage.declines import read_declines
 from splitlap.storage.files import encode_sealed, write_file
-from splitlap.storage.jobs import KeptJob, (
-    job_folder,
-)
+from splitlap.storage.jobs import KeptJob, job_folder
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     RegistryCopy,
