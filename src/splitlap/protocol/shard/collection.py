@@ -226,6 +226,6 @@ class Collection:
         self.ages.update(self.merges - each.base.merges for each in taken)
         base = min((each.base.merges for each in taken), default=0)
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
-        paddings = (sum(x.padding for x in taken if x.is_prose == kind) for kind in (False, True))
-        self.core.emit(Fold(session.client, offer, tokens, *paddings, age=self.merges - base))
+        chats, prose = (sum(x.padding for x in taken if x.is_prose == y) for y in (False, True))
+        self.core.emit(Fold(session.client, offer, tokens, chats, prose, self.merges - base))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))
