@@ -109,8 +109,9 @@ def _strays(
     folder: Path, old: RegistryCopy | None, new: RegistryCopy, left: set[Reference]
 ) -> tuple[Reference, ...]:
     before = old.strays if old else ()
-    strays = strays_after(_Found(folder), before, left, new.jobs)
-    if numbers := sorted(each.number for each in without(strays, before)):
+    strays = strays_after(before, left, new.jobs)
+    more = without(strays, before)
+    if more and (numbers := sorted(each.number for each in among(_found(folder), more))):
         _log.warning(STRAYS, numbers, folder)
     return strays
 

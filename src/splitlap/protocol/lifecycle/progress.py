@@ -79,6 +79,9 @@ class Progress:
         at = max(PAST_ALL_DATES + serial, 1 + max(earlier))
         self.others = [self._taken_back(each, at) for each in self.others]
         whole = self._whole(self.commit)
+        for history in () if number in whole else self._sources.unlisted(self.commit):
+            if history.checkpoints[-1].number == number:
+                whole.setdefault(number, (history.checkpoints[-1], history))
         lasts = [x.commit.newest for x in self.others if x.commit.newest]
         if number in whole:
             self.commit = self._back(self.commit, at, *whole[number])

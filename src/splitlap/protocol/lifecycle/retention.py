@@ -82,7 +82,8 @@ def left_on_server(
 ) -> set[Reference]:
     """Finds what a server's new record may have left behind. The current job comes last in each."""
     if not old or old[-1].commit.recovered_at != new[-1].commit.recovered_at:
-        return set().union(*found.values())
+        listed = {kept.reference for job in old for kept in job.commit.checkpoints}
+        return listed.union(*found.values())
     left = _newly_lost(old, new)
     for seen, commit in _then_and_now(old, new):
         descends = commit.descends_from(seen)
@@ -115,14 +116,14 @@ def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob])
 
 
 def strays_after(
-    found: Found, before: Collection[Reference], left: Collection[Reference], new: Sequence[KeptJob]
+    before: Collection[Reference], left: Collection[Reference], new: Sequence[KeptJob]
 ) -> tuple[Reference, ...]:
-    """Adds what was left behind to a folder's strays, and takes out what is listed again."""
+    """Adds what was left behind to a folder's strays, and takes out what is listed again.
+
+    One that is not in the folder counts too, since its disk may only be unmounted.
+    """
     listed = [kept.reference for job in new for kept in job.commit.checkpoints]
-    strays = without(before, listed)
-    if not (more := without(left, [*listed, *strays])):
-        return tuple(strays)
-    return tuple(among((x for copies in found.values() for x in copies), [*more, *strays]))
+    return *without(before, listed), *sorted(without(left, [*listed, *before]), key=copy_name)
 
 
 def among(copies: Iterable[Reference], others: Iterable[Reference]) -> list[Reference]:

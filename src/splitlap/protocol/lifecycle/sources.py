@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from splitlap.job import Job
-from splitlap.protocol.lifecycle.retention import Found, without
+from splitlap.protocol.lifecycle.retention import Found, among, without
 from splitlap.protocol.lifecycle.state import (
     JOB_FILE,
     RECORD_FILE,
@@ -52,7 +52,7 @@ class Sources(ABC):
         self._found: list[tuple[Commit, set[Reference]]] = []  # each folder's, of each job
         self._of_servers: list[Commit] = []  # unlike a backup's, they list all that is kept
         self._is_good: dict[Reference, bool] = {}
-        strays = [each for source in sources for each in source.strays]
+        strays = [x for each in sources for y in each.found.values() for x in among(y, each.strays)]
         for source in sources:
             commits = [each.commit for each in source.jobs]
             self._commits += commits[-1:] or source.heads
@@ -153,6 +153,20 @@ class Sources(ABC):
             for lost in each.lost
             if each.newest and lost.number < each.newest.number and self._has_lost(lost)
         ]
+
+    def unlisted(self, commit: Commit) -> list[Commit]:
+        """Gives each good copy of that job the history that it was written in, the newest first.
+
+        No record need list it. But a stray may be another cluster's, so it must share an ancestor.
+        """
+        copies = {x for source in self._sources for x in source.found.get(commit.job, ())}
+        known = {x for each in (commit, *self.histories(commit.job)) for x in each.lineage}
+        histories = []
+        for copy in sorted(copies, key=partial(self._rank, [*copies])):
+            if stored := (self.files(copy) or {}).get(TIMELINE_FILE):
+                timeline = msgspec.json.decode(stored, type=Timeline)
+                histories.append(Commit(job=commit.job).adopting(Kept(copy, ()), timeline))
+        return [each for each in histories if known.intersection(each.lineage)]
 
     def _has_lost(self, reference: Reference) -> bool:
         """Tells whether here is a good copy of a checkpoint that the servers gave up."""

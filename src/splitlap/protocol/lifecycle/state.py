@@ -281,7 +281,7 @@ class Commit(Struct, frozen=True, kw_only=True):
             return not number or any(each.number == number for each in theirs & left)
 
         best = next((v.best for x, v in judged if not v.is_inherited and is_left(x, v.best)), None)
-        knowing = [(x, v) for x, v in judged if x.descends_from(self)]
+        knowing = [(x, v) for x, v in judged if x.newest == self.newest or x.descends_from(self)]
         doubt = any(verdict.is_doubted for _, verdict in knowing or judged)
         start, preferred, history = last, last, None
         for record, verdict in knowing:
@@ -294,6 +294,7 @@ class Commit(Struct, frozen=True, kw_only=True):
                 break
         if goes_on or best is None:
             verdict = Verdict(self.newest, preferred, last, preferred, is_inherited=True)
+            verdict = replace(verdict, spared=tuple(sorted(judged[0][0].spared)))
         else:
             spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
             verdict = Verdict(self.newest, best, start, preferred, history, spared)

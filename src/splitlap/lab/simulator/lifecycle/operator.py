@@ -23,6 +23,7 @@ from splitlap.protocol.lifecycle.commands import (
     Stop,
     ended,
 )
+from splitlap.protocol.lifecycle.orders import serial_after
 from splitlap.protocol.lifecycle.recovery import plan_recovery
 from splitlap.protocol.lifecycle.state import Commit, copy_name
 from splitlap.storage.changes import change, newest_serial, read_state
@@ -45,9 +46,15 @@ class Operator:
     def __init__(
         self, tier: Sequence[Server], registry: MemoryRegistry, referee: Referee, rng: Random
     ) -> None:
-        self.backup, self.tick, self._serial = Folder(), 0, 0
+        self.backup, self.tick = Folder(), 0
+        self._serial = self._other_serial = 0  # in each copy of the operator's folder
         self._tier, self._registry, self._referee, self._rng = tier, registry, referee, rng
         self._skew = rng.choice([0, 3600])  # between the machines that commands come from
+
+    def change_folder(self) -> None:
+        """Goes on from another copy of the folder. Only clocks that agree can order the two."""
+        if not self._skew:
+            self._serial, self._other_serial = self._other_serial, self._serial
 
     def stop(self) -> None:
         job = read_commit(self._registry)[0].job
@@ -107,7 +114,7 @@ class Operator:
                 folder = folder.with_copy(job.commit.job, each)
             listed.append(replace(job, commit=backups.listing(job.commit, fetched, old.jobs)))
         left = retention.left_in_backup(folder.copies, old.jobs, listed)
-        strays = retention.strays_after(folder.copies, old.strays, left, listed)
+        strays = retention.strays_after(old.strays, left, listed)
         for commit in (each.commit for each in listed):
             for copy in folder.copies.get(commit.job, ()):
                 if retention.may_delete(backups.holding(commit, strays), copy):
@@ -137,6 +144,11 @@ class Operator:
         commit = plan.current.commit
         for folder in folders if number is None else ():
             referee.check_kept(folder.jobs[-1].commit, commit)
+        given = [
+            job.commit for each in (*(x.jobs for x in folders), evidence.stored) for job in each
+        ]
+        for job in plan.current, *plan.others:
+            referee.check_recovered_model(job.commit, given)
         listed = {each.reference for each in commit.checkpoints}
         referee.saved |= listed
         names = [x.copies or () for x in evidence.reports.values()] + [
@@ -146,7 +158,7 @@ class Operator:
         referee.brought = set(filter(sources.has, missing))
 
     def _next_serial(self) -> int:
-        self._serial = 1 + max(self._serial, newest_serial(self._registry))
+        self._serial = serial_after(max(self._serial, newest_serial(self._registry)), self._now())
         return self._serial
 
     def _now(self) -> float:

@@ -5,16 +5,20 @@
 3. No pinned copy is deleted: one that is listed, or the last or the best of its history.
 4. No saved work is given up unasked, and no two leaders commit from one record.
 5. No checkpoint of another history is taken for one that was scored.
+6. A complete model has every office's text, and none that is worse than the base goes out unasked.
+7. No recovery hands over a model that the records given to it had refused.
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 from splitlap.job import Job
 from splitlap.lab.simulator.lifecycle.stores import Checkpoint, Folder
 from splitlap.protocol.lifecycle.commands import State
 from splitlap.protocol.lifecycle.state import Commit, Reference
+
+BASE_LOSS, CLEARLY = 9.0, 0.05
 
 
 class Broken(AssertionError):
@@ -39,6 +43,9 @@ class Referee:
         self.scored: set[Reference] = set()
         self.brought: set[Reference] = set()  # to a recovery, and not yet to any server
         self._ruined: set[Reference] = set()  # a job that diverged went back from them
+        self._is_refused: dict[Reference, bool] = {}  # by every ending that had it as the last
+        self.first_loss = BASE_LOSS / 2
+        self.newcomers: tuple[str, ...] = ()  # if there are any, the others have finished
         self.counts: Counter[str] = Counter()
 
     def note(self, order: Order) -> int:
@@ -81,6 +88,8 @@ class Referee:
         self.counts["deletions"] += 1
         if any(copy == kept.reference for commit in commits for kept in commit.checkpoints):
             raise Broken(f"a pinned copy was deleted: the registry lists {copy}")
+        if any(copy in commit.lost for commit in commits):
+            raise Broken(f"a pinned copy was deleted: {copy} was only out of sight")
         if copy not in self.saved or copy in self._ruined:
             return
         lines = [line for each in self.saved if copy in (line := [*self._ancestry(each)])[1:]]
@@ -101,6 +110,30 @@ class Referee:
         is_unasked = state.commit.final.ending == "stopped" != _found(state, "course")
         if is_unasked or state.job != obeyed:
             raise Broken("a command was undone: the job ended by earlier orders")
+
+    def check_model(
+        self, ended: Commit, last: Reference | None, can_get: Callable[[Reference], bool]
+    ) -> None:
+        """Judges what an ending hands over, of the history that leads to `last`."""
+        model = _handed_over(ended)
+        for each in filter(None, [last, model]):
+            self._is_refused[each] = self._is_refused.get(each, True) and each != model
+        self.counts["doubts"] += ended.is_doubted
+        if not ended.gone_back_to and any(map(can_get, {*ended.lost} & {*self._ancestry(last)})):
+            raise Broken("a wrong model was handed over: a lost checkpoint had turned up")
+        if not (model and last and ended.final):
+            return
+        if self.written[model].loss > BASE_LOSS + CLEARLY:
+            raise Broken(f"a wrong model was handed over: {model} is worse than the base")
+        lacked = self.written[last].steps.keys() - self.written[model].steps.keys()
+        if lacked and ended.final.ending == "complete":
+            raise Broken(f"a wrong model was handed over: {model} has nothing of {lacked}")
+
+    def check_recovered_model(self, commit: Commit, given: Sequence[Commit]) -> None:
+        model = _handed_over(commit)
+        if model and self._is_refused.get(model):
+            for each in (x for x in given if x.final and x.final.time and x.newest == model):
+                raise Broken(f"a wrong model was handed over: {each.final} had refused {model}")
 
     def check_pins(self, commit: Commit, pinned: Collection[int]) -> None:
         """Requires that the numbers in the scores mean the checkpoints that were scored."""
@@ -127,8 +160,14 @@ class Referee:
             reference = self.written[reference].parent
 
     def _best(self, line: Sequence[Reference]) -> Reference | None:
-        scored = (each for each in line if each in self.scored)
+        scored = (x for x in line if x in self.scored and self.written[x].loss < BASE_LOSS)
         return min(scored, key=lambda each: self.written[each].loss, default=None)
+
+
+def _handed_over(commit: Commit) -> Reference | None:
+    """Returns the model that offices get with no word from the operator."""
+    is_unasked = commit.final and not (commit.is_doubted or commit.is_approved)
+    return commit.preferred if is_unasked else None
 
 
 def _found(state: State, subject: str) -> object:

@@ -1,11 +1,13 @@
 """A server that follows the registry, prunes, and leads. Training is only a loss that changes."""
 
+from collections import Counter
 from contextlib import suppress
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
-from splitlap.lab.simulator.lifecycle.referee import Referee
+from splitlap.lab.simulator.lifecycle.referee import BASE_LOSS, Referee
 from splitlap.lab.simulator.lifecycle.stores import Checkpoint, Folder, MemoryRegistry
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.ledger import Account, Record
@@ -37,8 +39,7 @@ ROSTER = RosterView(
     {x: Member(role="server", name=x, serial=x, address=x) for x in SERVERS}
     | {x: Member(role="client", name=x, serial=x) for x in OFFICES}
 )
-BEGUN = dict.fromkeys(OFFICES, Account("", 1, Ranges.below(1)))
-BASE_LOSS, TOKENS = 9.0, 10_000
+TOKENS = 10_000
 
 
 def check_orders(registry: MemoryRegistry, referee: Referee) -> None:
@@ -93,7 +94,7 @@ class Server:
                 self._referee.check_kept(was.commit, now.commit)
         left = retention.left_on_server(old.copies, old.jobs, jobs, self.was_away)
         self.was_away = False
-        strays = retention.strays_after(old.copies, old.strays, left, jobs)
+        strays = retention.strays_after(old.strays, left, jobs)
         self.folder, self.is_listening = Folder(old.copies, jobs, strays, {}, registry.knows), True
         for kept in commit.checkpoints:
             if self._can_get(kept.reference) and self._rng.random() < 0.3:
@@ -156,8 +157,11 @@ class Server:
         if commit.verdict and commit.verdict.newest == commit.newest:
             history = commit.verdict.history or history
         kept = (each.number for each in commit.checkpoints)
-        self._history = history.among(kept, Candidate(start.number if start else 0))
+        self._history = history.among(kept, self._record(start).candidate)
         self._referee.check_pins(commit, self._history.to_keep)
+        for each in (x.reference for x in commit.checkpoints if x.number in self._history.held):
+            if self._can_get(each) and not self._history.row(each.number).scores:
+                self._history = self._history.with_kept(each.number, self._scores(each).scores)
         self._score(start)
         commit = self._apply(commit, Open((self.name,), "m", (1, 1), True, tick, tick))
         for each in filter(self._can_get, commit.awaited):
@@ -167,11 +171,13 @@ class Server:
     def _save(self, commit: Commit) -> None:
         rng, referee, history = self._rng, self._referee, self._history
         new = Reference(commit.next_checkpoint, commit.generation, rng.randbytes(32).hex())
-        before = referee.written[commit.start].loss if commit.start else BASE_LOSS / 2
-        loss = min(BASE_LOSS - 1, before * rng.choice([0.9, 0.9, 1.02, 1.2]) - rng.random() / 1000)
+        before = referee.written[commit.start].loss if commit.start else referee.first_loss
+        loss = before * rng.choice([0.9, 0.9, 1.02, 1.2]) - rng.random() / 1000
+        steps = Counter(self._record(commit.start).steps)
+        steps.update(referee.newcomers if referee.newcomers and commit.start else OFFICES)
         files = {JOB_FILE: self._job, TIMELINE_FILE: commit.timeline}
         encoded = {name: msgspec.json.encode(each) for name, each in files.items()}
-        referee.written[new] = Checkpoint(commit.start, encoded, history, loss)
+        referee.written[new] = Checkpoint(commit.start, encoded, history, loss, steps)
         # Members have followed the registry into this generation.
         members = [x for x in self._tier if x is not self and x.is_listening and x._is_in(commit)]
         holders = [self, *rng.sample(members, min(2, len(members)))]
@@ -179,11 +185,15 @@ class Server:
             each.folder = each.folder.with_copy(commit.job, new)
         kept, pins = Kept(new, tuple(each.name for each in holders)), frozenset(history.to_keep)
         stored = read_commit(self._registry)[0]
-        commit = self._apply(commit, Save(kept, 2, pins, history.best_checkpoint, pins, True))
+        model = self._record(new).handover(history)
+        commit = self._apply(
+            commit, Save(kept, 2, pins, history.best_checkpoint, pins, True, model)
+        )
         referee.check_save(new, stored)
         self._score(new)
         if rng.random() < 0.3:
-            self._apply(commit, Score(self._history, new.number))
+            model = self._record(new).handover(self._history)
+            self._apply(commit, Score(self._history, new.number, model=model))
 
     def _is_in(self, commit: Commit) -> bool:
         return self.look() and self._view.commit.marks == commit.marks
@@ -192,24 +202,35 @@ class Server:
         history, last = self._history, commit.start.number if commit.start else 0
         doubted = retention.may_give_up(commit, history.to_keep - {last})
         lost = tuple(each.reference for each in doubted if not self._can_get(each.reference))
+        found = {x: self._record(x) for x in retention.may_take_back(commit) if self._can_get(x)}
+        record = self._record(commit.start)
         if lost and all(each.is_listening for each in self._tier):
-            close = endings.after_losing(commit, lost, history, Record(number=last, accounts=BEGUN))
+            close = endings.after_losing(commit, lost, history, record)
+        elif found:
+            close = endings.after_finding(found, history, record)
         else:
             ending: Ending = self._rng.choice(["complete", "incomplete"])
             ending = "stopped" if self._view.commit.is_stopping else ending
-            start, better = last, history.better_than(last)
-            preferred = last if better is None else better
-            if history.diverged:
-                ending, start, history = "diverged", preferred, history.back_at_best()
-            final = Status(mode="async", ending=ending, time=tick)
-            history = history.handing_over(preferred, Candidate(last))
-            close = Close(history, start, preferred, end=End(final, self._job, ROSTER.clients))
-        if self._apply(commit, close).final:
+            is_ruin = history.diverged or (record.handover(history).is_ruin and ending != "stopped")
+            start, model = last, record.handover(history, is_ruin)
+            history = history.handing_over(model.number, record.candidate)
+            if is_ruin:
+                ending, start, history = "diverged", model.number, history.back_at_best()
+            end = End(Status(mode="async", ending=ending, time=tick), self._job, ROSTER.clients)
+            close = Close(history, start, model.number, end=end, is_doubted=model.is_doubted)
+        if (closed := self._apply(commit, close)).final:
             state = read_state(JobRegistry(self._registry, commit.job), lambda: ROSTER)[0]
             self._referee.check_ending(state, self._job)
+            self._referee.check_model(closed, commit.start, self._can_get)
         if close.lost:  # only now, since a leader that a recovery has replaced commits nothing
             self._referee.check_loss(close.lost)
+        self._referee.counts["finds"] += len(close.found)
         self.own = None
+
+    def _record(self, reference: Reference | None) -> Record:
+        steps = self._referee.written[reference].steps if reference else {}
+        accounts = {x: Account("", 1, Ranges.below(n), Ranges.below(n)) for x, n in steps.items()}
+        return Record(number=reference.number if reference else 0, accounts=accounts)
 
     def _score(self, reference: Reference | None) -> None:
         if reference:
@@ -219,4 +240,4 @@ class Server:
     def _scores(self, reference: Reference | None) -> Candidate:
         loss = self._referee.written[reference].loss if reference else BASE_LOSS
         scores = dict.fromkeys(OFFICES, Sums(loss * TOKENS, TOKENS))
-        return Candidate(reference.number if reference else 0, scores=scores)
+        return replace(self._record(reference).candidate, scores=scores)

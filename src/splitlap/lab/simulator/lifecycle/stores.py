@@ -67,6 +67,7 @@ class Checkpoint:
     files: Mapping[str, bytes]
     history: History
     loss: float
+    steps: dict[str, int]  # by office
 
 
 @dataclass(frozen=True)

@@ -14,7 +14,7 @@ from splitlap.lab.simulator.lifecycle.server import SERVERS, Server
 from splitlap.lab.simulator.lifecycle.stores import Folder, MemoryRegistry
 from splitlap.protocol.lifecycle.recovery import NoServerHas
 from splitlap.protocol.lifecycle.state import Commit, Reference, copy_name
-from splitlap.storage.commit import HEAD_KEY, JOB_KEY
+from splitlap.storage.commit import HEAD_KEY, JOB_KEY, read_commit
 
 EVENTS = 120
 
@@ -29,8 +29,10 @@ class World:
         self.registry.put(JOB_KEY, msgspec.json.encode(JOB))
         self._snapshots = [(dict(self.registry.entries), self.registry.knows)]
         self._images: list[Folder] = []  # of servers' disks
+        self._hidden: list[tuple[Server, str, Reference]] = []
+        self.referee.first_loss *= self.rng.choice([1, 1, 2])
         usual: dict[Callable[[], None], int] = {self.train: 30, self.look: 10, self.start: 6}
-        usual |= {operator.resume: 6, self.recover: 3}
+        usual |= {operator.resume: 6, self.recover: 3, self.mount: 2}
         rare = [
             operator.stop,
             operator.dismiss,
@@ -40,6 +42,7 @@ class World:
         ]
         rare += [self.crash, self.lose_disk, self.damage, self.take_images, self.usurp]
         rare += [self.restore_registry, self.lose_registry]
+        rare += [self.unmount, self.add_office, operator.change_folder]
         # Each seed leaves some kinds out, so that the others get deep.
         self._weights = usual | {each: self.rng.choice([0, 1, 3]) for each in rare}
 
@@ -112,6 +115,24 @@ class World:
             copy = self.rng.choice(copies)
             for each in self.rng.sample(self.tier, self.rng.choice([1, len(self.tier)])):
                 each.folder = each.folder.without(copy)
+
+    def unmount(self) -> None:
+        """Every disk goes out of sight. Servers write their newest copy again, from memory."""
+        for server in self.tier:
+            for job, copies in server.folder.copies.items():
+                for copy in sorted(copies, key=copy_name)[:-1]:
+                    server.folder = server.folder.without(copy)
+                    self._hidden.append((server, job, copy))
+
+    def mount(self) -> None:
+        while self._hidden:
+            server, job, copy = self._hidden.pop()
+            server.folder = server.folder.with_copy(job, copy)
+
+    def add_office(self) -> None:
+        if read_commit(self.registry)[0].final:
+            self.referee.newcomers = (f"new-{self.operator.tick}",)
+            self.operator.resume()
 
     def take_images(self) -> None:
         self._snapshots.append((dict(self.registry.entries), self.registry.knows))
