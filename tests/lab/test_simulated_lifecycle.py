@@ -8,6 +8,7 @@ import pytest
 
 from splitlap.lab.simulator.lifecycle.referee import Broken
 from splitlap.lab.simulator.lifecycle.world import simulate
+from splitlap.protocol.handover import hand_over
 from splitlap.protocol.lifecycle import backups, commands, orders, recovery, retention, witness
 from splitlap.protocol.lifecycle.progress import Progress
 from splitlap.protocol.lifecycle.sources import Sources
@@ -63,6 +64,18 @@ MUTATIONS = {
     "a backup guesses the best": (backups.wanted, "commit.is_unjudged", "False", 318),
     "a backup lacks its start": (backups.require_start, "in missing or unreached", "in ()", 0),
     "a running job is approved": (commands._ordered, "commit.final is None or", "", 0),
+    "a lost copy is deleted": (retention.may_delete, "commit.lost", "()", 0),
+    "a lost copy is not taken back": (retention.may_take_back, "in commit.lost", "in ()", 0),
+    "only what is in sight strays": (retention.left_on_server, "listed.union", "set().union", 0),
+    "a step back drops the verdict": (Progress.keep_verdict, "judged_by(known", "judged_by(()", 0),
+    "a newcomer is voted out": (hand_over, "elif late and", "elif False and", 0),
+    "a worse model than the base goes out": (
+        hand_over,
+        "is_worse or history.is_in_doubt(number)",
+        "False",
+        0,
+    ),
+    "two folders count apart": (orders.serial_after, "int(now)", "0", 0),
 }
 
 

@@ -29,6 +29,7 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import End, Open
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.retention import Holding
+from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
 from splitlap.server.committer import open_generation
@@ -51,6 +52,7 @@ from splitlap.storage.jobs import JobRegistry, job_folder
 from splitlap.storage.profiles import is_resolved
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
+from splitlap.storage.rollout import read_rollout, write_rollout
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.credentials import Identity
 
@@ -629,6 +631,28 @@ def test_a_running_server_keeps_the_approval_of_an_earlier_job_for_a_recovery(cl
     lose(cluster)
     recovered(S0)
     assert cluster.commits()[0].is_approved
+
+
+def test_a_step_back_takes_a_good_copy_of_this_job_that_no_record_lists(cluster):
+    first = write(S0, 1)
+    earlier = Commit(checkpoints=(first,)).after(Commit())
+    files = {"job.json": JOB, "timeline.json": earlier.timeline}
+    unlisted, files = seal(2, 1, {name: msgspec.json.encode(x) for name, x in files.items()})
+    CheckpointStore(S0 / "checkpoints").write(unlisted, files)
+    commit(cluster, write(S1, 5), lineage=earlier.lineage)
+    look(S0)
+    lose(cluster)
+    assert recovered(S0, number=2)[-1].reference == unlisted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers keep no copy of it")
+def test_a_recovery_restores_an_upgrade_that_was_under_way(cluster):
+    commit(cluster, write(S0, 1))
+    write_rollout(cluster.shared, Rollout(to="9.0.0"))
+    look(S0)
+    lose(cluster)
+    recovered(S0)
+    assert read_rollout(cluster.shared).is_open
 
 
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):

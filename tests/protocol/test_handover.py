@@ -9,8 +9,10 @@ from test_verdicts import at, evaluate, leader_with, scored, train_up_to
 from splitlap.lab.simulator.scenario import make_job
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.leader.effects import Finish
+from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.lifecycle.commands import Lead, State, Stop, apply, ended
+from splitlap.protocol.lifecycle.orders import Orders, merged, serial_after
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
 from splitlap.protocol.tier_messages import Claim, Confirm
 from splitlap.server.committer import _save
@@ -83,3 +85,51 @@ def test_a_best_that_turns_up_again_is_scored_and_handed_over():
     leader = leader_with(history.with_found(Candidate(2)), 5, "abc")
     score_last(leader, {2: at(3, "abc"), 5: at(3.3, "abc")})
     assert end(leader).preferred == 2
+
+
+def test_a_new_leader_knows_since_when_the_loss_has_been_high(monkeypatch):
+    began = []
+
+    def may_yet_pass(self, latest):
+        self._rose_at = self._rose_at or latest
+        began.append((self._rose_at.number, self._rose_at.steps))
+        return False
+
+    monkeypatch.setattr(Evaluator, "_is_ruin", may_yet_pass)
+    history = scored(scored(History(), 0, 1, a=9), 1, 1, a=3)
+    for number in 2, 3:
+        train_up_to(leader := leader_with(history, number, "a"), a=number)
+        evaluate(leader, number, a=5)
+        history = leader.history
+    assert began == [(2, {"a": 2})] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score speaks against it")
+def test_a_model_that_no_office_scored_is_not_handed_over_unasked():
+    assert end(leader_with(History(), 1, "abc")).is_doubted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stops would hold ever more")
+def test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer():
+    history = scored(scored(History(), 0, 5, **at(9, "abcde")), 1, 5, **at(3, "abcde"))
+    for number, loss in (2, 3.02), (3, 3.01), (4, 3.01):
+        score_last(leader := leader_with(history, number, "abcde"), {number: {"a": loss}})
+        history = end(leader).history
+    assert 2 in history.to_keep
+
+
+@pytest.mark.parametrize(
+    "skew",
+    [
+        0,
+        pytest.param(
+            3600,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the clocks can order the two"
+            ),
+        ),
+    ],
+)
+def test_a_stop_from_another_folder_outranks_an_earlier_resume_that_the_registry_lost(skew):
+    resume, stop = serial_after(5, 1e9 + skew), serial_after(0, 1e9 + 60)
+    assert merged([Orders(resume=resume), Orders(stop=stop)]).is_stopping

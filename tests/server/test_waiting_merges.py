@@ -129,3 +129,9 @@ def test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch(monkeyp
         monkeypatch.setattr("splitlap.server.replica.server_step", capped)
     replica = Replica(LAYOUT, job_with(), Collective.alone("cpu"), torch.zeros(LAYOUT.size), None)
     assert audited(replica, "server", [6, 12, 18]) == {*["once"] * is_faulty}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved step needs both halves")
+def test_a_checkpoint_holds_no_sum_of_too_few_micro_batches_to_hide_their_words():
+    merge(replica := shared(job_with(learns_a=False), layout=ONLY_B), Merging(), count=1)
+    assert not any(key.startswith("waiting/") for key in replica.optimizer_state())

@@ -52,6 +52,7 @@ class History(Ranking, frozen=True):
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
     gathered: Gathered = Gathered()
+    rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # the offices of two shifts, until their balance
 
@@ -212,7 +213,7 @@ class History(Ranking, frozen=True):
         """Takes the history back to the best checkpoint, which is then scored again."""
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
         rival = self.rival if (self.rival or 0) < self.best_checkpoint else None
-        history = replace(self, latest_checkpoint=-1, rise=0, rival=rival)
+        history = replace(self, latest_checkpoint=-1, rise=0, rival=rival, rose_at=None)
         ratios = _ratios(self.best, points[-1].loss) if points else {}
         return replace(history._undoubted(), points=points, ratios=ratios)._pruned()
 

@@ -36,7 +36,7 @@ class Evaluator:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
-        self._rose_at: Candidate | None = None  # the first of this turn's scores that rose
+        self._rose_at = self.history.rose_at  # the first of this turn's scores that rose
         self.loss_rose = self.history.diverged and not measures.attendance.shifts.are_two
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
@@ -347,6 +347,8 @@ class Evaluator:
         history = self.history.with_scores(scored, voters, is_open)
         self.history = history
         self.loss_rose = self._is_ruin(scored)
+        first = self._rose_at and Candidate(self._rose_at.number, steps=self._rose_at.steps)
+        history = self.history = replace(history, rose_at=first)
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:
