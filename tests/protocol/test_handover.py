@@ -112,10 +112,10 @@ def test_a_model_that_no_office_scored_is_not_handed_over_unasked():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stops would hold ever more")
 def test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer():
     history = scored(scored(History(), 0, 5, **at(9, "abcde")), 1, 5, **at(3, "abcde"))
-    for number, loss in (2, 3.02), (3, 3.01), (4, 3.01):
+    for number, loss in (2, 3.01), (3, 3.02), (4, 3.01):
         score_last(leader := leader_with(history, number, "abcde"), {number: {"a": loss}})
         history = end(leader).history
-    assert 2 in history.to_keep
+    assert 3 in history.to_keep
 
 
 @pytest.mark.parametrize(

@@ -147,7 +147,7 @@ class Progress:
         )
         for each in [history] if history else [job, *self._sources.histories(job.job)]:
             kept = each.checkpoints[: each.checkpoints.index(to) + 1] if to else each.checkpoints
-            if left := [x for x in kept if self._is_left(x.reference)]:
+            if left := [x for x in kept if x == to or self._is_left(x.reference)]:
                 return replace(job, lineage=each.lineage).gone_back(left, at)
         return job.gone_back((), at)
 

@@ -1,0 +1,11 @@
+# A checkpoint's merge did not wait for four offices
+
+**Found by** the independent record of trips.
+
+**Cause.** Only an ordinary merge could be put off. By reading: with own cuts, the least size was checked for the whole merge, and not for each layer.
+
+**Fix.** The cut goes ahead, and its sum waits in the checkpoint. So does a sum with too few trips in any layer. To put the cut off would let one poor link delay every save. Still open: such a sum is on the servers' disks.
+
+**Tests.** `test_a_cut_with_too_few_offices_leaves_its_sum_for_the_next_merge` and `test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cuts`.
+
+**Cost.** Fewer and larger steps of the shared block where checkpoints are frequent. Neither rule holds while a server of 0.3.0 is a member.

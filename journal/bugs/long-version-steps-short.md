@@ -1,0 +1,11 @@
+# A version that outgrew its batch stepped as if it had one
+
+**Found by** the independent test of the servers. With SGD and a lag, the server block lacked the weight of 3 to 13% of the micro-batches, and `audit` passed.
+
+**Cause.** A short version took a shorter step, but a long one no longer step. The audit saw each sum, and not the step that was made of it.
+
+**Fix.** The step is as long as the version is large. SOAP's damping grows with it, so steep directions move no further than before. Each `step` line has a micro-batch's weight, which the audit checks. The first case's two jobs now agree to 0.3 of a micro-batch.
+
+**Tests.** `test_a_micro_batch_has_the_same_weight_in_a_version_of_any_size` and `test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch`. The reference in `test_system_lag.py` had copied the cap.
+
+**Cost.** Not measured for SOAP: the study of the learning rule has only exact batches, whose steps are unchanged.
