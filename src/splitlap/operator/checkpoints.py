@@ -93,10 +93,13 @@ def _copies(folder: Path, reference: Reference) -> Iterable[dict[str, bytes]]:
                 yield CheckpointStore(own / keys.CHECKPOINTS_FOLDER).read(reference)
         return
     with open_cluster(folder) as cluster:
-        addresses = cluster.roster.servers().values()
-    for address in addresses:
-        with suppress(ChannelClosed):
-            yield asyncio.run(peers.download(address, cluster.credentials, reference)).files
+        untried = dict(cluster.roster.servers())
+    while untried:
+        # A silent server must not be outwaited first, since the checkpoint is soon pruned.
+        holder = asyncio.run(peers.first_holder(untried, cluster.credentials, reference))
+        for address in [untried.pop(name) for name in ([holder] if holder else [*untried])]:
+            with suppress(ChannelClosed):
+                yield asyncio.run(peers.download(address, cluster.credentials, reference)).files
 
 
 def export_checkpoint(

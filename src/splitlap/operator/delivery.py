@@ -10,8 +10,9 @@ from splitlap.job import Job
 from splitlap.learning.model_files import ADAPTER_FILES, has_digest, resolve_model, shared_files
 from splitlap.operator.cluster import Cluster, writing
 from splitlap.server.peers import SILENCE_SECONDS
-from splitlap.storage.commit import WANTS_LEASES, read_job
+from splitlap.storage.commit import WANTS_LEASES
 from splitlap.storage.files import copy_files, write_file
+from splitlap.storage.jobs import all_jobs
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
@@ -64,7 +65,9 @@ def deliver_wanted(cluster: Cluster) -> str:
     """To servers that have started since. Returns a notice if this machine has no copy either."""
     wanted = {lease.split("/")[1] for lease in cluster.shared.holders(WANTS_LEASES)}
     for key in sorted(wanted):
-        model = read_job(cluster.registry).model
+        jobs = all_jobs(cluster.shared)
+        needing = [x for x in jobs if key in (x.commit.model, x.job.model.start_digest)]
+        model = (needing or jobs)[-1].job.model
         places = [cluster.folder / t.FILES_FOLDER / key]
         places += filter(None, [given_folder(cluster.folder, key)])
         with suppress(UserError):  # the hub's, which `init` or `submit` downloaded

@@ -4,7 +4,7 @@ import asyncio
 import sys
 import time
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from splitlap.errors import UserError
 from splitlap.job import job_number
@@ -21,10 +21,13 @@ from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import ALIVE_LEASES, Commit, RegistryLost, read_commit, read_job
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.files import locked
+from splitlap.storage.jobs import all_jobs, supplies_of
 from splitlap.storage.members_lease import leased_members
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.text import printable
+from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.transfer import FILES_PATH, require_listed
 
 MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
 SLACK_SECONDS = 4.0  # for the rest of a server's look at the registry, and the gap to its next
@@ -81,7 +84,7 @@ def _too_few(
 
 
 def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
-    """Unless `at_once`, a server goes once its work is saved and another has each checkpoint."""
+    """Unless `at_once`, a server goes once its work is saved and another has all it keeps."""
     with reaching_registry():
         if at_once or name not in cluster.refresh().servers:
             cluster.revoke(name)
@@ -211,7 +214,10 @@ def before_replacing(cluster: Cluster, name: str) -> list[str]:
 
 
 def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
-    """Has `count` other servers keep each checkpoint. Returns those that only `name` may have."""
+    """Has `count` other servers keep each checkpoint, and the files that it builds on.
+
+    Returns what only `name` may have.
+    """
     servers, kept = cluster.roster.servers(), _kept(cluster.commits())
     sites = cluster.roster.read().sites
 
@@ -232,7 +238,33 @@ def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
 
     left = asyncio.run(left_behind())
     still_kept = _kept(cluster.commits())
-    return [kept[each] for each in left if each in still_kept]
+    stranded = [kept[each] for each in left if each in still_kept]
+    return stranded + asyncio.run(_hand_over_supplies(cluster, name, count))
+
+
+async def _hand_over_supplies(cluster: Cluster, name: str, count: int) -> list[str]:
+    """What `name` cannot give either does not keep it, since the operator can send that again."""
+    servers, credentials = cluster.roster.servers(), cluster.credentials
+    supplies, stranded = supplies_of(all_jobs(cluster.shared)), []
+    up = await peers.census(servers, credentials) if supplies else {}
+
+    async def offers(server: str, key: str) -> bool:
+        with suppress(ChannelClosed, TimeoutError):
+            link = await peers.reach(servers[server], server, credentials, FILES_PATH)
+            with closing(link):
+                await asyncio.wait_for(require_listed(link, key), MOVE_SECONDS)
+                return True
+        return False
+
+    for key, what in supplies.items():
+        holders, request = 0, peers.AskCopies(supply=key)
+        for other in sorted(up.keys() - {name}):
+            if holders < count:
+                await peers.ask_copies(other, servers[other], credentials, request, MOVE_SECONDS)
+                holders += await offers(other, key)
+        if not holders and name in up and await offers(name, key):
+            stranded.append(what)
+    return stranded
 
 
 def _kept(commits: Sequence[Commit]) -> dict[Reference, str]:

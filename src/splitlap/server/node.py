@@ -169,6 +169,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.keep_reporting(),
             node.keep_noting(),
             node.upkeep.run(),
+            supplies.keep_all(),
             keep_telling(watch),
         )
     )
@@ -273,6 +274,8 @@ class Node:
                 case peers.Get() as request:
                     await self.upkeep.copies_of(request.reference).serve(channel, request)
                 case peers.AskCopies() as question:
+                    if question.supply:
+                        await self._supplies.secure(question.supply)
                     with suppress(TimeoutError):
                         channel.send(await self.upkeep.answer(question))
                 case peers.TellKnown() as news:

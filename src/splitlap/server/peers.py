@@ -19,7 +19,7 @@ from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
-from splitlap.storage.checkpoints import TENSORS, Reference
+from splitlap.storage.checkpoints import TENSORS, Reference, copy_name
 from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.room import Allocate, Buffer, on_heap
 from splitlap.storage.roster import Member
@@ -27,6 +27,7 @@ from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
 from splitlap.wire.sockets import split_address
+from splitlap.wire.transfer import Key
 
 LARGEST_MESSAGE = 2**40  # from a peer that the operator vouches for
 CENSUS_SECONDS = 5.0
@@ -106,6 +107,7 @@ class AskCopies(Message, frozen=True):
     secure: Reference | None = None  # check your copy of it, or get one
     prune: bool = False
     missed: Kept | None = None  # are you sure that you have no good copy of it?
+    supply: Key | None = None  # get this base model or starting adapter
 
 
 class TellCopies(Message, frozen=True):
@@ -291,6 +293,26 @@ async def census(
 ) -> dict[str, frozenset[str]]:
     """Names the copies of each server that answers."""
     return {x: told.names for x, told in (await holdings(servers, credentials, prune)).items()}
+
+
+async def first_holder(
+    servers: Mapping[str, str], credentials: Credentials, reference: Reference
+) -> str | None:
+    """Asks all at once, and names the first to say that it has that checkpoint on its disk."""
+
+    async def if_holding(name: str, address: str) -> str | None:
+        held = await ask_copies(name, address, credentials, AskCopies(), CENSUS_SECONDS)
+        return name if copy_name(reference) in (held or ()) else None
+
+    asking = [asyncio.create_task(if_holding(*each)) for each in servers.items()]
+    try:
+        for answer in asyncio.as_completed(asking):
+            if holder := await answer:
+                return holder
+        return None
+    finally:
+        for each in asking:
+            each.cancel()
 
 
 async def all_lack(

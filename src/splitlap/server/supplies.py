@@ -1,7 +1,8 @@
 """What a job needs besides text: its base model, the adapter that it starts from, the detector.
 
 A server gets the first two from its own disk, the hub, another server or the operator, and passes
-them on. An office may have the detector and its own jobs' base models, but not the adapter.
+them on. Every server keeps them for every job that has a checkpoint, since any may be the last one
+left. An office may have the detector and its own jobs' base models, but not the adapter.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import ParamSpec, TypeVar
+from typing import NoReturn, ParamSpec, TypeVar
 
 from splitlap.errors import RunError, UserError
 from splitlap.learning.base import Base
@@ -34,6 +35,7 @@ from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES
 from splitlap.storage.files import copy_files
+from splitlap.storage.jobs import KeptJob, supplies_of
 from splitlap.storage.profiles import read_servers
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire import transfer as t
@@ -44,6 +46,7 @@ from splitlap.wire.credentials import Identity
 WANT_SECONDS = 10.0
 ASK_GAP_SECONDS = 1.0
 HUB_GAP_SECONDS = 60.0
+KEEP_GAP_SECONDS = 10.0
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -60,6 +63,7 @@ class Supplies:
         self._catalogues: dict[int, Catalogue] = {}  # of the base model, by an office's layers
         self._busy: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._patience: defaultdict[str, float] = defaultdict(lambda: t.STALL_SECONDS)  # by address
+        self._has_base = asyncio.Event()
         self._problem = ""  # with the last transfer
         self.model = watch.commit.model
         if not self.model:  # the first server to lead will name it
@@ -81,6 +85,7 @@ class Supplies:
             except (UserError, RunError) as error:
                 _log.info("Asking the other servers for the base model, since %s", error)
             await self._ask_around(self.model, "base model")
+        self._has_base.set()
         return self._found[self.model]
 
     async def start(self) -> Path | None:
@@ -90,6 +95,23 @@ class Supplies:
         while not await self._find(model.start_digest, Path(model.start_from)):
             await self._ask_around(model.start_digest, "adapter that the job starts from")
         return self._found[model.start_digest]
+
+    async def keep_all(self) -> NoReturn:
+        """Gets what every job needs, once it has the base model that training waits for."""
+        await self._has_base.wait()
+        while True:
+            for key in supplies_of(self._jobs):
+                if not await self.secure(key):
+                    await self._want(key, 2 * KEEP_GAP_SECONDS)
+            await asyncio.sleep(KEEP_GAP_SECONDS)
+
+    async def secure(self, key: str) -> bool:
+        """Looks on this disk, then asks each other server once. Tells whether it has the files."""
+        return await self._find_anywhere(key) or await self._ask_each(key)
+
+    @property
+    def _jobs(self) -> list[KeptJob]:
+        return [KeptJob(self._watch.commit, self._watch.job), *self._watch.other_jobs]
 
     async def serve(self, channel: Channel) -> None:
         """Answers one offer of files, or request for them. With nothing to give, it hangs up."""
@@ -151,10 +173,8 @@ class Supplies:
         return int8_spares_office(base, layers)
 
     async def _listing(self, key: str) -> t.Listing | None:
-        if key != t.DETECTOR and not await self._find(key):
-            places = await self._on_disk(self._earlier_places, key)
-            if not await self._find(key, *places):
-                return None
+        if key != t.DETECTOR and not await self._find_anywhere(key):
+            return None
         async with self._busy[key]:
             if key not in self._found:
                 self._found[key] = await self._on_disk(find_detector, None)
@@ -168,6 +188,11 @@ class Supplies:
             if key not in self._found and (good := await self._on_disk(self._take, key, folder)):
                 self._found[key] = good
         return key in self._found
+
+    async def _find_anywhere(self, key: str) -> bool:
+        if await self._find(key):
+            return True
+        return await self._find(key, *await self._on_disk(self._earlier_places, key))
 
     def _take(self, key: str, folder: Path) -> Path | None:
         """Returns where to read the files with that digest, if `folder` has them.
@@ -190,25 +215,35 @@ class Supplies:
             with suppress(UserError):
                 places.append(resolve_model(model.name, model.revision, download=False))
             places += [self._given] if self._given else []
-        return places
+        others = set(self._found.copy().values())  # which need not be read again to tell
+        return [each for each in places if each not in others]
 
     async def _ask_around(self, key: str, what: str) -> None:
-        """Asks the other servers for the files, for a while.
-
-        A lease tells the operator's commands what to send.
-        """
-        watch, loop = self._watch, asyncio.get_running_loop()
-        until, lease = loop.time() + HUB_GAP_SECONDS, f"{WANTS_LEASES}{key}/{watch.server.name}"
+        """Asks the other servers for the files, for a while."""
+        loop = asyncio.get_running_loop()
+        until = loop.time() + HUB_GAP_SECONDS
         while key not in self._found and loop.time() < until:
-            others = [at for name, at in watch.roster.servers.items() if name != watch.server.name]
-            for address in random.sample(others, len(others)):
-                with suppress(ChannelClosed):
-                    return await self._download(address, key)
-            with suppress(RegistryUnavailable):
-                await asyncio.to_thread(watch.registry.hold, lease, "waiting", WANT_SECONDS)
+            if await self._ask_each(key):
+                return
+            await self._want(key, WANT_SECONDS)
             await asyncio.sleep(ASK_GAP_SECONDS)
         if key not in self._found:
             _log.warning("Waiting for the %s. `splitlap status` sends it from the operator.", what)
+
+    async def _ask_each(self, key: str) -> bool:
+        watch = self._watch
+        others = [at for name, at in watch.roster.servers.items() if name != watch.server.name]
+        for address in random.sample(others, len(others)):
+            with suppress(ChannelClosed):
+                await self._download(address, key)
+                return True
+        return False
+
+    async def _want(self, key: str, seconds: float) -> None:
+        """Holds the lease that tells the operator's commands what to send."""
+        lease = f"{WANTS_LEASES}{key}/{self._watch.server.name}"
+        with suppress(RegistryUnavailable):
+            await asyncio.to_thread(self._watch.registry.hold, lease, "waiting", seconds)
 
     async def _download(self, address: str, key: str) -> None:
         credentials, silence = self._watch.server.credentials, peers.SILENCE_SECONDS

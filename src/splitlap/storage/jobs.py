@@ -68,6 +68,26 @@ def other_jobs(shared: Registry, current: str) -> tuple[KeptJob, ...]:
     )
 
 
+def all_jobs(shared: Registry) -> tuple[KeptJob, ...]:
+    """Reads every job, the current one last."""
+    commit = read_commit(shared)[0]
+    current = KeptJob(commit, read_job(JobRegistry(shared, commit.job)))
+    return *other_jobs(shared, commit.job), current
+
+
+def supplies_of(jobs: Iterable[KeptJob]) -> dict[str, str]:
+    """Names, by digest, the files without which those jobs' checkpoints are of no use."""
+    return {
+        key: f"the {what} of job {job_number(each.commit.job)}"
+        for each in jobs
+        for key, what in (
+            (each.job.model.start_digest, "starting adapter"),
+            (each.commit.model, "base model"),
+        )
+        if key and each.commit.checkpoints
+    }
+
+
 def read_followed(
     reader: CommitReader, seen: Commit, jobs: Sequence[KeptJob]
 ) -> tuple[Commit, int]:

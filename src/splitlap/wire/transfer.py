@@ -180,6 +180,12 @@ async def send_extracts(
     await channel.receive(_ANSWER)  # closing would drop what is unsent
 
 
+async def require_listed(channel: Channel, key: str) -> None:
+    """Raises `ChannelClosed` unless the other end offers those files. None is sent."""
+    channel.send(Wanted(key))
+    await decline(channel)
+
+
 async def decline(channel: Channel) -> None:
     """For a receiver that has it already."""
     await channel.receive(_LISTING)
