@@ -27,6 +27,7 @@ groups:
           unless on(instance) (
             splitlap_office_state{state=~"sleeping|preparing"}
             unless on(instance) splitlap_office_state{state="training"}
+            unless on(instance) max_over_time(splitlap_office_state{state="standby"}[2m])
           )
         for: 20m
         labels: {severity: critical}

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from splitlap.client.hours import Hours
 from splitlap.cut import choose_cut
-from splitlap.job import Job, Model, with_settings
+from splitlap.job import Job, Model, OwnCut, Train, with_settings
 from splitlap.profiles import Box, Facts, Layer, OfficeProfile, Speed
 from splitlap.protocol.status import Sighting
 from splitlap.recipe import resolve
@@ -264,3 +264,10 @@ def test_lockstep_cuts_deep_only_if_a_version_far_outlasts_an_offices_trip(
 ):
     job = chosen("train.mode=sync", offices=offices, servers=servers, speed=Speed(0.04, 0.06))
     assert (job.model.cut > 1) == is_deep
+
+
+@pytest.mark.parametrize(("window", "own"), [(3, [2, 3]), (4, [2, 4]), (8, [8, 8])])
+def test_a_window_that_is_raised_later_reaches_offices_with_cuts_of_their_own(window, own):
+    model = Model("any", client_layers=2, cuts=(OwnCut("a", 1, 2), OwnCut("b", 2, 4)))
+    job = Job(model, train=Train(window=window))
+    assert [job.for_client(name).train.window for name in "ab"] == own

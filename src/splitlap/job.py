@@ -118,6 +118,10 @@ class Model(Section, frozen=True, dict=True):
     def cuts_by_client(self) -> dict[str, OwnCut]:
         return {each.client: each for each in reversed(self.cuts or ())}
 
+    @cached_property
+    def widest_window(self) -> int:
+        return max((each.window for each in self.cuts or ()), default=MOST_WINDOW)
+
     @property
     def cut(self) -> int:
         """1 until it is chosen."""
@@ -305,7 +309,9 @@ class Job(Section, frozen=True):
         listed = self.model.cuts_by_client
         usual = OwnCut(client, self.model.cut, self.train.most_in_flight)
         own = listed.get(client) or listed.get("") or usual
-        return replace(own, window=min(own.window, usual.window))
+        # The derived `train.window` is the widest of the offices' own, so a wider one was set.
+        is_raised = (self.train.window or 0) > self.model.widest_window
+        return replace(own, window=usual.window if is_raised else min(own.window, usual.window))
 
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
@@ -379,7 +385,7 @@ def continued(saved: Job, new: Job) -> Job:
     kept = {key: attrgetter(key)(saved) for key in DERIVED}
     if new.train.mode != saved.train.mode:  # a window that was derived for overlap ends lockstep
         # A window of more than a batch may be too long for a short job: see `recipe._window`.
-        safe = min(WINDOW, max(2, saved.train.batch or WINDOW))
+        safe = min(WINDOW, max(2, saved.train.batch or WINDOW), saved.model.widest_window)
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
     model = replace(model, start_taught=saved.model.start_taught)

@@ -14,6 +14,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, Server, Train
 from splitlap.operator.audit import audit_events
 from splitlap.operator.audit.handed_in import read_ledger
+from splitlap.operator.audit.logs import _could_hold_text
 from splitlap.operator.cluster import init_cluster
 from splitlap.protocol.ledger import Account, Record, Rereads, all_numbers
 from splitlap.protocol.ranges import Ranges
@@ -538,3 +539,8 @@ def test_a_followers_lost_log_does_not_excuse_a_withdrawal():
     story.change_ledger(rereads=Rereads(("a",), 1, all_numbers(0, 1, JOB.train.epochs)))
     story.logs["server-1"] = []
     assert "by no reread" in story.audit().describe()
+
+
+def test_a_lenders_name_may_have_a_space():
+    assert not _could_hold_text("lender", "Leeds 1")
+    assert _could_hold_text("side", "Leeds 1")

@@ -100,6 +100,18 @@ def test_an_ended_job_shows_the_losses_of_its_summary_and_a_running_one_its_curv
     assert "2.1250 from 3.0000" in " ".join(printed(replace(status, ending="complete")).split())
 
 
+@pytest.mark.parametrize(
+    ("ending", "silence", "state"),
+    [(None, 0, "standby"), ("stopped", 60, "standby"), ("stopped", HOUR, "absent")],
+)
+def test_an_office_that_only_waits_neither_prepares_nor_has_lost_its_server(ending, silence, state):
+    members = {"s": Member("server", "s", "1"), "a": Member("client", "a", "1", key="key")}
+    came = Sighting(FRIDAY_NOON, event="came", process="s/1")
+    seen = {"s": came, "a": replace(came, at=FRIDAY_NOON - silence)}
+    (own,) = joined(Status(mode="async", ending=ending), members, seen, {"s"}, FRIDAY_NOON).clients
+    assert own.state == state and "server stopped" not in own.why
+
+
 def office(state):
     return f'splitlap_office_state{{office="a",state="{state}"}}'
 
@@ -127,6 +139,10 @@ CASES = [
     (STILL, "JobStalled"),
     (STILL | {office("sleeping"): HELD}, "JobStalled"),
     (STILL | {office("sleeping"): HELD, office("training"): "_x60"}, None),
+    (
+        STILL | {office("sleeping"): HELD, office("standby"): HELD, office("training"): "_x60"},
+        "JobStalled",
+    ),
     ({"splitlap_checkpoint": HELD}, "SaveLate"),
     ({'splitlap_server_state{server="t",state="dead"}': HELD}, "ServerDead"),
     ({office("paused"): "1x57 stale 1x2"}, "OfficePaused"),

@@ -241,3 +241,17 @@ def test_a_wheel_needs_no_compiler(tmp_path):
     for processor in {}, {"ATEN_CPU_CAPABILITY": "avx2"}:
         subprocess.check_call([sys.executable, "-c", code], env=bare | processor)
     assert not (tmp_path / "cache/splitlap").exists()  # as it would after any try to compile
+
+
+def test_a_short_number_names_the_release_that_the_servers_have():
+    offices = {"a": Sighting(0, "1.0.0", timer="ready")}
+    progress = Progress.of("2.1", {"s": Sighting(release="2.1.0")}, offices, 0)
+    assert (progress.to, progress.wave) == ("2.1.0", ["a"])
+
+
+@pytest.mark.parametrize(("silent", "wave"), [("x", ["a"]), ("xy", [])])
+def test_an_office_that_goes_silent_on_trial_frees_its_place_but_two_halt(silent, wave):
+    offices = dict.fromkeys(silent, Sighting(0, "2", timer="trial"))
+    offices["a"] = Sighting(1e6, "1", timer="ready")
+    progress = Progress.of("2", {"s": Sighting(release="2")}, offices, 1e6)
+    assert progress.wave == wave and "'x'" in str(progress)

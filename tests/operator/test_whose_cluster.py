@@ -154,3 +154,17 @@ def test_a_copy_can_take_the_first_folders_place(how):
     else:
         assert main(["invite", "copy", "server", "--server", "127.0.0.1:1", "--replace"]) == 0
     assert main(["stop", "copy"]) == 0
+
+
+def test_a_new_invite_that_the_registry_refuses_leaves_the_working_one(monkeypatch):
+    init("first")
+    words = ["invite", "first", "a", "--server", "127.0.0.1:1"]
+    assert main(words) == 0
+    working = Path("a.invite").read_bytes()
+
+    def refuse(*_):
+        raise RegistryUnavailable("no space")
+
+    monkeypatch.setattr("splitlap.storage.roster.Roster.add", refuse)
+    assert main([*words, "--replace"]) != 0
+    assert Path("a.invite").read_bytes() == working

@@ -124,3 +124,40 @@ def test_hung_reads_of_the_model_hold_up_no_other_work_and_keep_no_caller(tmp_pa
         writer = os.open(hung, os.O_RDWR)
         hung.unlink()
         os.close(writer)
+
+
+def test_a_new_server_gets_the_files_of_every_job_from_an_old_one(tmp_path):
+    write_builtin_model(base := tmp_path / "base", layers=2, width=32)
+    for name in ADAPTER_FILES:
+        (tmp_path / name).write_text("first")
+    keys, credentials = [fingerprint(base), adapter_digest(tmp_path)], credentials_of("here")
+    commit = Commit(model=keys[0], checkpoints=(Mock(),))
+    earlier = KeptJob(commit, Job(Model("gone", start_from="gone", start_digest=keys[1])))
+    old, new = (supplies(tmp_path / x, Job(Model("any")), [earlier]) for x in ("old", "new"))
+    old._found |= {keys[0]: base, keys[1]: tmp_path}
+    new._found["current"] = tmp_path / "current"
+
+    async def replace_it():
+        door = await listen(HOST, 0, credentials, old.serve, lambda _: 600)
+        new._watch.roster = SimpleNamespace(servers={"old": f"{HOST}:{door.port}"})
+        new._watch.server = SimpleNamespace(name="new", credentials=credentials)
+        keeping = asyncio.create_task(new.keep_all())
+        await new.base()
+        while len(new._found) < 3 and not keeping.done():
+            await asyncio.wait([keeping], timeout=0.01)
+        door.close()
+
+    uvloop.run(replace_it())
+    assert fingerprint(tmp_path / "new" / "files" / keys[0]) == keys[0]
+    assert adapter_digest(tmp_path / "new" / "files" / keys[1]) == keys[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for room for a copy")
+def test_a_full_disk_does_not_keep_a_server_from_a_starting_adapter_that_it_can_read(tmp_path):
+    for name in ADAPTER_FILES:
+        (tmp_path / name).write_text("first")
+    job = Job(Model("any", start_from=str(tmp_path), start_digest=adapter_digest(tmp_path)))
+    (unwritable := tmp_path / "server").touch()
+    server = supplies(unwritable, job)
+    server._ask_around = AsyncMock(side_effect=AssertionError("it waits"))
+    assert asyncio.run(server.start())

@@ -6,10 +6,13 @@ from random import Random
 import msgspec
 import pytest
 
+from splitlap.protocol.rollout import Rollout
 from splitlap.storage import sightings
-from splitlap.storage.commit import Commit, CommitReader, swap_commit
+from splitlap.storage.commit import ALIVE_LEASES, Commit, CommitReader, swap_commit
 from splitlap.storage.registry import Entry, RegistrySettings, open_registry
+from splitlap.storage.rollout import read_progress, write_rollout
 from splitlap.storage.roster import Member, Roster, RosterView
+from splitlap.storage.sqlite import SqliteRegistry
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
@@ -37,6 +40,9 @@ class Restorable:
         revision = 1 + max((each.revision for each in list(self.entries.values())), default=0)
         self.entries[key] = Entry(value, revision)
         return revision
+
+    def holders(self, prefix):
+        return {}
 
     def swap(self, key, _, value):
         return self.put(key, value)
@@ -94,3 +100,37 @@ def test_a_date_that_has_passed_is_read_again_before_it_counts(monkeypatch):
     assert expiries.read(roster) == {"b", "c"}
     note("b", now + 300)
     assert expiries.read(roster) == {"c"}
+
+
+def test_a_date_has_passed_only_by_the_clock_of_every_server_that_is_up(tmp_path):
+    registry, now = SqliteRegistry(tmp_path / "registry"), time.time()
+    roster = RosterView({"a": Member("client", "a", "1", key="key")})
+    registry.put("seen/a", msgspec.json.encode(sightings.Sighting(serial="1", expires_at=now - 9)))
+    for name, at in ("fast", now), ("right", now - 86400):
+        registry.put(f"seen/{name}", msgspec.json.encode(sightings.Sighting(at)))
+        registry.hold(ALIVE_LEASES + name, "it", 600)
+    assert not sightings.Expiries(registry).read(roster)
+    registry.release(ALIVE_LEASES + "right", "it")
+    assert sightings.Expiries(registry).read(roster) == {"a"}
+
+
+@pytest.mark.parametrize("skew", [-86400, 86400])
+def test_an_office_is_present_for_an_upgrade_by_the_clock_that_saw_it(tmp_path, monkeypatch, skew):
+    registry, now = SqliteRegistry(tmp_path / "registry"), time.time()
+    members = {name: Member("client", name, "1") for name in ("here", "gone")}
+    members |= {name: Member("server", name, "1") for name in "st"}
+    for server, node, at in [
+        ("s", "gone", now + skew - 3600),
+        ("s", "here", now + skew),
+        ("s", "s", now + skew),
+        ("t", "t", now),
+    ]:
+        registry.hold(ALIVE_LEASES + server, "it", 600)
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda at=at: at)
+            own = sightings.Sightings(registry, server)
+            own.note(node, release="2" if node == server else "1", timer="ready")
+        own.write()
+    write_rollout(registry, Rollout("2"))
+    progress = read_progress(registry, RosterView(members))
+    assert (progress.ready, progress.others) == (["here"], ["gone"])

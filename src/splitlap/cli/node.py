@@ -5,6 +5,7 @@ import asyncio
 import logging
 import os
 import signal
+import threading
 from collections.abc import Coroutine
 from contextlib import suppress
 from pathlib import Path
@@ -68,14 +69,25 @@ def office_options(arguments: argparse.Namespace, **more: Any) -> OfficeOptions:
     )
 
 
-def run_node(work: Coroutine[Any, Any, Any]) -> Any:
-    """Runs until the work ends. The result is None if SIGTERM or Ctrl-C cancels it."""
+def run_node(work: Coroutine[Any, Any, Any], stop_seconds: float | None = None) -> Any:
+    """Runs until the work ends. The result is None if SIGTERM or Ctrl-C cancels it.
+
+    `stop_seconds` after SIGTERM the process ends, even if a thread waits for a disk that hangs.
+    """
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     logging.getLogger("splitlap").setLevel(logging.INFO)
 
     async def until_terminated() -> Any:
         task, loop = asyncio.create_task(work), asyncio.get_running_loop()
-        loop.add_signal_handler(signal.SIGTERM, task.cancel)
+
+        def terminate() -> None:
+            task.cancel()
+            if stop_seconds is not None:
+                deadline = threading.Timer(stop_seconds, os._exit, [1])
+                deadline.daemon = True
+                deadline.start()
+
+        loop.add_signal_handler(signal.SIGTERM, terminate)
         end_if_singled_out(lambda: loop.call_soon_threadsafe(task.cancel))
         with suppress(asyncio.CancelledError):
             return await task

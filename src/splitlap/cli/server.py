@@ -11,6 +11,7 @@ import psutil
 
 from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
 from splitlap.learning.threads import share_one_heap
+from splitlap.protocol.generation import LEASE_SECONDS, LEAVE_SECONDS
 from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.node import ServerOptions, run_server
 from splitlap.server.witness import JobChanged
@@ -35,7 +36,7 @@ def run(arguments: argparse.Namespace) -> int:
         drains=True,
     )
     try:
-        run_node(run_server(options))
+        run_node(run_server(options), stop_seconds=LEAVE_SECONDS + 2 * LEASE_SECONDS)
     except JobChanged:
         _start_again(arguments.words, "The cluster has moved to another job, or taken one back.")
     except PassHung as error:

@@ -17,6 +17,8 @@ from splitlap.wire import transfer as t
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
 
+SLOWEST_BYTES_A_SECOND = 1e6
+
 
 def keep_start(cluster: Path, job: Job) -> None:
     """In the cluster's folder, so that the user's own may change or go."""
@@ -47,18 +49,33 @@ def _note(cluster: Path, model: str) -> Path:
 
 
 def deliver(cluster: Cluster, key: str, folder: Path, path: str = "") -> None:
-    """To the first server that answers, from which the others get it."""
+    """To the first server that takes it, from which the others get it."""
     listing = t.list_files(folder, shared_files(folder))
+    size = sum(size for size, _ in listing.files.values())
+    patience = t.STALL_SECONDS + size / SLOWEST_BYTES_A_SECOND
 
-    async def send(address: str) -> None:
-        credentials, at = cluster.credentials, t.FILES_PATH
-        with closing(await dial(address, credentials, silence=SILENCE_SECONDS, path=at)) as channel:
-            channel.send(t.Offered(key, path))
-            await t.send_folder(channel, folder, listing)
-
-    for address in cluster.roster.servers().values():
+    async def send(address: str) -> bool:
         with suppress(ChannelClosed):
-            return asyncio.run(send(address))
+            credentials, at = cluster.credentials, t.FILES_PATH
+            with closing(await dial(address, credentials, silence=SILENCE_SECONDS, path=at)) as to:
+                to.send(t.Offered(key, path))
+                await t.send_folder(to, folder, listing)
+                return True
+        return False
+
+    async def send_to_any(untried: list[str]) -> None:
+        """A late server is not given up, but the next is tried beside it: its disk may hang."""
+        sending: set[asyncio.Task[bool]] = set()
+        while untried or sending:
+            if untried:
+                sending.add(asyncio.create_task(send(untried.pop(0))))
+            done, sending = await asyncio.wait(
+                sending, timeout=patience, return_when=asyncio.FIRST_COMPLETED
+            )
+            if any(each.result() for each in done):
+                return
+
+    asyncio.run(send_to_any([*cluster.roster.servers().values()]))
 
 
 def deliver_wanted(cluster: Cluster) -> str:

@@ -119,6 +119,7 @@ class Failover(Core):
         self._joining_since = inf
         self._unscored = (-inf, now)  # the last checkpoint scored, and when a later one began to be
         self._unreached_by: set[str] = set()
+        self._loading: set[str] = set()
         self._short_since, self._yields_from, self._yield_gap = inf, now, FIRST_YIELD_GAP_SECONDS
 
     @property
@@ -223,6 +224,7 @@ class Failover(Core):
     def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
         self.probation.merge(heartbeat.health, now)
         self._reached_at = now
+        del self._unmet[:-1]  # the leader has been told, and only a new failure earns another term
         if heartbeat.is_leaving:
             self._departure_at = now
         if heartbeat.rides_outage:
@@ -276,6 +278,16 @@ class Failover(Core):
 
     def unreached_by(self, servers: Collection[str]) -> None:
         self._unreached_by = set(servers)
+
+    def still_loading(self, servers: Collection[str]) -> None:
+        """Takes those that are up, but could not dial any leader yet."""
+        self._loading = set(servers)
+
+    def could_not_fetch(self, unreached: Collection[str], now: float) -> None:
+        """A leader that lacks the newest checkpoint, and can dial no follower, makes way."""
+        self.now = now
+        if self.phase == "preparing" and self.lineup.linked and self.lineup.linked <= {*unreached}:
+            self._stand_down("this server lacks the newest checkpoint, and cannot dial the others")
 
     def lost(self, server: str, reason: str, now: float) -> None:
         self.lineup.remove(server)
@@ -444,7 +456,8 @@ class Failover(Core):
     def _gather(self) -> None:
         excused = {self.name, *self._gone, *self.lineup.excluded(self.now)}
         awaited = set(self.view.servers) - excused - self.lineup.linked
-        outnumbered = 2 * (1 + len(self.lineup.linked)) < self.view.alive
+        could_come = self.view.alive - len(self._loading - self._together)
+        outnumbered = 2 * len(self._together) < could_come
         until = min(self._gather_until, self._warm_until)
         missing = (awaited | {*self._gone} & {*self.view.servers}) - self._together
         if self._has_failed and len(missing) == 1 and not outnumbered:
@@ -581,6 +594,8 @@ class Failover(Core):
                 self.emit(f.Tell(server, f.TooSlow(usual)))
 
     def _regroup(self, leader: Leader) -> None:
+        if self.replication.is_late(self.now) and self._parting_since == inf:
+            return  # a disk may hang, and only a member that is to go cannot wait for it
         if self.replication.stuck_since == inf and has_registry(self.view, self.now):
             self._draining = True
             leader.request("regroup", self.now - self._parting_since > SCORES_AWAITED_SECONDS)

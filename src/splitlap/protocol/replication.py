@@ -98,6 +98,9 @@ class Replication:
     def is_done(self) -> bool:
         return len(self.holders) >= self._needed and not self._awaits_site
 
+    def is_late(self, now: float) -> bool:
+        return self.checkpoint is not None and now - self._began_at > LATE_SECONDS
+
     def whom_to_ask(
         self, servers: list[str], roster_size: int, sites: Mapping[str, str], now: float
     ) -> list[str]:
@@ -145,7 +148,7 @@ class Replication:
         if self.stuck_since <= now:
             causes = "; ".join(f"{server}: {why}" for server, (_, why) in self._problems.items())
             return f"Nothing is being saved: {count} ({causes or 'too few servers are up'})."
-        if self.checkpoint is not None and (seconds := now - self._began_at) > LATE_SECONDS:
-            awaited = ", ".join(sorted(self._asked_at))
+        if self.is_late(now):
+            awaited, seconds = ", ".join(sorted(self._asked_at)), now - self._began_at
             return f"Saving is late: {count} after {seconds:.0f} s. Check the disks of {awaited}."
         return ""

@@ -38,22 +38,26 @@ class Progress(Struct, frozen=True):
     failed: list[str]
     ready: list[str]  # present and with a timer, in the order of their turns
     others: list[str]
+    silent: list[str]  # since its trial began: it frees its place, but the release may be the cause
 
     @classmethod
     def of(
         cls, to: str, servers: Mapping[str, Sighting], offices: Mapping[str, Sighting], now: float
     ) -> Self:
+        to = next((x.release for x in servers.values() if _is_same(x.release, to)), to)
         old_servers = sorted(name for name, seen in servers.items() if seen.release != to)
-        progress = cls(to, old_servers, [], [], [], [], [], [])
+        progress = cls(to, old_servers, [], [], [], [], [], [], [])
         # Another office goes first in each upgrade.
         for name in sorted(offices, key=lambda x: hashlib.sha256(f"{to} {x}".encode()).digest()):
             seen = offices[name]
+            is_present = now < seen.at + PRESENT_SECONDS
             if seen.release == to:
-                groups = {"trial": progress.on_trial, "untried": progress.untried}
+                trial = progress.on_trial if is_present else progress.silent
+                groups = {"trial": trial, "untried": progress.untried}
                 groups.get(seen.timer, progress.kept).append(name)
             elif seen.timer in (f"rejected {to}", f"missing {to}"):
                 progress.failed.append(name)
-            elif seen.timer and now < seen.at + PRESENT_SECONDS and _precedes(seen.release, to):
+            elif seen.timer and is_present and _precedes(seen.release, to):
                 progress.ready.append(name)
             else:
                 progress.others.append(name)
@@ -61,7 +65,7 @@ class Progress(Struct, frozen=True):
 
     @property
     def is_halted(self) -> bool:
-        return len(self.failed) > max(1, len(self.kept) // 4)
+        return len(self.failed + self.silent) > max(1, len(self.kept) // 4)
 
     @property
     def wave(self) -> list[str]:
@@ -77,7 +81,7 @@ class Progress(Struct, frozen=True):
 
     @property
     def _offices(self) -> int:
-        return len(self.kept + self.on_trial + self.untried) + self.lacking
+        return len(self.kept + self.on_trial + self.untried + self.silent) + self.lacking
 
     def __str__(self) -> str:
         done = self._offices - self.lacking
@@ -86,6 +90,8 @@ class Progress(Struct, frozen=True):
             said.append(f"First upgrade these servers, one at a time: {_listed(self.old_servers)}.")
         if self.failed:
             said.append(f"It could not be installed, or did not train, at {_listed(self.failed)}.")
+        if self.silent:
+            said.append(f"These went silent while they tried it: {_listed(self.silent)}.")
         if self.is_halted:
             said.append("So no more offices are told of it.")
         elif not (self.old_servers or self.ready or self.on_trial):
@@ -93,6 +99,13 @@ class Progress(Struct, frozen=True):
                 said.append(f"These are away, newer, or have no timer: {_listed(self.others)}.")
             said.append("`splitlap upgrade --finish` ends the upgrade.")
         return " ".join(said)
+
+
+def _is_same(release: str, to: str) -> bool:
+    try:
+        return Version(release) == Version(to)  # as 0.3.0 and 0.3 are
+    except InvalidVersion:
+        return False
 
 
 def _precedes(release: str, to: str) -> bool:

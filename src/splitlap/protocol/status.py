@@ -85,13 +85,14 @@ class Sighting(Struct, frozen=True):
     job: str = ""  # in which it skipped those
     activity: Activity | None = None  # while it gets ready to train
     timer: str = ""  # what an office's upgrade timer last reported
+    by: str = ""  # the server whose clock gave `at`
 
 
 # The leader knows the first nine. The rest are from the roster and the sightings.
 OfficeState = Literal[
     "invited", "training", "waiting", "absent", "done", "departed", "paused", "removed", "ready",
     "preparing", "sleeping", "refused", "failed", "expired", "revoked", "left", "declined",
-    "excluded",
+    "excluded", "standby",
 ]  # fmt: skip
 
 

@@ -24,6 +24,7 @@ from splitlap.learning.tokenizer import is_assistant
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
+from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.shifts import LEAST_ANCHORED
 from splitlap.protocol.status import Sighting, Status
 from splitlap.recipe import resolve, trip_tokens
@@ -45,6 +46,7 @@ class Gathering:
         if watch.commit.has_begun:
             self.over.set()
         self._introduced, self._newcomer_at = 0, time.monotonic()
+        self._looked_at = time.monotonic()
         # What this server has stored, in case the registry loses it.
         self._offices: dict[str, OfficeProfile] = {}
         self._speed: Speed | None = None
@@ -54,17 +56,35 @@ class Gathering:
         """Returns once the job is resolved. Raises `RegistryUnavailable`."""
         await asyncio.to_thread(profiles.note_office, self.registry, name, profile)
         self._offices = {**self._offices, name: profile}
-        await self.over.wait()
+        while not self.over.is_set():
+            try:
+                await asyncio.wait_for(self.over.wait(), LONGEST_SECONDS)
+            except TimeoutError:
+                await self._look_for_start()
+
+    async def _look_for_start(self) -> None:
+        """The others may begin the job while this server lacks the registry or the model."""
+        if (now := time.monotonic()) > self.watch.seen_at + REGISTRY_SILENCE_SECONDS:
+            raise RegistryUnavailable("this server cannot tell whether the job has begun")
+        if now > self._looked_at + LONGEST_SECONDS:  # once for all the offices that wait
+            self._looked_at = now
+            with suppress(RegistryUnavailable):
+                await self._end_if_resolved()
+
+    async def _end_if_resolved(self) -> bool:
+        if await asyncio.to_thread(profiles.is_resolved, self.registry):
+            await self.watch.look()
+            self.over.set()
+        return self.over.is_set()
 
     async def run(self, folder: Path, cores: int, device: str) -> None:
         base = await asyncio.to_thread(Base, folder, self.watch.job)
         while not self.over.is_set():
             began = time.monotonic()
             with suppress(RegistryUnavailable, GenerationOver):
-                if await asyncio.to_thread(profiles.is_resolved, self.registry):
-                    await self.watch.look()
-                    self.over.set()
-                elif self.watch.stop_requested or self.watch.commit.final:
+                if await self._end_if_resolved():
+                    return
+                if self.watch.stop_requested or self.watch.commit.final:
                     await self._stop()
                 elif self.watch.job != base.job:
                     base, self._speed = await asyncio.to_thread(Base, folder, self.watch.job), None

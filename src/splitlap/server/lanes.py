@@ -6,6 +6,7 @@ interpreter, so it gets a process on each core.
 """
 
 import asyncio
+import atexit
 import concurrent.futures
 import io
 import math
@@ -171,6 +172,7 @@ class ForkedLane(Lane):
         context = multiprocessing.get_context("fork")
         self.process = context.Process(target=_serve, args=(theirs, ours), daemon=True)
         self.process.start()
+        atexit.register(self.process.kill)  # before multiprocessing awaits its own SIGTERM
         far.close()
         self._weights: Tensor | None = None
 
@@ -192,7 +194,8 @@ class ForkedLane(Lane):
 def _serve(line: _Line, inherited: list[Connection | _Line]) -> None:
     for other in inherited:
         other.close()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for stop in signal.SIGINT, signal.SIGTERM:  # the server needs its lanes until it has saved
+        signal.signal(stop, signal.SIG_IGN)
     use_cores(1)
     lane, weights = Lane(Loaded()), torch.empty(0)
     with suppress(EOFError, ConnectionError):

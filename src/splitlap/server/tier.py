@@ -89,7 +89,7 @@ class Tier:
     async def run(self, engine: Engine) -> None:
         """Runs generations until it is cancelled, or meets an error that no new one would mend."""
         self._engine, self._rules.model = engine, engine.fingerprint
-        self._poller = Poller(self._poll)
+        self._poller, self.watch.is_loading = Poller(self._poll), False
         try:
             await first_of(self._poller.failure(), engine.lanes.watch_for_hangs())
         finally:
@@ -268,7 +268,8 @@ class Tier:
                 watch.publish(HEAD_FILE, watch.commit)  # the leader's disk may be slow
                 watch.publish(STATUS_FILE, watch.commit.final)
             elif stands:
-                holder = await watch.campaign()
+                if (holder := await watch.campaign()) == self.name:
+                    self._rules.still_loading(await watch.loading())
             else:
                 leases = await asyncio.to_thread(watch.registry.holders, LEADER_LEASE)
                 holder = leases.get(LEADER_LEASE)
@@ -280,6 +281,8 @@ class Tier:
         with suppress(RegistryUnavailable):
             holder = await self.watch.campaign()
             self._rules.unreached_by(await self.watch.unreached_by() if inquires else ())
+            if self._rules.phase == "gathering":
+                self._rules.still_loading(await self.watch.loading())
         self._rules.elected(holder, time.monotonic())
 
     async def _renew_members(self, lease: MembersLease, asked_at: float) -> None:
@@ -442,6 +445,10 @@ class Tier:
                 sources = self.sources(reference, self._links)
                 if files := await newest_files(job, self.watch, self.copies, sources, self.notices):
                     return files
+                followers = {name: at for name, at in sources.items() if name in self._links}
+                unreached = await peers.unreachable(followers, self.watch.server.credentials)
+                self._rules.could_not_fetch(unreached, time.monotonic())
+                self._poller.soon()
                 await asyncio.sleep(1)
 
         commit, job = await self.watch.take_commit(), self.watch.job

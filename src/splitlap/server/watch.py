@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from splitlap.errors import RunError, UserError
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
+from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
 from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
@@ -69,6 +70,7 @@ class Watch:
         self.server, self.registry, self.folder = server, server.registry, folder
         self._place = _place(folder)
         self.obstacle = ""
+        self.is_loading = True  # the model, so it cannot yet dial a leader
         self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.unwritten_since: float | None = None
         self.own_commit = Commit()  # as this server last read it to change it
@@ -176,6 +178,11 @@ class Watch:
         leases = await asyncio.to_thread(self.registry.holders, prefix)
         return {key.removeprefix(prefix) for key in leases}
 
+    async def loading(self) -> set[str]:
+        """Names the servers that are up, and have yet to get or load the model."""
+        leases = await asyncio.to_thread(self.registry.holders, keys.LOADING_LEASES)
+        return {key.removeprefix(keys.LOADING_LEASES) for key in leases} & self.alive_names
+
     async def take_commit(self) -> Commit:
         """Reads the record afresh, as the base of the next `apply`."""
         self.own_commit, _ = await asyncio.to_thread(self._witness.read_commit)
@@ -252,6 +259,8 @@ class Watch:
             place = self.registry.hold(keys.ALIVE_LEASES + name, self._place, ALIVE_SECONDS)
             if place != self._place:
                 raise NameTaken(f"{name!r} also runs in {printable(place)}. Stop one of the two.")
+            if self.is_loading:
+                self.registry.hold(keys.LOADING_LEASES + name, "loading", ALIVE_SECONDS)
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
             self.offices = included(self.job, self.roster.clients)
             self._orders, self.dismissed = commit.orders, commit.orders.dismissed
@@ -283,10 +292,13 @@ class Notices:
         self.watch = watch
         self.status: Status | None = None  # only while leading
         self._notice, self._said_at = "", float("-inf")
+        self._standstill = Standstill()
 
     def publish(self, status: Status) -> None:
         status.time = time.time()
         self.say(status.notice)
+        still = self._standstill.notice(status, self.watch.job.checkpoint, time.monotonic())
+        status.notice = " ".join(filter(None, [still, status.notice]))
         self.status = status
         self.watch.publish(STATUS_FILE, status)
 

@@ -29,6 +29,7 @@ ALIVE_LEASES = "alive/"
 CLAIM_LEASES = "claim/"  # of a waiting server that has its address, while another has its name
 AHEAD_LEASES = "ahead/"
 UNREACHED_LEASES = "unreached/"  # a leader's name, and that of a server that cannot reach it
+LOADING_LEASES = "loading/"
 WANTS_LEASES = "wants/"  # the digest of what a server lacks, and its name
 
 RECOVER = "Rebuild it with `splitlap recover CLUSTER --from FOLDER...`"

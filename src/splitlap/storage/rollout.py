@@ -3,6 +3,7 @@
 import time
 
 import msgspec
+from msgspec.structs import replace
 from packaging.version import Version
 
 from splitlap.errors import UserError
@@ -10,7 +11,7 @@ from splitlap.protocol.rollout import Progress, Rollout
 from splitlap.protocol.status import Sighting
 from splitlap.storage.registry import Registry
 from splitlap.storage.roster import RosterView
-from splitlap.storage.sightings import read_sightings
+from splitlap.storage.sightings import age, live_clocks, read_sightings
 from splitlap.wire.connect import RELEASE
 
 _KEY = "upgrade"
@@ -34,7 +35,9 @@ def read_progress(registry: Registry, roster: RosterView) -> Progress | None:
         {name: seen.get(name, Sighting()) for name in names}
         for names in (roster.servers, roster.clients)
     )
-    return Progress.of(rollout.to, servers, offices, time.time())
+    clocks, now = live_clocks(registry), time.time()
+    by_our_clock = {name: replace(x, at=now - age(x, clocks, now)) for name, x in offices.items()}
+    return Progress.of(rollout.to, servers, by_our_clock, now)
 
 
 def require_level(registry: Registry) -> None:

@@ -7,12 +7,14 @@ sentence in them is a server's own, so they cannot hold an office's text or the 
 import math
 import threading
 import time
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from splitlap.protocol.status import Sighting
+from splitlap.storage.commit import ALIVE_LEASES
 from splitlap.storage.registry import Registry
 from splitlap.storage.roster import Member, RosterView
 from splitlap.wire.credentials import INVITE_LIFETIME
@@ -30,11 +32,23 @@ def read_sightings(registry: Registry) -> dict[str, Sighting]:
     return {key.removeprefix(_FOLDER): _decode(entry.value) for key, entry in entries}
 
 
+def live_clocks(registry: Registry) -> dict[str, float]:
+    """Reads the time that each server that is up last stamped on itself."""
+    names = [key.removeprefix(ALIVE_LEASES) for key in registry.holders(ALIVE_LEASES)]
+    entries = {name: registry.get(_FOLDER + name) for name in names}
+    return {name: _decode(entry.value).at for name, entry in entries.items() if entry}
+
+
 def expiry(office: Member, seen: Sighting | None) -> float | None:
     """Returns when its invite ends, or else its certificate. None if that is not known."""
     if not office.key:
         return office.invited_at + INVITE_LIFETIME.total_seconds() if office.invited_at else None
     return seen.expires_at if seen and seen.serial == office.serial else None
+
+
+def age(seen: Sighting, clocks: Mapping[str, float], now: float) -> float:
+    """Goes by the clock that stamped it, or by the earliest if that server is down."""
+    return clocks.get(seen.by, min(clocks.values(), default=now)) - seen.at
 
 
 class Expiries:
@@ -59,8 +73,10 @@ class Expiries:
             self._read_again(self._expired)
         elif roster is self._roster:
             return self._expired
-        self._read_again(self._passed(roster) - self._expired)
-        self._roster, self._expired = roster, self._passed(roster)
+        if self._passed(roster, date := time.time()):  # any server may still let that office in
+            date = min([date, *live_clocks(self._registry).values()])
+        self._read_again(self._passed(roster, date) - self._expired)
+        self._roster, self._expired = roster, self._passed(roster, date)
         return self._expired
 
     def _read_again(self, names: frozenset[str]) -> None:
@@ -68,8 +84,7 @@ class Expiries:
             if entry := self._registry.get(_FOLDER + name):
                 self._seen[name] = _decode(entry.value)
 
-    def _passed(self, roster: RosterView) -> frozenset[str]:
-        now = time.time()
+    def _passed(self, roster: RosterView, now: float) -> frozenset[str]:
         ends = ((x, expiry(roster.members[x], self._seen.get(x))) for x in roster.clients)
         return frozenset(name for name, end in ends if end and end < now)
 
@@ -112,12 +127,12 @@ class Sightings:
     def _write(self, name: str, fields: dict[str, Any]) -> bool:
         entry = self._registry.get(_FOLDER + name)
         old = _decode(entry.value) if entry else Sighting()
-        new = replace(old, **(self.own if name == self._name else {}) | fields)
+        new = replace(old, **(self.own if name == self._name else {}) | fields, by=self._name)
         if fields.get("event") == "left" and new.process != self.process:
             return True  # it has come to another server since
         if new.serial == old.serial and old.enrolled_at:
             new = replace(new, enrolled_at=old.enrolled_at, enrolled_from=old.enrolled_from)
-        if new == replace(old, at=new.at) and abs(new.at - old.at) < self._gap(name):
+        if new == replace(old, at=new.at, by=new.by) and abs(new.at - old.at) < self._gap(name):
             return True
         revision = entry.revision if entry else 0
         return self._registry.swap(_FOLDER + name, revision, msgspec.json.encode(new)) is not None

@@ -23,7 +23,7 @@ UNKNOWN_PER_EPOCH = 2**36  # more than any client has, so that numbers stay dist
 LEDGER_FIELDS = ("seqs", "merged", "members", "trace", "sets", "terms")
 TRIP_FIELDS = {"time", "event", "generation", "client", "epoch", "index", "side", "tokens"}
 TRIP_FIELDS |= {"computed_at", "applied_at"}
-SENTENCE_FIELDS = ("reason", "problem", "client", "source")
+SENTENCE_FIELDS = ("reason", "problem", "client", "source", "lender")
 LONGEST_SENTENCE = 1000
 LONGEST_WORD = 64
 

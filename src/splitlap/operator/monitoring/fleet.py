@@ -13,7 +13,9 @@ from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
 from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
 from splitlap.operator.opening import is_run, open_cluster
+from splitlap.protocol.rollout import PRESENT_SECONDS
 from splitlap.protocol.status import (
+    LAST_ENDINGS,
     ClientLoad,
     ClientStatus,
     ServerLoad,
@@ -29,7 +31,7 @@ from splitlap.storage.declines import read_declines
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.rollout import read_progress
 from splitlap.storage.roster import Member
-from splitlap.storage.sightings import expiry, read_sightings
+from splitlap.storage.sightings import age, expiry, read_sightings
 from splitlap.text import counted
 
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
@@ -127,7 +129,7 @@ def joined(
     now: float,
     excluded: frozenset[str] = frozenset(),
 ) -> Status:
-    processes = {seen[name].process for name in alive & seen.keys() if not status.ending}
+    up = {name: seen[name] for name in alive & seen.keys()}
     # What a leader said of its connections went with it.
     current = is_running(status)
     known_offices = {each.name: each for each in status.clients}
@@ -143,7 +145,7 @@ def joined(
                 office.server = None
                 if office.state in ("training", "waiting"):
                     office.state = "absent"
-            _explain_office(office, member, processes, now)
+            _explain_office(office, member, up, status, now)
             if name in excluded:
                 office = replace(office, state="excluded", why="", returns_at=None)
             offices.append(office)
@@ -159,9 +161,12 @@ def joined(
     return replace(status, seconds_left=_seconds_left(status, now)) if current else status
 
 
-def _explain_office(office: ClientStatus, member: Member, processes: set[str], now: float) -> None:
-    seen = office.seen or Sighting()
-    is_here = seen.event == "came" and seen.process in processes
+def _explain_office(
+    office: ClientStatus, member: Member, up: dict[str, Sighting], status: Status, now: float
+) -> None:
+    seen, clocks = office.seen or Sighting(), {name: each.at for name, each in up.items()}
+    has_server = seen.event == "came" and any(seen.process == x.process for x in up.values())
+    is_here = has_server and not status.ending  # between jobs, no departure is noted
     if office.seen and (office.server or is_here):
         office.seen = replace(seen, at=now)
     if office.state == "ready" and not (office.server or is_here):
@@ -176,7 +181,7 @@ def _explain_office(office: ClientStatus, member: Member, processes: set[str], n
         office.why = "It keeps the rest of its text to mix with that of absent offices."
     elif office.server or state == "ready":
         pass
-    elif office.expires_at and office.expires_at < now:
+    elif office.expires_at and office.expires_at < min(clocks.values(), default=now):
         state, what = "expired", "certificate" if member.key else "invite"
         office.why = f"Its {what} expired on {date(office.expires_at)}. Invite it again."
     elif seen.event == "refused":
@@ -188,11 +193,16 @@ def _explain_office(office: ClientStatus, member: Member, processes: set[str], n
     elif awake_at > now:
         state, office.returns_at = "sleeping", awake_at
         office.why = f"Outside its --hours until {date(awake_at)}."
+    elif is_here and seen.activity:
+        state, office.why = "preparing", f"It is {in_words(seen.activity)}."
     elif is_here:
-        doing = (
-            in_words(seen.activity) if seen.activity else "preparing, or waiting for the servers"
-        )
-        state, office.why = "preparing", f"It is {doing}."
+        state, office.why = "standby", "It waits for a server to take it on."
+    elif has_server:
+        if status.ending in LAST_ENDINGS or age(seen, clocks, now) > PRESENT_SECONDS:
+            state = "absent" if state == "invited" else state
+            office.why = "The job is not running."
+        else:
+            state, office.why = "standby", "At its last call, it waited for the job to be resumed."
     elif member.key:
         state = "absent" if state == "invited" else state
         office.why = {
@@ -229,7 +239,8 @@ def _hours(office: ClientStatus) -> Hours:
 
 def _seconds_left(status: Status, now: float) -> float | None:
     """The tier needs some office awake, and each office its slowest stage for each trip left."""
-    working = [x for x in status.clients if x.server or x.state in ("sleeping", "preparing")]
+    coming = ("sleeping", "preparing", "standby")
+    working = [x for x in status.clients if x.server or x.state in coming]
     working = [each for each in working if each.state != "done"]
     left = status.seconds_left
     if left is None and status.progress and any(each.returns_at for each in working):

@@ -37,8 +37,8 @@ ADVICE: dict[Stage, str] = {
 # Those that most need attention come first.
 _STATES = (
     "refused", "failed", "expired", "paused", "declined", "absent", "departed", "invited",
-    "revoked", "left", "removed", "sleeping", "preparing", "waiting", "ready", "training", "done",
-    "excluded",
+    "revoked", "left", "removed", "sleeping", "preparing", "standby", "waiting", "ready",
+    "training", "done", "excluded",
 )  # fmt: skip
 
 ORDERS: dict[str, Callable[[ClientStatus], Any]] = {

@@ -1,0 +1,145 @@
+"""One server's trouble stops nobody, and a standstill is always said. Time is virtual."""
+
+from dataclasses import replace
+from unittest.mock import Mock
+
+import pytest
+from test_failover import JOB, longest_gap, members, run, times, world_of
+
+from splitlap.job import Checkpoint, Train
+from splitlap.lab.simulator import tier
+from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
+from splitlap.lab.simulator.world import World
+from splitlap.protocol import failover_messages as f
+from splitlap.protocol.generation import Failover
+from splitlap.protocol.outage import Outage
+from splitlap.protocol.shard.pipeline import Pipeline
+from splitlap.protocol.standstill import Standstill
+from splitlap.protocol.status import Status
+
+
+def elected(holder, servers):
+    view = f.View(servers, frozenset(), frozenset(), len(servers), 0, "", JOB, False, False, 0)
+    rules = Failover("a", "model", view, 0)
+    rules.poll(0)
+    rules.elected(holder, 0)
+    return rules
+
+
+@pytest.mark.parametrize(("loading", "leads"), [("defg", True), ("", False)])
+def test_servers_that_still_load_the_model_do_not_outnumber_a_leader(loading, leads):
+    rules = elected("a", "abcdefg")
+    rules.still_loading(loading)
+    for name in "bc":
+        rules.joined(name, f.Join("model", True), 0)
+    assert (f.Prepare() in rules.poll(30)) == leads
+
+
+@pytest.mark.parametrize(("unreached", "makes_way"), [("bc", True), ("b", False)])
+def test_a_leader_without_the_checkpoint_that_can_dial_nobody_makes_way(unreached, makes_way):
+    rules = elected("a", "abc")
+    for name in "bc":
+        rules.joined(name, f.Join("model", True), 0)
+    assert f.Prepare() in rules.poll(0)
+    rules.could_not_fetch(unreached, 1)
+    assert (f.Release("a") in rules.poll(1)) == makes_way
+
+
+def test_failed_meetings_earn_one_term_out_and_each_later_failure_another():
+    def complaint(now):
+        rules.poll(now)
+        rules.elected("b", now)
+        (follow,) = (each for each in rules.poll(now) if isinstance(each, f.Follow))
+        rules.leader_heartbeat(f.LeaderHeartbeat(False, False, {}), now)
+        return follow.join.could_not_meet
+
+    rules = elected("b", "abc")
+    rules.could_not_meet("first", 0)
+    assert not complaint(1)
+    rules.could_not_meet("second", 1)
+    assert complaint(2) == "second"
+    rules.end("", 40)
+    assert not complaint(41)
+    rules.could_not_meet("third", 41)
+    assert complaint(42) == "third"
+
+
+def test_a_server_that_returns_while_a_needed_disk_hangs_does_not_stop_training():
+    world = run(world_of(3), 20)
+    _, hung, lost = members(world)
+    world.tier.busy_disk(hung, 1000)
+    world.tier.crash(lost, 40)
+    assert longest_gap(run(world, 120), "apply", since=50) < 15
+
+
+@pytest.mark.parametrize(
+    ("version", "checkpoint", "due", "said"),
+    [
+        (1, 1, Checkpoint(), []),
+        (0, 0, Checkpoint(), ["learnt"]),
+        (1, 0, Checkpoint(), ["saved"]),
+        (1, 0, Checkpoint(every_seconds=600), []),
+        (1, 0, Checkpoint(every_versions=500), []),
+        (1, 0, Checkpoint(every_versions=5), ["saved"]),
+    ],
+)
+def test_a_count_that_stands_still_is_said(version, checkpoint, due, said):
+    standstill = Standstill()
+    for now in range(100):
+        status = Status(mode="async", version=version * now, checkpoint=checkpoint * now // 30)
+        notice = standstill.notice(status, due, now)
+    assert [word for word in ("learnt", "saved") if word in notice] == said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain cannot be called off")
+def test_a_disk_that_hangs_just_as_the_tier_drains_does_not_stop_training():
+    world = run(world_of(3), 20)
+    _, hung, lost = members(world)
+    world.tier.busy_disk(hung, 1000)
+    world.tier.crash(lost, 8)
+    assert times(run(world, 120), "apply")[-1] > 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader never forgets a stop")
+def test_a_resume_lifts_a_stop_that_cannot_be_saved():
+    world = run(world_of(3), 20)
+    world.tier.crash(members(world)[-1], 1000)
+    run(world, 30).tier.stop_requested = True
+    run(world, 40).tier.stop_requested = False
+    assert times(run(world, 90), "apply")[-1] > 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a readable registry counts as had")
+def test_a_registry_that_takes_no_servers_writes_is_ridden_out():
+    view = replace(elected("a", "abc").view, seen_at=20, unwritten_since=0)
+    outage = Outage()
+    outage.leased_at = 0
+    assert outage.may_ride(view, 3, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the last K versions")
+def test_without_the_refresh_no_weights_are_kept_that_no_trip_needs():
+    pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
+    assert pipeline.oldest_weights > 990
+
+
+@pytest.mark.parametrize(
+    "bound",
+    [
+        3,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="each cut waits for the poor link"
+            ),
+        ),
+    ],
+)
+def test_a_poor_link_does_not_hold_up_saves_under_a_tight_bound(monkeypatch, bound):
+    monkeypatch.setattr(tier, "LONGEST_TRIP_SECONDS", 1000)
+    job = make_job(Train(sequence_length=TOKENS, window=2, max_staleness=bound), every_seconds=5)
+    offices = [OfficeSpec(f"client-{n}", 10**4, 0, rtt=1) for n in range(2)]
+    offices.append(OfficeSpec("poor-2", 10**4, 0, 0.6, 12_000))
+    costs = replace(Scenario(job, ()).costs, contribution_bytes=2**19)
+    world = run(World(Scenario(job, offices, 1, costs=costs)), 400)
+    assert longest_gap(world, "commit") < 40

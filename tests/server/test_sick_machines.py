@@ -1,0 +1,123 @@
+"""No command, office or exit waits without end for one server."""
+
+import asyncio
+import subprocess
+import sys
+import time
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from tier_helpers import credentials_of
+
+from splitlap.operator import checkpoints, delivery, holdings
+from splitlap.server import gathering, peers
+from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.storage.commit import Commit
+from splitlap.storage.registry import RegistryUnavailable
+from splitlap.wire.channel import ChannelClosed
+
+
+def cluster_of(*servers):
+    return Mock(**{"roster.servers.return_value": {name: name for name in servers}})
+
+
+def test_a_checkpoint_is_fetched_from_a_holder_before_any_silent_server(tmp_path, monkeypatch):
+    reference = Reference(1, 1, "0" * 64)
+
+    async def ask_copies(name, *_):
+        return {copy_name(reference)} if name == "up" else await asyncio.Event().wait()
+
+    monkeypatch.setattr(peers, "ask_copies", ask_copies)
+    monkeypatch.setattr(peers, "download", AsyncMock(side_effect=lambda at, *_: Mock(files=at)))
+    monkeypatch.setattr(checkpoints, "open_cluster", lambda _: nullcontext(cluster_of("off", "up")))
+    assert next(checkpoints._copies(tmp_path, reference)) == "up"
+
+
+def test_files_go_to_the_next_server_if_the_first_never_takes_them(tmp_path, monkeypatch):
+    taken = []
+
+    async def send_folder(channel, *_):
+        if channel.address == "hung":
+            await asyncio.Event().wait()
+        taken.append(channel.address)
+
+    monkeypatch.setattr(
+        delivery, "dial", AsyncMock(side_effect=lambda x, *_, **__: Mock(address=x))
+    )
+    monkeypatch.setattr(delivery, "shared_files", lambda _: [])
+    monkeypatch.setattr(delivery.t, "send_folder", send_folder)
+    monkeypatch.setattr(delivery.t, "STALL_SECONDS", 0.01)
+    delivery.deliver(cluster_of("hung", "sound"), "0" * 64, tmp_path)
+    assert taken == ["sound"]
+
+
+@pytest.mark.parametrize(
+    ("having", "stranded"), [({"old"}, ["the model"]), ({"old", "new"}, []), (set(), [])]
+)
+def test_a_server_with_the_only_copy_of_a_base_model_is_not_let_go(monkeypatch, having, stranded):
+    async def require_listed(link, _):
+        if link.address not in having:
+            raise ChannelClosed("it hung up")
+
+    cluster = cluster_of("old", "new")
+    cluster.commits.return_value = []
+    monkeypatch.setattr(holdings, "all_jobs", Mock())
+    monkeypatch.setattr(holdings, "supplies_of", lambda _: {"0" * 64: "the model"})
+    monkeypatch.setattr(holdings, "require_listed", require_listed)
+    monkeypatch.setattr(peers, "census", AsyncMock(return_value={"old": (), "new": ()}))
+    monkeypatch.setattr(peers, "ask_copies", AsyncMock())
+    monkeypatch.setattr(peers, "reach", AsyncMock(side_effect=lambda at, *_: Mock(address=at)))
+    assert holdings.hand_over(cluster, "old", 1) == stranded
+
+
+@pytest.mark.parametrize("lacks", ["the model", "the registry"])
+def test_a_server_that_misses_the_start_lets_its_offices_go(monkeypatch, lacks):
+    monkeypatch.setattr(gathering, "LONGEST_SECONDS", 0.01)
+    monkeypatch.setattr(gathering, "profiles", Mock(is_resolved=lambda _: True))
+    seen_at = time.monotonic() + (600 if lacks == "the model" else -600)
+    waiting = gathering.Gathering(Mock(commit=Commit(), seen_at=seen_at, look=AsyncMock()))
+    with nullcontext() if lacks == "the model" else pytest.raises(RegistryUnavailable):
+        asyncio.run(asyncio.wait_for(waiting.introduce("a", Mock()), 30))
+    assert waiting.over.is_set() == (lacks == "the model")
+
+
+def test_a_thread_that_never_returns_does_not_outlast_sigterm():
+    code = """if True:
+        import asyncio, os, signal, threading
+        from splitlap.cli.node import run_node
+
+        def hang():
+            os.kill(os.getpid(), signal.SIGTERM)
+            threading.Event().wait()
+
+        run_node(asyncio.to_thread(hang), stop_seconds=0.01)
+    """
+    ended = subprocess.run([sys.executable, "-c", code], capture_output=True, timeout=100)
+    assert (ended.returncode, b"Traceback" in ended.stderr) == (1, False)
+
+
+def test_a_lane_outlives_sigterm_and_ends_with_its_server():
+    code = """if True:
+        import os, signal, time
+        from splitlap.server import lanes
+
+        def after_its_set_up(_):
+            os.kill(os.getpid(), signal.SIGTERM)
+            os.write(writer, b"!")
+            time.sleep(600)
+
+        reader, writer = os.pipe()
+        server, real = os.getpid(), lanes.use_cores
+        lanes.use_cores = lambda n: real(n) if os.getpid() == server else after_its_set_up(n)
+        kept = lanes.Lanes("cpu", 2)
+        os.close(writer)
+        assert os.read(reader, 1) == b"!"
+    """
+    assert subprocess.run([sys.executable, "-c", code], timeout=100).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AttributeError, reason="keys are loaded through that call")
+def test_a_python_without_memfd_create_can_load_its_keys(monkeypatch):
+    monkeypatch.delattr("os.memfd_create")
+    assert credentials_of("here").identity.name == "here"
