@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -9,6 +10,7 @@ from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.server import peers
 from splitlap.storage.commit import JOB_KEY, Commit, read_job
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import RegistryCopy, write_copy
@@ -168,3 +170,14 @@ def test_a_new_invite_that_the_registry_refuses_leaves_the_working_one(monkeypat
     monkeypatch.setattr("splitlap.storage.roster.Roster.add", refuse)
     assert main([*words, "--replace"]) != 0
     assert Path("a.invite").read_bytes() == working
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only roster.json names the servers")
+def test_a_folder_without_its_roster_file_asks_the_servers_where_etcd_has_gone(monkeypatch):
+    init("first")
+    main(["invite", "first", "s", "--server", "127.0.0.1:1"])
+    Path("first/roster.json").unlink()
+    monkeypatch.setattr("splitlap.operator.cluster.has_cluster", lambda _: False)
+    monkeypatch.setattr(peers, "ask_known", AsyncMock(return_value=peers.TellKnown([], ())))
+    Cluster.open(Path("first"))._find_etcd()
+    assert peers.ask_known.called
