@@ -1,5 +1,6 @@
 """A job trains through an upgrade between built wheels, one of which is broken."""
 
+import ast
 import os
 import platform
 import random
@@ -9,6 +10,8 @@ import subprocess
 import sys
 import sysconfig
 import time
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -19,6 +22,7 @@ from splitlap.cli.main import main
 from splitlap.lab.forkserver import Launch
 from splitlap.protocol.rollout import Progress
 from splitlap.protocol.status import Sighting
+from splitlap.service import upgrader
 from splitlap.service.upgrader import FAILURE, RESTART, SKIP
 
 # ruff: noqa: F811 (the fixtures are imported)
@@ -255,3 +259,15 @@ def test_an_office_that_goes_silent_on_trial_frees_its_place_but_two_halt(silent
     offices["a"] = Sighting(1e6, "1", timer="ready")
     progress = Progress.of("2", {"s": Sighting(release="2")}, offices, 1e6)
     assert progress.wave == wave and "'x'" in str(progress)
+
+
+def test_the_timers_script_has_no_syntax_that_an_older_system_python_lacks():
+    assert ast.parse(Path(upgrader.__file__).read_text(), feature_version=(3, 9)).body
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the installation is looked at")
+def test_a_boxs_second_office_is_restarted_for_a_release_that_the_first_installed(tmp_path):
+    (tmp_path / upgrader.NEEDED_FILE).write_text("9.0")
+    box = Mock(is_on_trial=False, rejected=lambda: "", is_older_than=lambda _: False)
+    box.in_use = tmp_path / "9.0"
+    assert upgrader.step(box, tmp_path, "", "") == upgrader.RESTART

@@ -3,7 +3,7 @@
 
 A timer runs a copy of this file, as root, from the environment's `bin`. It imports nothing of
 splitlap, so that a broken release cannot break it. The cluster gives only a number: code comes from
-SOURCE alone, and never an older release. See docs/office.md.
+SOURCE alone, and never an older release. See docs/office.md. The system's Python may be 3.9.
 
 Each release gets an environment under `releases`, which shares the unchanged packages of the first.
 `bin/splitlap` links to the one in use, and `bin/splitlap.previous` exists until that has trained.
@@ -51,10 +51,8 @@ class Installation:
 
     def rejected(self) -> str:
         """The release that has lately failed here, if any."""
-        match _read(self.in_use / REPORT_FILE):
-            case ["rejected", release], age if age < REJECTED_SECONDS:
-                return release
-        return ""
+        words, age = _read(self.in_use / REPORT_FILE)
+        return words[-1] if words[:-1] == ["rejected"] and age < REJECTED_SECONDS else ""
 
     def is_older_than(self, release: str) -> bool:
         code = "from packaging.version import Version as V; print(V({!r}) < V({!r}))"
