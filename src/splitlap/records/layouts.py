@@ -8,6 +8,7 @@ question, nor when the row marks it as one not to learn.
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -63,6 +64,7 @@ ROLES = {
 FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
+MARKED_OFF = "is marked as not to be learnt"
 ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
 NO_ROLE = "has a message without `role` or `content`; give each message both"
@@ -174,6 +176,8 @@ def from_fields(row: Row) -> Document | None:
     if turns := _turns(fields):
         return _chat(turns, fields)
     if text := _text(fields.get("text"), "text"):
+        if _says_no(fields, "weight", "train"):
+            raise Unusable(MARKED_OFF)
         return Text(text)
     if _first(fields, QUESTIONS):
         raise Unusable("has a prompt but no completion; add the answer")
@@ -194,7 +198,20 @@ def _meant(fields: dict[str, Any]) -> dict[str, Any]:
 
     if {"q", "a"} <= fields.keys():
         fields = {"question": fields["q"], "answer": fields["a"]} | fields
-    return {name: value for name, value in fields.items() if meant(name, value)}
+    return {
+        name: _messages_in(value) if name in ("prompt", "completion", "chosen") else value
+        for name, value in fields.items()
+        if meant(name, value)
+    }
+
+
+def _messages_in(cell: Any) -> Any:
+    """A table's cell holds a list of messages as JSON. Any other JSON is text."""
+    with suppress(Unusable):
+        turns = _objects(_decoded(cell, "messages"), "messages")
+        if turns and all(_message(_by_name(turn)) for turn in turns):
+            return turns
+    return cell
 
 
 def _from_columns(columns: list[str], row: Row) -> Document | None:
@@ -248,18 +265,28 @@ def _turns(fields: dict[str, Any]) -> list[Any]:
         answers[0]["reasoning"] = _first(fields, REASONING)
     elif _role(_by_name(answers[0])) != "assistant":
         return answers  # the whole chat, with the prompt repeated in it
+    said = _message(_by_name(answers[0])).content
     if isinstance(fields.get("prompt"), list):
         # TRL learns the completion alone, and not the earlier answers in its prompt.
-        return [turn | {"weight": 0} for turn in _objects(fields["prompt"], "prompt")] + answers
-    if "completion" not in fields and (_first(fields, CHOICES) or "b" in fields):
-        raise Unusable("has choices apart from its question; write them into the question")
+        prompt = [turn | {"weight": 0} for turn in _objects(fields["prompt"], "prompt")]
+        asked = "\n".join(_message(_by_name(turn)).content for turn in prompt)
+        if not _repeats(asked, _question(fields | {"prompt": None}, said)):
+            raise Unusable("has a part of its question apart from its messages; write it into them")
+        return prompt + answers
+    question = "\n\n".join(_question(fields, said))
+    return [*_history(fields), {"role": "user", "content": question}, *answers]
+
+
+def _question(fields: dict[str, Any], answer: str) -> list[str]:
+    """The parts of a row's question. A `completion` follows its prompt, and no other source."""
     parts = [_text(fields.get(name), name) for name in QUESTIONS]
-    if isinstance(answer, str) and "completion" not in fields:
+    if not _first(fields, ["completion"]):
+        if _first(fields, CHOICES) or "b" in fields:
+            raise Unusable("has choices apart from its question; write them into the question")
         parts += [_text(fields[name], name) for name in SOURCES if _is_prose([fields.get(name)])]
         text = _text(fields.get("text"), "text")
         parts.append("" if answer.strip() in text and _repeats(text, parts) else text)
-    question = "\n\n".join(dict.fromkeys(filter(None, parts)))
-    return [*_history(fields), {"role": "user", "content": question}, *answers]
+    return list(dict.fromkeys(filter(None, parts)))
 
 
 def _repeats(text: str, parts: list[str]) -> bool:
@@ -294,10 +321,8 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
         raise Unusable(f"has more than {MOST_MESSAGES:,} messages; split it")
     if _first(fields, MEDIA):
         raise Unusable(NOT_TEXT)
-    label, tag = (field_name(str(fields.get(name))) for name in ("label", "kto_tag"))
-    if label == "false" or tag in ("false", "0"):  # a `label` of 0 is most often a class's number
-        raise Unusable(BAD_ANSWER)
-    if not _row_weight(fields):
+    is_bad = field_name(str(fields.get("label"))) == "false"  # 0 is most often a class's number
+    if is_bad or _says_no(fields, "kto_tag", "weight", "train") or not _row_weight(fields):
         raise Unusable(BAD_ANSWER)
     messages = [_message(_by_name(turn)) for turn in turns]
     messages = [message for message in messages if message.content or message.role != "system"]
@@ -388,19 +413,20 @@ def _joined(parts: list[str]) -> str:
 
 
 def _weight(turn: dict[str, Any]) -> int:
-    weight = _first(turn, WEIGHTS)
-    if weight not in (None, 0, 1):
+    if _first(turn, WEIGHTS) not in (None, 0, 1):
         raise Unusable(ODD_WEIGHT)
-    return 1 if weight is None else int(weight)
+    return 0 if _says_no(turn, *WEIGHTS) else 1
+
+
+def _says_no(fields: dict[str, Any], *marks: str) -> bool:
+    """Whether any of these is false or zero, as a value or as a table's cell writes it."""
+    return any(re.fullmatch(r"false|0(\.0+)?", field_name(str(fields.get(x)))) for x in marks)
 
 
 def _row_weight(fields: dict[str, Any]) -> int:
     """A table's cells are strings, and its `loss` or `training` may be about something else."""
-    said = {name: field_name(str(fields.get(name))) for name in ("weight", "train")}
-    if "false" in said.values() or said["train"] == "0":
-        return 0
-    is_number = re.fullmatch(r"-?\d*\.?\d+", said["weight"])
-    return _weight({"weight": float(said["weight"])}) if is_number else 1
+    said = field_name(str(fields.get("weight")))
+    return _weight({"weight": float(said)}) if re.fullmatch(r"-?\d*\.?\d+", said) else 1
 
 
 def _call(written: dict[str, Any]) -> ToolCall:

@@ -1,0 +1,70 @@
+"""A row's source, marks and messages count the same in every layout that can hold them."""
+
+import json
+from contextlib import suppress
+
+import pytest
+
+from splitlap.records.documents import Text, Unusable
+from splitlap.records.layouts import from_fields
+
+CONTRACT = "The tenant shall pay the rent on the first day of each month."
+ASKED = {"role": "user", "content": "When is it due?"}
+ANSWERED = {"role": "assistant", "content": "Monthly."}
+
+
+@pytest.mark.parametrize(
+    "answer", [{"completion": "", "answer": "Monthly."}, {"chosen": [ANSWERED]}]
+)
+def test_an_answer_keeps_its_contract(answer):
+    chat = from_fields({"prompt": "When is it due?", "contract": CONTRACT} | answer)
+    assert chat.messages[0].content == f"When is it due?\n\n{CONTRACT}"
+
+
+def test_messages_with_a_context_beside_them_are_skipped_unless_they_hold_it():
+    row = {"prompt": [ASKED], "completion": [ANSWERED]}
+    assert from_fields(row | {"question": ASKED["content"]}) == from_fields(row)
+    with pytest.raises(Unusable, match="apart from its messages"):
+        from_fields(row | {"context": CONTRACT})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a repetition")
+@pytest.mark.parametrize(
+    "row",
+    [
+        {"question": "Due?", "answer": "Monthly.", "text": f"{CONTRACT} Due? Monthly."},
+        {"prompt": CONTRACT, "chosen": [{"role": "system", "content": "Be brief."}, ANSWERED]},
+    ],
+)
+def test_a_source_that_seems_to_be_repeated_is_kept(row):
+    with suppress(Unusable):
+        assert any(CONTRACT in each.content for each in from_fields(row).messages)
+
+
+def test_a_tables_cells_hold_messages_as_json():
+    row = {"prompt": [ASKED], "completion": [ANSWERED]}
+    assert from_fields({name: json.dumps(cell) for name, cell in row.items()}) == from_fields(row)
+
+
+def test_an_answer_that_is_other_json_stays_text():
+    parties = '[{"role": "tenant", "content": "pays"}]'
+    assert from_fields({"prompt": "Who?", "completion": parties}).messages[1].content == parties
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        {"text": CONTRACT, "train": False},
+        {"text": CONTRACT, "weight": "0"},
+        {"messages": [ASKED, ANSWERED], "train": 0.0},
+        {"messages": [ASKED, ANSWERED], "kto_tag": "0.0"},
+        {"messages": [ASKED, ANSWERED | {"weight": 1, "train": False}]},
+    ],
+)
+def test_any_mark_against_learning_counts(row):
+    with pytest.raises(Unusable):
+        from_fields(row)
+
+
+def test_a_weight_beside_prose_may_be_about_something_else():
+    assert from_fields({"text": CONTRACT, "weight": 72}) == Text(CONTRACT)
