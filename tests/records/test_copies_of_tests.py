@@ -1,5 +1,8 @@
 """A copy of test text is not learnt, however it is wrapped, headed or ended."""
 
+import json
+import textwrap
+
 import pytest
 from test_fixed_text import JOB, LINE, numbers
 from test_snapshot import model  # noqa: F401
@@ -7,6 +10,7 @@ from test_snapshot import model  # noqa: F401
 from splitlap.records.fixed_text import open_fixed_text
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import open_snapshot
+from splitlap.records.tokenising import Tokeniser
 
 FORM = "".join(f"Flat <{n}>: let.\n" for n in range(8))
 PARAGRAPH = " ".join(map(LINE.format, range(8)))
@@ -24,6 +28,26 @@ def learnt(tmp_path, model):  # noqa: F811
         return numbers("".join(each.learnt for each in text.sequences(model)))
 
     return numbers_learnt
+
+
+@pytest.mark.parametrize("width", [48, 72, 95])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_rewrapped_paragraph(learnt, width, order):
+    assert learnt(*[PARAGRAPH, textwrap.fill(PARAGRAPH, width)][::order]) == {99}
+
+
+def test_a_form_within_another_file(learnt):
+    assert learnt(FORM, f"Enclosure <50>\n\n{FORM}Signed <51>") == {50, 51, 99}
+
+
+def test_a_form_that_is_filled_in_otherwise_is_no_copy(learnt):
+    assert learnt(f"North\n{FORM}", f"South\n{FORM}") == {*range(8), 99}
+
+
+def test_a_chat_with_an_end_token(learnt, model):  # noqa: F811
+    end = (tokeniser := Tokeniser(model)).decode([tokeniser.end_of_text])
+    row = json.dumps({"prompt": "Which flat?", "completion": f"<1>{end}"})
+    assert learnt(row, row, "a.jsonl") == {99}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot is compared by digests")

@@ -16,6 +16,7 @@ from splitlap.activity import doing
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.learner import Learner
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
+from splitlap.client.pacing import pace
 from splitlap.client.requests import ask_folder
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
@@ -57,6 +58,7 @@ def _require_leave_to_work(options: OfficeOptions) -> None:
         raise OutOfHours
     if options.parts:
         options.parts.require_running()
+        pace(options.cores).rest()
 
 
 def require_data(options: OfficeOptions) -> None:

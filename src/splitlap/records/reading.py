@@ -120,7 +120,8 @@ class Reading:
         """
         contents, is_first = earlier.contents if earlier else Contents(), not earlier
         listed, report, found = intake
-        tested = withheld(self.privacy, self.columns)
+        tested = withheld(self.privacy, self.columns, self.tokeniser.without_controls)
+        found = tested.noting_copies(found)
         if earlier:
             earlier.tested = tested
             history.add(earlier.manifest, contents)

@@ -49,6 +49,7 @@ from splitlap.records.snapshot_file import SNAPSHOT as SNAPSHOT
 from splitlap.records.tokenising import Tokeniser
 from splitlap.records.withheld import withheld
 from splitlap.storage.files import (
+    is_away,
     make_folder,
     sync_folder,
 )
@@ -114,8 +115,9 @@ def open_snapshot(
             if kept.manifest.contents:
                 while change := withdrawal(kept.manifest, data, privacy.exclude, bool(reread)):
                     kept = _without_files(kept, change, path, loaded(), keep)
-                if privacy.test_data and privacy.test_data.exists():
-                    kept = _without_tested(kept, withheld(privacy, columns), path, loaded(), keep)
+                if privacy.test_data and not is_away(privacy.test_data):
+                    tested = withheld(privacy, columns, loaded().without_controls)
+                    kept = _without_tested(kept, tested, path, loaded(), keep)
                 if kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)) and privacy.names:
                     kept = _without_names(kept, privacy, path, loaded(), keep)
             elif not reread and (

@@ -1,0 +1,9 @@
+# Copies of test text were learnt
+
+**Found** by the independent tests of the client and the readers: chats with an end token, a form under a heading, and paragraphs wrapped at 72 columns.
+
+**Cause.** The data's documents were digested without their control tokens, and the test's with them. A line's digest depends on its wrapping and on the lines above it.
+
+**Fix.** Both sides pass the same screen. The words of each test document, paragraph and long line are looked for in the data, and a line that lies wholly within them is withheld. Matching any run of words was rejected, since forms share their questions and would lose their answers. Text that a snapshot already has is still compared by digests alone.
+
+**Test.** `tests/records/test_copies_of_tests.py`.
