@@ -2,18 +2,19 @@
 
 import json
 import re
+import shutil
 from pathlib import Path
 
 import pytest
 import torch
-from huggingface_hub import ModelCard
+from huggingface_hub import ModelCard, constants
 from safetensors.torch import load_file, save_file
 from tiny_models import job_for, write_model
-from transformers import AutoConfig, AutoTokenizer
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.errors import UserError
-from splitlap.learning import stock
-from splitlap.learning.base import Base
+from splitlap.learning import large_models, stock
+from splitlap.learning.base import Base, open_weights
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import fingerprint, has_digest
@@ -176,3 +177,51 @@ def test_a_job_of_the_first_release_gets_no_template_that_it_did_not_learn(tmp_p
     export(folder, job, *initial_weights(folder, job), out, older_split=True)
     assert AutoTokenizer.from_pretrained(out).chat_template == template
     assert "the prompt and a line break" in (out / "README.md").read_text()
+
+
+@pytest.mark.parametrize("largest_whole", [0, 2**30])
+def test_a_whole_model_keeps_what_transformers_does_not_load(tmp_path, monkeypatch, largest_whole):
+    monkeypatch.setattr(large_models, "LARGEST_WHOLE_BYTES", largest_whole)
+    folder, out = write_model(tmp_path / "base", "llama"), tmp_path / "out"
+    weights = {name: x.clone() for name, x in load_file(folder / "model.safetensors").items()}
+    weights |= {"mtp.fc.weight": torch.rand(4, 8), "model.layers.61.gate.bias": torch.rand(4)}
+    computed = {"model.layers.0.self_attn.rotary_emb.inv_freq": torch.rand(4)}
+    save_file(weights | computed, folder / "model.safetensors", {"format": "pt"})
+    export(folder, job := job_for(folder), *initial_weights(folder, job), out, merged=True)
+    saved = {name: file.get_tensor(name) for name, file in open_weights(out).items()}
+    torch.testing.assert_close(saved, weights)
+    ours, theirs = (AutoModelForCausalLM.from_pretrained(x).state_dict() for x in (out, folder))
+    torch.testing.assert_close(ours, theirs)
+
+
+@pytest.fixture
+def pinned_norm(tmp_path, monkeypatch):
+    """Exports an adapter whose base has since been replaced on the hub. Gives its final norm."""
+    repository = tmp_path / "cache/models--maker--model"
+    old, new = (repository / "snapshots" / (digit * 40) for digit in "ab")
+    shutil.copytree(write_model(old, "llama", max_position_embeddings=512), new)
+    weights = load_file(old / "model.safetensors")
+    norm = weights["model.norm.weight"]
+    save_file(weights | {"model.norm.weight": -norm}, new / "model.safetensors", {"format": "pt"})
+    (repository / "refs").mkdir()
+    (repository / "refs/main").write_text(new.name)
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(repository.parent))
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    monkeypatch.chdir(tmp_path)
+    job = job_for("maker/model", revision=old.name)
+    export(old, job, *initial_weights(old, job), tmp_path / "runs/first/model")
+    return norm
+
+
+def test_the_documented_code_loads_the_revision_that_was_trained_on(pinned_norm):
+    (code,) = re.findall(r"```python\n(.*?)```", DOCS.read_text(), re.DOTALL)
+    exec(code, names := {})
+    assert torch.equal(names["model"].model.norm.weight, pinned_norm)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="transformers ignores an adapter's own revision"
+)
+def test_a_program_that_names_no_revision_gets_the_one_that_was_trained_on(pinned_norm):
+    model = AutoModelForCausalLM.from_pretrained("runs/first/model")
+    assert torch.equal(model.model.norm.weight, pinned_norm)

@@ -63,6 +63,7 @@ def run(arguments: argparse.Namespace) -> int:
         weights.older_split,
         with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
         snapshots=_own_snapshot(job_folder(options.folder, settings.id)),
+        trained_on=settings.model,
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from msgspec.structs import replace
-from safetensors import SafetensorError
+from safetensors import SafetensorError, safe_open
 from safetensors.torch import save_file
 from torch import Tensor
 from transformers import GenerationConfig
@@ -13,11 +13,19 @@ from transformers import GenerationConfig
 from splitlap.errors import UserError
 from splitlap.job import Job, Taught
 from splitlap.learning import older_readers, stock
-from splitlap.learning.base import Base
+from splitlap.learning.base import Base, open_weights
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
 from splitlap.learning.large_models import is_large, save_merged
-from splitlap.learning.model_files import fingerprint, name_for_readers, require_whole, shared_files
+from splitlap.learning.model_files import (
+    INDEX,
+    fingerprint,
+    name_for_readers,
+    omits_processor_template,
+    require_whole,
+    shared_files,
+    weight_files,
+)
 from splitlap.learning.tokenizer import ModelTokenizer
 
 BASE_FOLDER = "base-model"
@@ -37,11 +45,13 @@ def export(
     snapshots: tuple[str, ...] = (),
     taught: tuple[Taught, ...] | None = None,
     run: Path | None = None,
+    trained_on: str = "",
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
     It replaces an earlier export in `out`, once the new one is on the disk, and no other file.
     `with_base` gives an adapter its own copy of a base model whose folder may go.
+    `trained_on` is the base model's fingerprint as the job has it.
     """
     if out.resolve() == folder.resolve():
         raise UserError(f"{out} holds the base model. Export to another folder.")
@@ -50,7 +60,8 @@ def export(
     with_base = (with_base and is_adapter) or folder.resolve() == own_base
     name = str(own_base) if with_base else name_for_readers(job, folder)
     job = replace(job, model=replace(job.model, name=name))
-    base, tokenizer = Base(folder, job), ModelTokenizer(folder)
+    base = Base(folder, job)
+    tokenizer = ModelTokenizer(folder, omits_processor_template(trained_on, folder))
     model = job.model
     facts = Provenance(
         model.name,
@@ -130,8 +141,36 @@ def _save_whole(base: Base, client: Tensor, server: Tensor, out: Path) -> None:
     model.save_pretrained(out)
 
 
+def _unused(base: Base) -> dict[str, Tensor]:
+    """The stored weights that transformers has no place for, such as a multi-token head."""
+    state, files = base.model.state_dict(), open_weights(base.folder)
+    layers = tuple(f"{base.names[layer]}." for layer in base.layers)
+    layers += tuple(each.removeprefix(f"{base.model.base_model_prefix}.") for each in layers)
+    return {
+        key: files[key].get_tensor(key).clone()
+        for name, keys in base._keys.items()
+        # Old files have masks and frequencies in each layer, which every reader computes.
+        if name not in state and (name.endswith(".weight") or not name.startswith(layers))
+        for key in keys
+    }
+
+
+def _add_shard(tensors: dict[str, Tensor], out: Path) -> None:
+    size = sum(file.get_tensor(key).nbytes for key, file in open_weights(out).items())
+    size += sum(each.nbytes for each in tensors.values())
+    files, places = [*weight_files(out), out / "added.safetensors"], dict[str, str]()
+    save_file(tensors, files[-1], metadata={"format": "pt"})
+    for number, file in enumerate(files, 1):
+        shard = file.rename(out / f"model-{number:05}-of-{len(files):05}.safetensors")
+        with safe_open(shard, "pt") as saved:
+            places |= dict.fromkeys(saved.keys(), shard.name)
+    (out / INDEX).write_text(json.dumps({"metadata": {"total_size": size}, "weight_map": places}))
+
+
 def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: str) -> None:
     (save_merged if is_large(base) else _save_whole)(base, client, server, Path(out))
+    if unused := _unused(base):  # other programs read them
+        _add_shard(unused, Path(out))
     # The base's own file: transformers renames settings in ways that other programs misread.
     config = json.loads((base.folder / "config.json").read_bytes())
     config.pop("auto_map", None)  # names code that is not exported

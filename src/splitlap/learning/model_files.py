@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable
 from io import FileIO
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -25,8 +26,10 @@ TEXT_FILES = (
     "chat_template.jinja",
 )
 NAMED_TEMPLATES = "additional_chat_templates/*.jinja"  # all but the default one
+PROCESSOR_TEMPLATE = "chat_template.json"  # which `AutoTokenizer` does not read
 DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
 DOWNLOADS += [NAMED_TEMPLATES, "adapter_config.json"]  # so that an adapter is refused as one
+DOWNLOADS += [PROCESSOR_TEMPLATE]
 ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
 INDEX = "model.safetensors.index.json"
 CATALOGUES = "splitlap-layers-*.json"  # in a folder that has only an office's own tensors
@@ -61,7 +64,10 @@ def resolve_model(
         return hub.download(name, revision, DOWNLOADS, patient)
     except (UserError, RunError):
         # Another program's cache has no list of the model's files, and the hub cannot give it now.
-        unlisted = hub.cached(name, revision, DOWNLOADS, listed=False)
+        needed = [each for each in DOWNLOADS if each != PROCESSOR_TEMPLATE]
+        unlisted = hub.cached(name, revision, needed, listed=False)
+        if unlisted and not has_tokenizer_template(unlisted):
+            unlisted = hub.cached(name, revision, DOWNLOADS, listed=False)
         if unlisted is None or not _has_every_part(unlisted):
             raise
         return unlisted
@@ -74,6 +80,24 @@ def _has_every_part(folder: Path) -> bool:
     except UserError:
         return False
     return all(part.is_file() for part in parts)
+
+
+def json_file(path: Path) -> dict[str, Any]:
+    try:
+        return dict(json.loads(path.read_bytes())) if path.exists() else {}
+    except ValueError as error:
+        raise UserError(f"{path} is not valid JSON. Download the model again.") from error
+
+
+def has_tokenizer_template(folder: Path) -> bool:
+    named = json_file(folder / "tokenizer_config.json").get("chat_template")
+    return bool(named) or (folder / "chat_template.jinja").exists()
+
+
+def processor_template(folder: Path) -> str:
+    """The chat template of a model that keeps it only with its processor of images."""
+    template = json_file(folder / PROCESSOR_TEMPLATE).get("chat_template")
+    return template if isinstance(template, str) and not has_tokenizer_template(folder) else ""
 
 
 def base_folder(job: Job, given: Path | None = None, *, patient: bool = True) -> Path:
@@ -199,7 +223,12 @@ def is_model(digest: str, folder: Path) -> bool:
 
 def fingerprint(folder: Path) -> str:
     """Of the config, the tokenizer, its templates and every byte of the weights."""
-    return _digests(folder, _every_byte)[1]
+    return _digests(folder, _every_byte)[-1]
+
+
+def omits_processor_template(digest: str, folder: Path) -> bool:
+    """Whether the job with that fingerprint was taught without it, as up to release 0.3.0."""
+    return bool(digest and processor_template(folder)) and digest != fingerprint(folder)
 
 
 def _every_byte(file: FileIO) -> bytes:
@@ -212,8 +241,8 @@ def _sample(file: FileIO) -> bytes:
     return b"%d" % size + b"".join(os.pread(file.fileno(), SAMPLE_BYTES, at) for at in offsets)
 
 
-def _digests(folder: Path, of_weights: Callable[[FileIO], bytes]) -> tuple[str, str]:
-    """Hashes the model without its named templates, and with them."""
+def _digests(folder: Path, of_weights: Callable[[FileIO], bytes]) -> tuple[str, ...]:
+    """Hashes the model alone, then with its named templates, then with its processor's too."""
     digest = hashlib.sha256()
     try:
         for name in TEXT_FILES:
@@ -225,8 +254,10 @@ def _digests(folder: Path, of_weights: Callable[[FileIO], bytes]) -> tuple[str, 
         without = digest.hexdigest()
         for path in sorted(folder.glob(NAMED_TEMPLATES)):
             digest.update(path.name.encode() + path.read_bytes())
+        with_named = digest.hexdigest()
+        digest.update(processor_template(folder).encode())
     except OSError as error:
         raise UserError(
             f"cannot read {error.filename or folder}. Download or copy it again."
         ) from error
-    return without, digest.hexdigest()
+    return without, with_named, digest.hexdigest()

@@ -23,6 +23,7 @@ from typing import Any
 from tokenizers import Tokenizer
 
 from splitlap.errors import UserError
+from splitlap.learning.model_files import has_tokenizer_template, json_file, processor_template
 
 Turn = dict[str, Any]
 
@@ -56,9 +57,11 @@ class Refused(Exception):
 
 
 class ModelTokenizer:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, without_processor: bool = False) -> None:
         self.folder = folder
         self.stock = _load(folder)
+        if not without_processor and (template := processor_template(folder)):
+            self.stock.chat_template = template
         self.added: dict[str, int] = self.stock.get_added_vocab()
         self.end_of_text = self._find_end_of_text()
         probe = self.stock("a", return_special_tokens_mask=True)
@@ -144,7 +147,7 @@ class ModelTokenizer:
 
     @cached_property
     def named_class(self) -> str:
-        return _json_file(self.folder / "tokenizer_config.json").get("tokenizer_class") or ""
+        return json_file(self.folder / "tokenizer_config.json").get("tokenizer_class") or ""
 
     def encodes_like(self, folder: Path) -> bool:
         """Whether stock `AutoTokenizer` builds this very pipeline from that folder."""
@@ -228,7 +231,7 @@ class ModelTokenizer:
 
     def _configured_stops(self) -> list[int]:
         for file in ("generation_config.json", "config.json"):
-            named = _json_file(self.folder / file).get("eos_token_id")
+            named = json_file(self.folder / file).get("eos_token_id")
             if named is not None:
                 return named if isinstance(named, list) else [named]
         return []
@@ -245,7 +248,7 @@ class ModelTokenizer:
 
     def _require_rows(self) -> None:
         """A special token that nothing writes, such as a spare one for padding, needs no row."""
-        config = _json_file(self.folder / "config.json")
+        config = json_file(self.folder / "config.json")
         rows = (config.get("text_config") or config).get("vocab_size")
         if rows is None:
             return
@@ -267,8 +270,7 @@ class ModelTokenizer:
 
 def is_assistant(folder: Path) -> bool:
     """Whether it was tuned on a chat template of its own. Loading a tokenizer takes a while."""
-    named = _json_file(folder / "tokenizer_config.json").get("chat_template")
-    if not (named or (folder / "chat_template.jinja").exists()):
+    if not (has_tokenizer_template(folder) or processor_template(folder)):
         return False
     return PLAIN_TEMPLATE not in str(ModelTokenizer(folder).template)
 
@@ -294,10 +296,3 @@ def _prefixed(prefix: str, template: Any) -> str | dict[str, str]:
     if isinstance(template, dict):
         return {name: prefix + each for name, each in template.items()}
     return prefix + str(template)
-
-
-def _json_file(path: Path) -> dict[str, Any]:
-    try:
-        return dict(json.loads(path.read_bytes())) if path.exists() else {}
-    except ValueError as error:
-        raise UserError(f"{path} is not valid JSON. Download the model again.") from error

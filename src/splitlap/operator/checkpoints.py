@@ -136,5 +136,6 @@ def export_checkpoint(
         snapshots=tuple(sorted([*as_first.values(), *splits])),
         taught=taught_to(record, saved.job),
         run=folder.resolve() if is_run(folder) else None,
+        trained_on=commit.model,
     )
     return record.number
