@@ -6,6 +6,8 @@ They are easy, so that a small assistant follows many: the measure is how many o
 import re
 from typing import NamedTuple
 
+from splitlap.operator.evaluate.prompts import without_thought
+
 ANSWER_TOKENS = 56
 
 # Each kind has a prompt, a pattern that a good answer matches, and the words that fill them.
@@ -117,7 +119,7 @@ class Instruction(NamedTuple):
     pattern: str
 
     def is_followed(self, answer: str) -> bool:
-        return bool(re.search(self.pattern, answer.strip(), re.I | re.M | re.S))
+        return bool(re.search(self.pattern, without_thought(answer).strip(), re.I | re.M | re.S))
 
 
 def instructions() -> list[Instruction]:

@@ -50,13 +50,28 @@ class Compared:
                 self.weights, lambda: loader.from_pretrained(self.weights, **options)
             )
         if folder != self.weights:
-            adapted = _reading(folder, lambda: PeftModel.from_pretrained(whole, folder))
+            adapted = _adapted(whole, folder)
             # A merge into 16 bits would round the adapter away.
             model = whole if is_large else _reading(folder, adapted.merge_and_unload)
+        # They serve a training loss, which fails on a padded batch of prompts.
+        model.config.get_text_config().output_router_logits = False
         try:
             return model.eval().to(device)
         except torch.OutOfMemoryError as error:
             raise RunError(f"{folder} does not fit the GPU in fp32. Use --device cpu.") from error
+
+
+def _adapted(whole: Any, folder: Path) -> Any:
+    """peft passes over tensors that fit no layer, and only `load_adapter` says which."""
+    adapted = _reading(folder, lambda: PeftModel.from_pretrained(whole, folder))
+    loaded = _reading(folder, lambda: adapted.load_adapter(folder, adapted.active_adapter))
+    if strays := [*loaded.unexpected_keys, *loaded.missing_keys]:
+        raise UserError(
+            f"the adapter in {folder} does not fit its base model as {type(whole).__name__} "
+            f"loads it: only one of them has {strays[0]!r}. Check --base, or merge the adapter "
+            "in the program that made it and evaluate that model."
+        )
+    return adapted
 
 
 def open_export(folder: Path, given_base: Path | None) -> tuple[Compared, Compared, str]:

@@ -4,10 +4,12 @@ import re
 from difflib import get_close_matches
 from pathlib import Path
 from typing import NamedTuple
+from unicodedata import normalize
 
 import msgspec
 
 from splitlap.errors import UserError
+from splitlap.learning.chat_layout import THOUGHT
 from splitlap.learning.tokenizer import ModelTokenizer, Refused
 
 PROMPT_ANSWER_TOKENS = 200
@@ -20,8 +22,16 @@ class Prompt(NamedTuple):
     answer: str | None = None
 
     def is_answered_by(self, given: str) -> bool:
-        """Compares exactly, but for white space."""
-        return self.answer is not None and given.split() == self.answer.split()
+        """Compares exactly, but for reasoning, white space and how accents are encoded."""
+        return self.answer is not None and _words(given) == _words(self.answer)
+
+
+def without_thought(answer: str) -> str:
+    return THOUGHT.sub("", answer)
+
+
+def _words(answer: str) -> list[str]:
+    return normalize("NFC", without_thought(answer)).split()
 
 
 class _Line(msgspec.Struct):
@@ -47,7 +57,8 @@ def read_prompts(
                 raise UserError(
                     f"{place} is JSON. Give one object a line, in a file whose name ends in .jsonl."
                 )
-            prompts.append(_decoded(line, place, tokenizer) if is_json else Prompt(line))
+            text, answer = _decoded(line, place, tokenizer) if is_json else Prompt(line)
+            prompts.append(Prompt(normalize("NFC", text), answer))  # as the offices read text
             _require_askable(prompts[-1].text, place, tokenizer, room)
     if not 0 < len(prompts) <= MOST_PROMPTS:
         raise UserError(f"{file} has {len(prompts):,} prompts. Give 1 to {MOST_PROMPTS}.")
