@@ -80,7 +80,7 @@ class Summary(msgspec.Struct, kw_only=True):
                 f"Held-out loss went from {self.loss_before:.3f} to {self.loss_after:.3f}."
             )
         scores = [(each.loss_before, each.loss_after) for each in self.offices.values()]
-        fell = [after < before for before, after in scores if before and after]
+        fell = [new < old for old, new in scores if old is not None and new is not None]
         if fell:
             lines.append(f"It fell at {sum(fell):,} of the {len(fell):,} offices that scored both.")
         return "\n".join(lines + sentences(self.scores))

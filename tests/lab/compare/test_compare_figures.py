@@ -17,7 +17,7 @@ from splitlap.lab.compare.jobs import (
 from splitlap.lab.compare.measures import Curves, Point, measure
 from splitlap.lab.compare.report import excerpt, write_report
 from splitlap.lab.compare.study import Spread, study_modes, summarise
-from splitlap.lab.summary import Summary
+from splitlap.lab.summary import OfficeSummary, Summary
 from splitlap.protocol.leader.checkpointing import Cadence
 
 JOB = Job(model=Model(name="some/model"))
@@ -215,3 +215,9 @@ def test_even_a_short_comparison_has_a_curve(seconds, fewest, most):
         if cadence.is_due(version, True, version / 10, False):
             cadence.cut_at, cuts = version / 10, cuts + 1
     assert fewest <= cuts <= most
+
+
+def test_a_summary_counts_an_office_whose_loss_fell_to_nothing():
+    summary = measured([4, 3], [4, 3]).sync
+    summary.offices = {str(after): OfficeSummary(1, 1, 2, after) for after in (0, 1, 3, None)}
+    assert "It fell at 2 of the 3 offices" in summary.describe()

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from functools import partial
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import msgspec
@@ -127,6 +128,18 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys, one_fork_server):
     merged = AutoModelForCausalLM.from_pretrained(tmp_path / "early")
     assert held_out_loss(merged, tmp_path) == pytest.approx(early.loss, abs=4 * early.error + 1e-4)
     assert main(["export", run, "--out", str(tmp_path / "none"), "--checkpoint", "999"]) == 2
+
+    def preferring_its_first(run):
+        first = written["curves"][run.name][1]["checkpoint"]
+        return SimpleNamespace(preferred=SimpleNamespace(number=first))
+
+    with patch("splitlap.lab.compare.comparison.last_commit", preferring_its_first):
+        past_best = compare(tmp_path)
+    for gain, curve in (past_best.sync_gain, "sync"), (past_best.async_gain, "async_"):
+        base, end = getattr(past_best.curves, curve)
+        assert (end.checkpoint, end.error) == (getattr(result.curves, curve)[1].checkpoint, 0)
+        assert gain == base.loss - end.loss
+    assert "The sync run handed over its best" in past_best.notes[0]
 
     went_back = replace(result.sync, ending="diverged", checkpoint=0, tokens_saved=0)
     with patch("splitlap.lab.compare.comparison.finish", return_value=went_back):

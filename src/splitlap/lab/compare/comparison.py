@@ -31,6 +31,7 @@ from splitlap.lab.compare.runs import (
 )
 from splitlap.lab.forked_steps import check_model
 from splitlap.lab.outputs import require_apart
+from splitlap.operator.checkpoints import last_commit
 from splitlap.operator.pages import require_own_report
 from splitlap.storage.files import write_file
 
@@ -99,13 +100,12 @@ def compare_modes(
     jobs = {mode: with_choices(each, chosen(runs[mode])) for mode, each in jobs.items()}
 
     histories = {mode: read_history(runs[mode]) for mode in jobs}
-    # A run that diverged ends at the checkpoint that it went back to, as its tokens do.
+    ends = {mode: _end_of_curve(runs[mode], summaries[mode].checkpoint) for mode in jobs}
     commits = {
-        mode: {n: x for n, x in histories[mode].commits.items() if n <= summaries[mode].checkpoint}
-        for mode in jobs
+        mode: {n: x for n, x in histories[mode].commits.items() if n <= ends[mode]} for mode in jobs
     }
     say(f"Scoring {sum(map(len, commits.values()))} checkpoints.")
-    judge = Judge(model, jobs["sync"], sample, runs["sync"], summaries["sync"].checkpoint)
+    judge = Judge(model, jobs["sync"], sample, runs["sync"], ends["sync"])
     sync, async_ = (
         [judge.base, *judge.points(runs[mode], commits[mode], progress=progress)] for mode in jobs
     )
@@ -119,13 +119,20 @@ def compare_modes(
         require_equal_snapshots(runs["sync"], run)
         require_same_model(job, model, run)
         # Earlier checkpoints have had their chance, and sync gets no second one.
-        later = judge.points(run, read_history(run).commits, async_[-1].tokens, progress)
+        equal = summaries["async"].tokens_saved
+        later = judge.points(run, read_history(run).commits, equal, progress)
         curves.extension = _until_reached(later, target)
 
     comparison = measure(jobs, summaries, curves, judge.tokens, len(offices(runs["sync"])))
     write_file(out / "compare.json", msgspec.json.format(msgspec.json.encode(comparison)) + b"\n")
     write_report(comparison, jobs, histories, out)
     return comparison
+
+
+def _end_of_curve(run: Path, last: int) -> int:
+    """The checkpoint in the run's `model/`, as `hand_over` chose it, or else its last."""
+    handed_over = last_commit(run).preferred
+    return min(handed_over.number, last) if handed_over else last
 
 
 def _until_reached(points: Iterable[Point], target: float) -> list[Point]:
