@@ -53,7 +53,7 @@ class Hub(BaseHTTPRequestHandler):
             if asked := self.headers["Range"]:
                 first, last = asked.removeprefix("bytes=").split("-")
                 headers["Content-Range"] = f"bytes {first}-{last or len(body) - 1}/{len(body)}"
-                status, body = 206, body[int(first) : int(last or len(body)) + 1]
+                status, body = hub.range_status, body[int(first) : int(last or len(body)) + 1]
         else:
             status, body = 200, json.dumps({"id": NAME, "sha": commit}).encode()
         self.send_response(status)
@@ -80,6 +80,7 @@ def hub(tmp_path, monkeypatch):
         server.commits = {FIRST: {f.name: f.read_bytes() for f in (tmp_path / "model").iterdir()}}
         server.failures, server.fingerprint = [], fingerprint(tmp_path / "model")
         server.sent, server.most_sent, server.counting = 0, 2**40, threading.Lock()  # of weights
+        server.range_status = 206
         url = f"http://127.0.0.1:{server.server_port}"
         template = constants.HUGGINGFACE_CO_URL_TEMPLATE.replace(constants.ENDPOINT, url)
         monkeypatch.setattr(constants, "HUGGINGFACE_CO_URL_TEMPLATE", template)
@@ -208,3 +209,18 @@ def test_the_proxy_of_an_office_covers_its_downloads(hub, monkeypatch):
             cleanup.callback(close_session)
             assert (resolve_model(NAME, patient=False) / "config.json").exists()
         assert os.environ == before
+
+
+@pytest.mark.parametrize("fault", ["overlong draft", "range sent as the whole"])
+def test_a_download_that_cannot_carry_on_begins_again(hub, tmp_path, monkeypatch, fault):
+    monkeypatch.setattr(constants, "DOWNLOAD_CHUNK_SIZE", 1024)
+    hub.most_sent = 40 * 1024
+    with pytest.raises(RunError):
+        resolve_model(NAME)
+    hub.failures, hub.most_sent = [], 2**40
+    if fault == "overlong draft":
+        (draft,) = tmp_path.rglob("*.incomplete")
+        draft.write_bytes(hub.commits[FIRST]["model.safetensors"] + b"more")
+    else:
+        hub.range_status = 200
+    assert fingerprint(resolve_model(NAME)) == hub.fingerprint

@@ -137,10 +137,22 @@ def _download_blob(name: str, revision: str | None, path: str) -> None:
         each.parent.mkdir(parents=True, exist_ok=True)
     with WeakFileLock(lock):  # the one that the hub's client takes
         if not blob.exists():
-            with (draft := blob.with_suffix(".incomplete")).open("ab") as file:
-                headers, had = build_hf_headers(), file.tell()
-                http_get(url, file, resume_size=had, headers=headers, expected_size=about.size)
+            _complete(draft := blob.with_suffix(".incomplete"), url, about.size)
             draft.rename(blob)  # `cached` checks its digest
+
+
+def _complete(draft: Path, url: str, size: int | None) -> None:
+    """A draft is kept only while it may be the start of the file."""
+    if size is not None and draft.exists() and draft.stat().st_size > size:
+        draft.unlink()
+    try:
+        with draft.open("ab") as file:
+            headers, had = build_hf_headers(), file.tell()
+            http_get(url, file, resume_size=had, headers=headers, expected_size=size)
+    except OSError as error:
+        if type(error) is OSError and error.errno is None:  # it ended, but at another size
+            draft.unlink()
+        raise
 
 
 def knock(name: str, revision: str | None) -> None:
