@@ -37,6 +37,12 @@ def choices(job: Job) -> Choices:
     return {key: value for key, value in values.items() if value not in (None, "auto")}
 
 
+def keys_and_rest(chosen: Choices) -> tuple[Choices, Choices]:
+    """Parts what a job file can set from what only sums up the offices' own settings."""
+    rest = {key: chosen[key] for key in (FEWEST_LAYERS, PREDICTING) if key in chosen}
+    return {key: value for key, value in chosen.items() if key not in rest}, rest
+
+
 def with_choices(job: Job, chosen: Choices) -> Job:
     """Keys that the job sets stay as they are."""
     return filled(job, {key: value for key, value in chosen.items() if key in DERIVED})

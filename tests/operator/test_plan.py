@@ -252,3 +252,10 @@ def test_the_command_scales_to_more_cores_than_it_has(tmp_path, capsys, monkeypa
     assert "Lag 0 0" in said
     assert (timed[3].costs.lanes, timed[3].pace) == (4, pytest.approx(timed[1].pace / 4))
     assert sum(timed[3].client) < 0.7 * sum(timed[1].client)
+
+
+def test_a_job_file_takes_all_that_the_plan_has_chosen():
+    planned = expect("wire.predicted=['elsewhere']")
+    settings = [f"{key}={json.dumps(value)}" for key, value in planned.chosen.items()]
+    assert with_settings(Job(Model("any")), settings).train.merge_every == 10**9
+    assert planned.by_office == {"predicting_offices": 1}

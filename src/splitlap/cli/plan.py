@@ -92,7 +92,7 @@ def _modes(plan: Plan) -> Table:
     for label in columns[0]:
         table.add_row(label, *(column[label] for column in columns))
     table.add_section()
-    settings = [in_words(each.chosen, each.mode) for each in plan.forecasts]
+    settings = [in_words(each.chosen | each.by_office, each.mode) for each in plan.forecasts]
     for label in settings[0] | settings[1]:
         table.add_row(label.capitalize(), *(each.get(label, "usual") for each in settings))
     return table

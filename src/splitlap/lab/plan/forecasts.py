@@ -11,7 +11,7 @@ from tempfile import TemporaryDirectory
 from msgspec import Struct
 from msgspec.structs import replace
 
-from splitlap.choices import Choices, choices
+from splitlap.choices import Choices, choices, keys_and_rest
 from splitlap.client.hours import Hours
 from splitlap.client.introduction import NEARBY_SECONDS, most_timed_bytes
 from splitlap.cut import choose_cut, has_choice
@@ -86,7 +86,8 @@ class Deadline(Struct):
 
 class Forecast(Struct):
     mode: str
-    chosen: Choices
+    chosen: Choices  # keys of a job file
+    by_office: Choices  # sums up what each office is given for itself
     seconds: float  # from the first update to the last
     tokens: int
     share: float  # of the tokens of all its epochs
@@ -210,9 +211,11 @@ def forecast(
         longest = seconds / max(by_tier, *alone)  # the model knows the whole better than its parts
         alone, by_tier = [each * longest for each in alone], by_tier * longest
         deadlines = [_deadline(share * seconds, whole, alone, by_tier) for share in DEADLINES]
+    chosen, by_office = keys_and_rest(choices(job))
     return Forecast(
         mode=job.train.mode,
-        chosen=choices(job),
+        chosen=chosen,
+        by_office=by_office,
         seconds=seconds,
         tokens=sum(trained),
         share=min(1, sum(trained) / sum(whole)),
