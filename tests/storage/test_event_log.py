@@ -142,3 +142,20 @@ def test_a_part_is_compressed_without_being_held_in_memory(path):
     finally:
         tracemalloc.stop()
     assert peak < (path.parent / "events.1.jsonl.gz").stat().st_size / 4
+
+
+@pytest.mark.parametrize("room", ["emptied", "removed", "its only part removed"])
+def test_a_reader_can_tell_that_somebody_made_room(path, room):
+    log = EventLog(path, part_bytes=1000)
+    log.write("resume", 1, padding=" " * 1000 * ("part" in room))
+    log.write("apply", 1, side="client")
+    log.close()
+    assert is_complete(path.parent)
+    if room == "emptied":
+        os.truncate(path, 0)
+    else:
+        (path if room == "removed" else path.with_name("events.1.jsonl.gz")).unlink()
+    log.write("apply", 1, side="client")
+    log.write("resume", 2)
+    log.close()
+    assert not is_complete(path.parent)

@@ -39,6 +39,7 @@ FLUSH_BYTES = 64 << 10
 BACKLOG_BYTES = 16 << 20  # held in memory while the disk is full
 WRITE_GAP_SECONDS = 0.01
 SYNC_PATIENCE_SECONDS = 2.0
+WORK = ("accept", "contribute", "fold", "cut")  # and every event that has a `side`
 
 _encoder = msgspec.json.Encoder()
 _decoder = msgspec.json.Decoder(dict[str, Any])
@@ -280,8 +281,18 @@ def read_events(node_dir: Path, name: str = LOG_NAME) -> Iterator[dict[str, Any]
 
 
 def is_complete(node_dir: Path) -> bool:
-    """Tells whether the log still has its oldest events."""
-    return min(_parts(node_dir / LOG_NAME), default=1) == 1
+    """Tells whether the log still has its oldest events.
+
+    Anybody may have emptied or removed it, but a node logs `resume` before any work.
+    """
+    if min(_parts(node_dir / LOG_NAME), default=1) > 1:
+        return False
+    for event in read_events(node_dir):
+        if event.get("event") == "resume":
+            break
+        if "side" in event or event.get("event") in WORK:
+            return False
+    return True
 
 
 def _open_all(log: Path, files: contextlib.ExitStack) -> list[Iterable[bytes]]:
