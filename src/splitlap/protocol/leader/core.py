@@ -581,6 +581,9 @@ class Leader(Core):
             probes=crew.batch_share < 1,
             slows_offices=crew.slows_offices,
         )
+        if merge:
+            is_idle = self.batching.is_idle(self.plan.admitting)
+            close = replace(close, holding=self.batching.holding(is_idle))
         total = sum(crew.anchored.values())
         for server in self.servers:
             anchored, withdrawn = self.anchoring.orders_for(server)
