@@ -3,7 +3,7 @@
 These links are ordered and lose nothing: if one breaks, the generation ends.
 """
 
-from typing import Any
+from typing import Any, Literal
 
 from msgspec import field
 
@@ -74,6 +74,7 @@ class Tally(Message, frozen=True):
     folded: int = 0  # micro-batches in this generation's contributions, or retired
     folded_tokens: int = 0
     lent: dict[str, int] = field(default_factory=dict)  # trips with a pass or graph, by lender
+    can_hold: bool = False  # it heeds `Close.holding`, which servers of 0.3.0 do not
     # Each office's micro-batches left, and whether it keeps up, if either has changed.
     work: dict[str, tuple[int, bool]] = field(default_factory=dict)
 
@@ -205,6 +206,8 @@ class Close(Message, frozen=True):
     trips: int = 0  # in this version, as far as the leader has heard
     settles: bool = False  # the servers first tell each other which lent gradients they took
     beside_merge: bool = False  # some server has yet to finish the last merge
+    # Whether the merge may have to wait for more. None: some server could not follow that.
+    holding: Literal["usual", "unmixed", "last"] | None = None
     anchored: dict[str, float] = field(default_factory=dict)  # this server's part of the crew's
     anchors: int = 0  # that this server may run
     probes: bool = False  # the crew is small, so the drift of every idle office is looked at
