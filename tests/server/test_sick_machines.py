@@ -1,6 +1,7 @@
 """No command, office or exit waits without end for one server."""
 
 import asyncio
+import ssl
 import subprocess
 import sys
 import time
@@ -16,6 +17,7 @@ from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import Commit
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.credentials import load_key_pair
 
 
 def cluster_of(*servers):
@@ -120,4 +122,5 @@ def test_a_lane_outlives_sigterm_and_ends_with_its_server():
 @pytest.mark.xfail(strict=True, raises=AttributeError, reason="keys are loaded through that call")
 def test_a_python_without_memfd_create_can_load_its_keys(monkeypatch):
     monkeypatch.delattr("os.memfd_create")
-    assert credentials_of("here").identity.name == "here"
+    own = credentials_of("here")
+    load_key_pair(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), own.key + own.chain)
