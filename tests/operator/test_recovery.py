@@ -29,6 +29,7 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import End, Open
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.retention import Holding
+from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.status import Status
 from splitlap.server import enrol
 from splitlap.server.committer import open_generation
@@ -51,6 +52,7 @@ from splitlap.storage.jobs import JobRegistry, job_folder
 from splitlap.storage.profiles import is_resolved
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.registry_copy import read_copy
+from splitlap.storage.rollout import read_rollout, write_rollout
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.credentials import Identity
 
@@ -601,6 +603,56 @@ def test_an_earlier_job_that_is_taken_back_keeps_its_verdict(
     assert (job.best, *(x.number if x else 0 for x in (job.start, job.preferred))) == afterwards
     back_up(monkeypatch, BACKUP)
     assert not job.best or Folders([BACKUP]).files(kept[job.best].reference)
+
+
+@pytest.mark.parametrize(("model", "is_doubted"), [(8, False), (19, True), (19, False)])
+def test_a_stopped_job_that_is_taken_back_keeps_its_verdict(
+    cluster, monkeypatch, model, is_doubted
+):
+    *before, last = (write(S0, number) for number in (8, 19, 20))
+    verdict = Verdict(before[-1].reference, 8, model, model, is_doubted=is_doubted)
+    commit(cluster, *before, verdict=verdict, final=ENDED)
+    back_up(monkeypatch, S0)
+    verdict, stopped = Verdict(last.reference, 20, 20, 20), replace(ENDED, ending="stopped")
+    commit(cluster, *before, last, verdict=verdict, final=stopped)
+    recovered(BACKUP, number=19)
+    job = read_commit(cluster.shared)[0]
+    assert (job.is_stopped, job.start.number, job.preferred.number) == (True, 19, model)
+    assert job.is_doubted == job.final.is_doubted == is_doubted
+
+
+def test_a_running_server_keeps_the_approval_of_an_earlier_job_for_a_recovery(cluster):
+    commit(cluster, write(S0, 2), final=ENDED)
+    next_job(cluster, 2)
+    watch = Watch(open_server(S0.with_suffix(".invite")), S0.resolve())
+    control.approve(Path("cluster"), 1)
+    asyncio.run(watch.look())
+    watch._disk.shutdown()
+    lose(cluster)
+    recovered(S0)
+    assert cluster.commits()[0].is_approved
+
+
+def test_a_step_back_takes_a_good_copy_of_this_job_that_no_record_lists(cluster):
+    first = write(S0, 1)
+    earlier = Commit(checkpoints=(first,)).after(Commit())
+    files = {"job.json": JOB, "timeline.json": earlier.timeline}
+    unlisted, files = seal(2, 1, {name: msgspec.json.encode(x) for name, x in files.items()})
+    CheckpointStore(S0 / "checkpoints").write(unlisted, files)
+    commit(cluster, write(S1, 5), lineage=earlier.lineage)
+    look(S0)
+    lose(cluster)
+    assert recovered(S0, number=2)[-1].reference == unlisted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers keep no copy of it")
+def test_a_recovery_restores_an_upgrade_that_was_under_way(cluster):
+    commit(cluster, write(S0, 1))
+    write_rollout(cluster.shared, Rollout(to="9.0.0"))
+    look(S0)
+    lose(cluster)
+    recovered(S0)
+    assert read_rollout(cluster.shared).is_open
 
 
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):

@@ -52,6 +52,7 @@ class History(Ranking, frozen=True):
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
     gathered: Gathered = Gathered()
+    rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # the offices of two shifts, until their balance
 
@@ -90,6 +91,10 @@ class History(Ranking, frozen=True):
         if self.best_checkpoint not in kept:
             history = replace(history.with_best(start)._undoubted(), rise=0, latest_checkpoint=-1)
         return history._pruned()
+
+    def with_found(self, found: Candidate) -> "History":
+        """Holds a checkpoint that was lost, and has the newest scored again to compare the two."""
+        return replace(self.with_row(found), held=(found.number, *self.held), latest_checkpoint=-1)
 
     def _pruned(self) -> "History":
         used = {0, *self.to_keep, self.latest_checkpoint, *(x.checkpoint for x in self.points[:1])}
@@ -208,7 +213,7 @@ class History(Ranking, frozen=True):
         """Takes the history back to the best checkpoint, which is then scored again."""
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
         rival = self.rival if (self.rival or 0) < self.best_checkpoint else None
-        history = replace(self, latest_checkpoint=-1, rise=0, rival=rival)
+        history = replace(self, latest_checkpoint=-1, rise=0, rival=rival, rose_at=None)
         ratios = _ratios(self.best, points[-1].loss) if points else {}
         return replace(history._undoubted(), points=points, ratios=ratios)._pruned()
 
@@ -252,18 +257,19 @@ class History(Ranking, frozen=True):
         return bool(forgetters) and median_high(others or [0]) <= DIVERGED_NATS
 
     def doubters(self, checkpoint: int) -> set[str]:
-        """Names the offices that find it worse than the starting model, if most do.
+        """Names the offices that find it worse than the job's start, if most do.
 
         `checkpoint` is the best or the last. An office that missed the last gives its best's score.
-        An earlier one has no allowance, since the job could as well go back to its start.
+        An earlier one has no allowance if the job could as well go back to a starting export.
         A doubt that an ending has named stands when the scores behind it are dropped.
         """
         scores = self.best if checkpoint == self.best_checkpoint else self.best | self.latest
         start = Candidate(0, scores=but(self.first, differing(self.first, scores)))
         scored = Candidate(checkpoint, scores=scores).compared_with(start)
         worse = set(self.doubted_by).difference(scored.scores)
-        if any(start.scores[name].base for name in scored.scores):
-            goes_back = checkpoint == self.best_checkpoint != self.latest_checkpoint
+        if scored.scores:
+            is_export = any(start.scores[name].base for name in scored.scores)
+            goes_back = is_export and checkpoint == self.best_checkpoint != self.latest_checkpoint
             allowed = 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
             worse |= scored.worse_for(start, allowed)
         return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()

@@ -79,6 +79,9 @@ class Progress:
         at = max(PAST_ALL_DATES + serial, 1 + max(earlier))
         self.others = [self._taken_back(each, at) for each in self.others]
         whole = self._whole(self.commit)
+        for history in () if number in whole else self._sources.unlisted(self.commit):
+            if history.checkpoints[-1].number == number:
+                whole.setdefault(number, (history.checkpoints[-1], history))
         lasts = [x.commit.newest for x in self.others if x.commit.newest]
         if number in whole:
             self.commit = self._back(self.commit, at, *whole[number])
@@ -88,6 +91,14 @@ class Progress:
             for each in (each for each in self.commit.checkpoints if each.number == number):
                 raise self._lacking(each)
             raise UserError(f"checkpoint {number} is not kept. Here: {self.here}.")
+
+    def keep_verdict(self, records: Sequence[Commit]) -> None:
+        """Carries the choice of a model over to the current job's new end. It may stay stopped."""
+        if self.commit.is_unjudged or self.commit.verdict is None:
+            job = self.commit.job
+            known = [*(each for each in records if each.job == job), *self._sources.histories(job)]
+            known.sort(key=lambda each: each.recency, reverse=True)
+            self.commit = self.commit.judged_by(known, goes_on=True)
 
     def leave_out_pruned(self) -> None:
         """Drops what a folder lists from before the servers pruned it. All must have answered."""
@@ -136,7 +147,7 @@ class Progress:
         )
         for each in [history] if history else [job, *self._sources.histories(job.job)]:
             kept = each.checkpoints[: each.checkpoints.index(to) + 1] if to else each.checkpoints
-            if left := [x for x in kept if self._is_left(x.reference)]:
+            if left := [x for x in kept if x == to or self._is_left(x.reference)]:
                 return replace(job, lineage=each.lineage).gone_back(left, at)
         return job.gone_back((), at)
 

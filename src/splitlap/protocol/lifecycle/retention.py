@@ -28,6 +28,8 @@ def may_delete(state: Holding, copy: Reference) -> bool:
     commit, newest = state.commit, state.commit.newest
     if among([copy], [*(each.reference for each in commit.checkpoints), *state.strays]):
         return False
+    if among([copy], commit.lost):
+        return False  # which means only that it has not been found yet
     if commit.final is not None and not state.needs_room:
         return False  # so that the folder can be copied
     if newest and copy.number <= newest.number and not state.has_newest:
@@ -40,6 +42,17 @@ def may_give_up(commit: Commit, pinned: Collection[int]) -> list[Kept]:
     """Lists the pinned checkpoints that the job can go on without, if no server has them."""
     older = (each for each in commit.checkpoints[:-1] if each.reference not in commit.awaited)
     return [each for each in older if each.reference.number in pinned]
+
+
+def may_take_back(commit: Commit) -> list[Reference]:
+    """Lists the lost checkpoints that count again if a good copy turns up.
+
+    A step back may have given up any that came before it.
+    """
+    since = commit.restores[-1].generation if commit.gone_back_to and commit.restores else 0
+    start, listed = commit.start, {each.number for each in commit.checkpoints}
+    earlier = (each for each in commit.lost if start and each.number < start.number)
+    return [each for each in earlier if each.generation > since and each.number not in listed]
 
 
 def must_hold(commit: Commit, kept: Kept, server: str) -> bool:
@@ -69,7 +82,8 @@ def left_on_server(
 ) -> set[Reference]:
     """Finds what a server's new record may have left behind. The current job comes last in each."""
     if not old or old[-1].commit.recovered_at != new[-1].commit.recovered_at:
-        return set().union(*found.values())
+        listed = {kept.reference for job in old for kept in job.commit.checkpoints}
+        return listed.union(*found.values())
     left = _newly_lost(old, new)
     for seen, commit in _then_and_now(old, new):
         descends = commit.descends_from(seen)
@@ -102,14 +116,14 @@ def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob])
 
 
 def strays_after(
-    found: Found, before: Collection[Reference], left: Collection[Reference], new: Sequence[KeptJob]
+    before: Collection[Reference], left: Collection[Reference], new: Sequence[KeptJob]
 ) -> tuple[Reference, ...]:
-    """Adds what was left behind to a folder's strays, and takes out what is listed again."""
+    """Adds what was left behind to a folder's strays, and takes out what is listed again.
+
+    One that is not in the folder counts too, since its disk may only be unmounted.
+    """
     listed = [kept.reference for job in new for kept in job.commit.checkpoints]
-    strays = without(before, listed)
-    if not (more := without(left, [*listed, *strays])):
-        return tuple(strays)
-    return tuple(among((x for copies in found.values() for x in copies), [*more, *strays]))
+    return *without(before, listed), *sorted(without(left, [*listed, *before]), key=copy_name)
 
 
 def among(copies: Iterable[Reference], others: Iterable[Reference]) -> list[Reference]:
