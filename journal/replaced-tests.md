@@ -127,3 +127,18 @@ the notice fail there, each for its own reason. The edited paragraph and the com
 
 The xfail `test_a_backup_outwaits...` replaced `time.sleep` for every thread, so any other thread's sleep made it pass, and so fail the suite.
 That was reproduced, and it now replaces only the recovery's clock. The new tests of recovery give the same results with leases that end at once.
+
+## Since 0.3.0
+
+No independent check of these is recorded here yet.
+
+| test | why it changed | what replaces it |
+|---|---|---|
+| `test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place`, `test_a_file_that_leaves_a_folder_before_that_is_excluded_stays` | Expected failures that now pass | The same, unmarked |
+| `test_a_moved_file_is_named_once_if_a_larger_one_takes_its_place` | It asserted that the sealed file is only named, the opposite of that expected failure. Its assertion is reversed. | `test_a_running_office_sees_a_move_though_a_larger_file_takes_its_place` |
+| `test_a_file_is_not_withdrawn_as_it_is_being_saved` | Its save replaced all the text while a sealed file changed, which now counts as a move that leaves a stub. | The same assertion, with a save that keeps the line and adds one |
+| `test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing`, odd seeds | It required that a restart takes edits unasked. | The same assertions with `reread="changes"`; without it, `test_the_rest_of_a_reading_takes_nothing_that_was_filed_later` and `test_folder_histories.py` |
+| `test_an_office_reports_only_the_kind_of_what_stopped_it` | A full disk no longer ends the client | The same assertions, with the run ended at its first pause, and `test_a_client_outlasts_a_disk_that_is_full_as_it_sets_up` |
+| `test_the_revocation_list_is_in_the_only_encoding...`, and the stand-in channel of `test_own_tensors.py` | They follow new signatures | The same assertions |
+| `test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer` | It was written as an expected failure, but passes | The same, unmarked. Its bug has no expected failure. |
+| The wider simulator of the life cycle (2a07a679) | Five cases failed in its first full run | Nothing yet: see [work in waiting](work-in-waiting.md) |

@@ -1,4 +1,4 @@
-"""What the protocol does not do yet. Each has its line in docs/known-issues.md."""
+"""What the protocol does not do yet. Each has its line in the README's known issues."""
 
 from itertools import product
 
