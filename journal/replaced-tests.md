@@ -130,7 +130,7 @@ That was reproduced, and it now replaces only the recovery's clock. The new test
 
 ## Since 0.3.0
 
-No independent check of these is recorded here yet.
+The independent test of the fixes read these differences. It found `test_a_file_is_not_withdrawn_as_it_is_being_saved` **weaker: it hides a regression**, which the README lists. `test_kills_wipes_and_edits...` is weaker in part. The rest are as strict.
 
 | test | why it changed | what replaces it |
 |---|---|---|
@@ -140,5 +140,3 @@ No independent check of these is recorded here yet.
 | `test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing`, odd seeds | It required that a restart takes edits unasked. | The same assertions with `reread="changes"`; without it, `test_the_rest_of_a_reading_takes_nothing_that_was_filed_later` and `test_folder_histories.py` |
 | `test_an_office_reports_only_the_kind_of_what_stopped_it` | A full disk no longer ends the client | The same assertions, with the run ended at its first pause, and `test_a_client_outlasts_a_disk_that_is_full_as_it_sets_up` |
 | `test_the_revocation_list_is_in_the_only_encoding...`, and the stand-in channel of `test_own_tensors.py` | They follow new signatures | The same assertions |
-| `test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer` | It was written as an expected failure, but passes | The same, unmarked. Its bug has no expected failure. |
-| The wider simulator of the life cycle (2a07a679) | Five cases failed in its first full run | Nothing yet: see [work in waiting](work-in-waiting.md) |
