@@ -7,7 +7,7 @@ from test_protocol_scenarios import hello, train
 from test_verdicts import at, evaluate, leader_with, scored, train_up_to
 
 from splitlap.lab.simulator.scenario import make_job
-from splitlap.protocol.evaluation import Candidate, History
+from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
@@ -112,10 +112,10 @@ def test_a_model_that_no_office_scored_is_not_handed_over_unasked():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stops would hold ever more")
 def test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer():
     history = scored(scored(History(), 0, 5, **at(9, "abcde")), 1, 5, **at(3, "abcde"))
-    for number, loss in (2, 3.01), (3, 3.02), (4, 3.01):
-        score_last(leader := leader_with(history, number, "abcde"), {number: {"a": loss}})
-        history = end(leader).history
-    assert 3 in history.to_keep
+    for number, loss in (2, 3.01), (3, 3.02):
+        history = history.with_row(Candidate(number, scores={"a": Sums(300 * loss, 300)}))
+    history = replace(history, batches=1, held=(1, 2, 3))
+    assert 3 in history.handing_over(4, Candidate(4)).to_keep
 
 
 @pytest.mark.parametrize(

@@ -93,12 +93,18 @@ class Progress:
             raise UserError(f"checkpoint {number} is not kept. Here: {self.here}.")
 
     def keep_verdict(self, records: Sequence[Commit]) -> None:
-        """Carries the choice of a model over to the current job's new end. It may stay stopped."""
-        if self.commit.is_unjudged or self.commit.verdict is None:
-            job = self.commit.job
-            known = [*(each for each in records if each.job == job), *self._sources.histories(job)]
+        """Carries the choice of a model over to each job's new end, which nobody may score."""
+
+        def judged(commit: Commit) -> Commit:
+            if commit.best is not None:
+                return commit
+            known = [x for x in records if x.job == commit.job] + self._sources.histories(
+                commit.job
+            )
             known.sort(key=lambda each: each.recency, reverse=True)
-            self.commit = self.commit.judged_by(known, goes_on=True)
+            return commit.judged_by([commit, *known], goes_on=True)
+
+        self._change_each(judged)
 
     def leave_out_pruned(self) -> None:
         """Drops what a folder lists from before the servers pruned it. All must have answered."""

@@ -284,6 +284,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         knowing = [(x, v) for x, v in judged if x.newest == self.newest or x.descends_from(self)]
         doubt = any(verdict.is_doubted for _, verdict in knowing or judged)
         start, preferred, history = last, last, None
+        knowing.sort(key=lambda x: x[1].history is None and x[1].preferred == last)  # unscored
         for record, verdict in knowing:
             if verdict.preferred <= last:
                 preferred = verdict.preferred if is_left(record, verdict.preferred) else best or 0
