@@ -1,5 +1,6 @@
 """A job trains through an upgrade between built wheels, one of which is broken."""
 
+import ast
 import os
 import platform
 import random
@@ -9,6 +10,8 @@ import subprocess
 import sys
 import sysconfig
 import time
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -19,6 +22,7 @@ from splitlap.cli.main import main
 from splitlap.lab.forkserver import Launch
 from splitlap.protocol.rollout import Progress
 from splitlap.protocol.status import Sighting
+from splitlap.service import upgrader
 from splitlap.service.upgrader import FAILURE, RESTART, SKIP
 
 # ruff: noqa: F811 (the fixtures are imported)
@@ -241,3 +245,29 @@ def test_a_wheel_needs_no_compiler(tmp_path):
     for processor in {}, {"ATEN_CPU_CAPABILITY": "avx2"}:
         subprocess.check_call([sys.executable, "-c", code], env=bare | processor)
     assert not (tmp_path / "cache/splitlap").exists()  # as it would after any try to compile
+
+
+def test_a_short_number_names_the_release_that_the_servers_have():
+    offices = {"a": Sighting(0, "1.0.0", timer="ready")}
+    progress = Progress.of("2.1", {"s": Sighting(release="2.1.0")}, offices, 0)
+    assert (progress.to, progress.wave) == ("2.1.0", ["a"])
+
+
+@pytest.mark.parametrize(("silent", "wave"), [("x", ["a"]), ("xy", [])])
+def test_an_office_that_goes_silent_on_trial_frees_its_place_but_two_halt(silent, wave):
+    offices = dict.fromkeys(silent, Sighting(0, "2", timer="trial"))
+    offices["a"] = Sighting(1e6, "1", timer="ready")
+    progress = Progress.of("2", {"s": Sighting(release="2")}, offices, 1e6)
+    assert progress.wave == wave and "'x'" in str(progress)
+
+
+def test_the_timers_script_has_no_syntax_that_an_older_system_python_lacks():
+    assert ast.parse(Path(upgrader.__file__).read_text(), feature_version=(3, 9)).body
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the installation is looked at")
+def test_a_boxs_second_office_is_restarted_for_a_release_that_the_first_installed(tmp_path):
+    (tmp_path / upgrader.NEEDED_FILE).write_text("9.0")
+    box = Mock(is_on_trial=False, rejected=lambda: "", is_older_than=lambda _: False)
+    box.in_use = tmp_path / "9.0"
+    assert upgrader.step(box, tmp_path, "", "") == upgrader.RESTART
