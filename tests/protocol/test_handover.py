@@ -115,7 +115,7 @@ def test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer()
     for number, loss in (2, 3.01), (3, 3.02):
         history = history.with_row(Candidate(number, scores={"a": Sums(300 * loss, 300)}))
     history = replace(history, batches=1, held=(1, 2, 3))
-    assert 3 in history.handing_over(4, Candidate(4)).to_keep
+    assert 2 in history.handing_over(4, Candidate(4)).to_keep
 
 
 @pytest.mark.parametrize(

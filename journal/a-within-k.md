@@ -1,0 +1,22 @@
+# Keeping LoRA's A within K
+
+A waits for enough text to hide its words, and each step of B meanwhile makes its sum a version older. [That passed K](bugs/a-applied-beyond-k.md).
+
+| option | why not |
+|---|---|
+| Step A sooner | It would have less cover. |
+| Drop A's sum when it passes K | One old contribution, or frequent checkpoints, would drop all of it. Not built. |
+| Do not learn A | It loses a tenth of the gain, below. |
+| **Space B's steps, so that A has its text in time** | Chosen. The test of cover is unchanged. |
+
+A merge steps only if as many more like it as K allows would cover A. The last merge steps B regardless, and A's sum is dropped and logged if that makes it too old.
+The rule waits until no server of 0.3.0 is a member. A sum from that release has no known age, and is dropped.
+
+Gains in nats from `benchmarks/studies/learning_rule.py`, one run each: pythia-14m at rank 2, five layers at the offices, and 96 versions of 1,024 tokens.
+
+| | before | now | B alone |
+|---|---|---|---|
+| K = 10, 2 to 4 versions late, A needs 12 versions | 0.1114 | 0.1122 | 0.1000 |
+| K = 0, A needs 6 versions | 0.1162 | 0.1024 | 0.1026 |
+
+So with K = 0, A no longer pays for its upload. A job that sets `learns_a` with far too little text for A steps B only at its end.
