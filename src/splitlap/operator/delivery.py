@@ -10,11 +10,14 @@ from splitlap.job import Job
 from splitlap.learning.model_files import ADAPTER_FILES, has_digest, resolve_model, shared_files
 from splitlap.operator.cluster import Cluster, writing
 from splitlap.server.peers import SILENCE_SECONDS
-from splitlap.storage.commit import WANTS_LEASES, read_job
+from splitlap.storage.commit import WANTS_LEASES
 from splitlap.storage.files import copy_files, write_file
+from splitlap.storage.jobs import all_jobs
 from splitlap.wire import transfer as t
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import dial
+
+SLOWEST_BYTES_A_SECOND = 1e6
 
 
 def keep_start(cluster: Path, job: Job) -> None:
@@ -46,25 +49,42 @@ def _note(cluster: Path, model: str) -> Path:
 
 
 def deliver(cluster: Cluster, key: str, folder: Path, path: str = "") -> None:
-    """To the first server that answers, from which the others get it."""
+    """To the first server that takes it, from which the others get it."""
     listing = t.list_files(folder, shared_files(folder))
+    size = sum(size for size, _ in listing.files.values())
+    patience = t.STALL_SECONDS + size / SLOWEST_BYTES_A_SECOND
 
-    async def send(address: str) -> None:
-        credentials, at = cluster.credentials, t.FILES_PATH
-        with closing(await dial(address, credentials, silence=SILENCE_SECONDS, path=at)) as channel:
-            channel.send(t.Offered(key, path))
-            await t.send_folder(channel, folder, listing)
-
-    for address in cluster.roster.servers().values():
+    async def send(address: str) -> bool:
         with suppress(ChannelClosed):
-            return asyncio.run(send(address))
+            credentials, at = cluster.credentials, t.FILES_PATH
+            with closing(await dial(address, credentials, silence=SILENCE_SECONDS, path=at)) as to:
+                to.send(t.Offered(key, path))
+                await t.send_folder(to, folder, listing)
+                return True
+        return False
+
+    async def send_to_any(untried: list[str]) -> None:
+        """A late server is not given up, but the next is tried beside it: its disk may hang."""
+        sending: set[asyncio.Task[bool]] = set()
+        while untried or sending:
+            if untried:
+                sending.add(asyncio.create_task(send(untried.pop(0))))
+            done, sending = await asyncio.wait(
+                sending, timeout=patience, return_when=asyncio.FIRST_COMPLETED
+            )
+            if any(each.result() for each in done):
+                return
+
+    asyncio.run(send_to_any([*cluster.roster.servers().values()]))
 
 
 def deliver_wanted(cluster: Cluster) -> str:
     """To servers that have started since. Returns a notice if this machine has no copy either."""
     wanted = {lease.split("/")[1] for lease in cluster.shared.holders(WANTS_LEASES)}
     for key in sorted(wanted):
-        model = read_job(cluster.registry).model
+        jobs = all_jobs(cluster.shared)
+        needing = [x for x in jobs if key in (x.commit.model, x.job.model.start_digest)]
+        model = (needing or jobs)[-1].job.model
         places = [cluster.folder / t.FILES_FOLDER / key]
         places += filter(None, [given_folder(cluster.folder, key)])
         with suppress(UserError):  # the hub's, which `init` or `submit` downloaded

@@ -23,7 +23,7 @@ UNKNOWN_PER_EPOCH = 2**36  # more than any client has, so that numbers stay dist
 LEDGER_FIELDS = ("seqs", "merged", "members", "trace", "sets", "terms")
 TRIP_FIELDS = {"time", "event", "generation", "client", "epoch", "index", "side", "tokens"}
 TRIP_FIELDS |= {"computed_at", "applied_at"}
-SENTENCE_FIELDS = ("reason", "problem", "client", "source")
+SENTENCE_FIELDS = ("reason", "problem", "client", "source", "lender")
 LONGEST_SENTENCE = 1000
 LONGEST_WORD = 64
 
@@ -199,6 +199,8 @@ class LogReader:
                 evidence.generations[generation].restated = restated
             case "step":
                 self._steps.take(event, self.node in evidence.partial, self.node in evidence.holed)
+                if (age := event.get("age")) is not None:
+                    self._note_oldest(event, age, f"stepped LoRA's A in merge {event['number']}")
             case "share":
                 evidence.spool.add("block", *_block(event), str(event["digest"]), self.node)
             case "adopt":
