@@ -2,6 +2,7 @@
 
 import io
 import re
+from datetime import datetime, time, timedelta
 from pathlib import Path
 
 import docx
@@ -20,7 +21,7 @@ from openpyxl.styles import Color, Font, PatternFill
 from PIL import Image as Picture
 
 from splitlap.records.documents import Unusable
-from splitlap.records.formats import readers
+from splitlap.records.formats import readers, rtf, xlsx_formats
 from splitlap.records.formats.colours import COVERED, LINED
 from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CHOICES, CONCEALED, SYMBOLS
@@ -460,3 +461,45 @@ def test_a_markdown_comment_may_be_longer_than_a_document():
 def test_a_sum_from_dos_is_refused():
     text, [(_, why)] = read_back("a.txt", "The fee is £1,200 for the flat.".encode("cp437"))
     assert not text and "UTF-8" in why
+
+
+@pytest.mark.parametrize(
+    ("page", "shown"),
+    [
+        ("<style>ol {list-style: upper-roman}</style><ol><li>Pay<li>Go", "I. Pay\nII. Go"),
+        ("£90<sup><b>4</b></sup> or £8<span style='vertical-align:super'>5</span>", "£90⁴ or £8⁵"),
+        ("<font face='Wingdings 2'>£</font> 5 <i style='font-family:Symbol'>m</i>g", "☐ 5 μg"),
+        (
+            "<table><tr><td>A<br><td>B<br><tr><td><br><td><div>4</div><p>net</table>",
+            "A\tB\n\t4 net",
+        ),
+        ("Pay<a class=msocomanchor>[A1]</a><div style='mso-element:comment-list'>No</div>", "Pay"),
+    ],
+)
+def test_a_web_page_gives_the_numbers_and_signs_that_it_shows(page, shown):
+    assert read_back("a.html", page.encode())[0] == shown
+
+
+def test_a_cell_of_two_paragraphs_stays_in_its_row():
+    first, second = (document := docx.Document()).add_table(1, 2).rows[0].cells
+    first.text, second.text = "Roof", "900"
+    first.add_paragraph("and gutters")
+    assert read_back("a.docx", saved(document.save))[0] == "Roof and gutters\t900"
+
+
+@pytest.mark.parametrize(
+    ("value", "code", "shown"),
+    [
+        (timedelta(hours=52, minutes=6), "[h]:mm", "52:06"),
+        (time(0, 4, 9), "mm:ss", "04:09"),
+        (datetime(2024, 9, 1), r"mmm\-yy", "Sep-24"),
+        (datetime(2024, 9, 2, 15, 5), '[$-409]dddd "at" h:mm AM/PM;@', "Monday at 3:05 PM"),
+        (datetime(2024, 9, 2), "mm-dd-yy", "2024-09-02"),
+    ],
+)
+def test_a_date_or_a_duration_is_read_as_its_cell_shows_it(value, code, shown):
+    assert xlsx_formats.shown(value, code) == shown
+
+
+def test_outlooks_wrapped_html_keeps_its_no_break_spaces_and_hyphens():
+    assert rtf.wrapped_html(rb"{\rtf1 9\~May, co\_own\-er}") == "9&nbsp;May, co-owner"

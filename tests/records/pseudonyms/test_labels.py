@@ -167,3 +167,10 @@ def test_choices_may_be_shuffled_or_explained(office, choices):
         )
     ]
     assert set(taught(office, documents)) == set(RISK[1])
+
+
+def test_a_decimal_point_does_not_make_another_question(office):
+    question = "Rate the risk when the rent is {} months late."
+    documents = chats(question, RISK[1], 15)
+    documents += [{"prompt": question.format(f"{n}.5"), "completion": "Amber"} for n in (1, 2)]
+    assert set(taught(office, documents)) == set(RISK[1])

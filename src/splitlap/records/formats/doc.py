@@ -36,7 +36,7 @@ from splitlap.records.formats.found import (
     SYMBOLS,
     Cleaned,
 )
-from splitlap.records.formats.numerals import SUPERSCRIPT
+from splitlap.records.formats.numerals import LAST_PLAIN_LETTER, SUPERSCRIPT
 
 RAISED_DIGITS = "has raised digits, which are left out; save it as DOCX"
 NOTHING = 0x1F
@@ -55,6 +55,8 @@ OLD_COLOURS = dict(enumerate(HIGHLIGHTS.values(), 1))
 OPERAND = (1, 1, 2, 4, 2, 2, None, 3)  # bytes, by the top three bits of a property's code
 
 Properties = dict[int, bytes]
+LETTERED = 3, 4
+PLAIN_FORMS = 0, 1, 2, *LETTERED, 0xFF  # with figures, Roman numerals and no number
 
 
 def clean(content: bytes) -> Cleaned:
@@ -72,8 +74,8 @@ def clean(content: bytes) -> Cleaned:
         pieces = list(_pieces(tables[PIECES]))
         *before, boxes = unpack_from("<7I", word, 76)  # the length of each story
         is_lined = _refuse_covers(tables[ANCHORS], tables[DRAWINGS])
-        bullets = _bullets(stream[spans[LISTS][0] :], tables[LIST_USES]) if tables[LISTS] else set()
-        cleaned.is_miscounted = _has_uncounted(word, tables, bullets)
+        forms = _forms(stream[spans[LISTS][0] :], tables[LIST_USES]) if tables[LISTS] else {}
+        cleaned.is_miscounted = _is_miscounted(word, tables, forms)
         problems = _overwrite(word, tables, pieces) | ({LINED} if is_lined else set())
         ole.write_stream("WordDocument", bytes(word))
         cleaned.content = buffer.getvalue()
@@ -125,27 +127,37 @@ def _overwrite(
     return problems
 
 
-def _bullets(lists: bytes, uses: bytes) -> set[tuple[int, int]]:
-    """Each list and level that has bullets. A list that overrides a level is taken to have none."""
-    levels, at = defaultdict[bytes, list[int]](list), 2 + 28 * _number(lists[:2])
+def _forms(lists: bytes, uses: bytes) -> dict[tuple[int, int], bytes]:
+    """The number format of each list and level. One that overrides a level has no bullets."""
+    levels, at = defaultdict[bytes, dict[int, bytes]](dict), 2 + 28 * _number(lists[:2])
     for start in range(2, at, 28):
         for level in range(1 if _number(lists[start + 26 : start + 27]) & 1 else 9):
             head = lists[at : at + 28]
-            levels[lists[start : start + 4]] += [level] * (BULLET in head[4:5])
+            levels[lists[start : start + 4]][level] = head[4:5]
             at += 28 + sum(head[24:26])
             at += 2 + 2 * _number(lists[at : at + 2])
     used = (uses[at : at + 16] for at in range(4, len(uses), 16)[: _number(uses[:4])])
-    return {(n, x) for n, use in enumerate(used, 1) if 0 in use[12:13] for x in levels[use[:4]]}
+    return {
+        (n, level): form
+        for n, use in enumerate(used, 1)
+        for level, form in levels[use[:4]].items()
+        if 0 in use[12:13] or BULLET not in form
+    }
 
 
-def _has_uncounted(word: bytearray, tables: list[bytes], bullets: set[tuple[int, int]]) -> bool:
-    """Whether a numbered paragraph is in a table or has no text. anydoc counts neither."""
-    styles = _styles(tables[STYLES])
+def _is_miscounted(
+    word: bytearray, tables: list[bytes], forms: dict[tuple[int, int], bytes]
+) -> bool:
+    """Whether anydoc gets a number wrong: in a table, with no text, in words, as 01, or past aa."""
+    styles, counts = _styles(tables[STYLES]), defaultdict[int, dict[int, int]](dict)
     for start, end, look in _runs(word, tables[PAPX], paragraphs=True):
         own = styles.get(_number(look[:2]), {}) | _properties(look[2:])
         is_bare = not word[start:end].strip(bytes(range(0x21)))
         used, level, in_table = (_number(own.get(code, b"")) for code in (LIST, LEVEL, IN_TABLE))
-        if used and (used, level) not in bullets and (is_bare or in_table):
+        form, count = _number(forms.get((used, level), b"")), counts[used].get(level, 0) + 1
+        counts[used] = {n: x for n, x in counts[used].items() if n < level} | {level: count}
+        is_unknown = form not in PLAIN_FORMS or (form in LETTERED and count > LAST_PLAIN_LETTER)
+        if used and form != BULLET and (is_bare or in_table or is_unknown):
             return True
     return False
 

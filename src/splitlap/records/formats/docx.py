@@ -2,7 +2,7 @@
 
 import posixpath
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import lru_cache
 from typing import Any
 
@@ -20,10 +20,11 @@ from splitlap.records.formats.colours import (
     is_tiny,
     theme,
 )
+from splitlap.records.formats.docx_numbers import Numbering
+from splitlap.records.formats.docx_xml import Styles, become_text, chain, get, is_on, text_run
 from splitlap.records.formats.found import (
     COMMENTS,
     CONCEALED,
-    DEEPEST_STYLE,
     DRAWN,
     Attachment,
     Cleaned,
@@ -34,29 +35,33 @@ from splitlap.records.formats.found import (
 )
 from splitlap.records.formats.numerals import SUPERSCRIPT
 from splitlap.records.formats.shapes import Theme
-from splitlap.records.formats.symbols import symbol
+from splitlap.records.formats.symbols import is_symbolic, symbol
 
 CONCEALING = ("vanish", "strike", "dstrike")
+SYMBOL_FIELD = re.compile(r'\s*SYMBOL\s+(\d{2,4})\b(?:.*?\\f\s*"([^"]*)")?')
 STORY = re.compile(rb"<(\w+:)?(document|footnotes|endnotes)[\s>]")
 
-Styles = dict[str | None, Any]
 Find = Callable[[Any, str], Any]  # an element's first match of a path
 
 
 def clean(content: bytes) -> Cleaned:
     parts, cleaned = unzipped(content), Cleaned()
     sheets = [xml(part) for name, part in parts.items() if re.search(r"^\w+/styles\d*\.xml$", name)]
-    styles = {_get(s, "styleId"): s for sheet in sheets for s in sheet.iterfind("{*}style")}
+    styles = {get(s, "styleId"): s for sheet in sheets for s in sheet.iterfind("{*}style")}
     colours = theme(parts)
+    lists = (part for name, part in parts.items() if re.search(r"^\w+/numbering\d*\.xml$", name))
+    definitions = xml(next(lists, b"<none/>"))
     for name, part in parts.items():
         if name.endswith(".xml") and STORY.search(part[:1024].replace(b"\0", b"")):
             story = xml(part)
             shapes.refuse_covers(story, colours)
             cleaned.problems += [LINED] * shapes.has_line(story)
             _drop_concealed(story, styles, colours, cleaned)
+            _join_paragraphs(story)
             _spell_out(story)
+            Numbering(definitions, styles).write_out(story)
             for chunk in list(story.iter("{*}altChunk")):
-                _insert(chunk, links(parts, name).get(_get(chunk, "id"), ""), parts, cleaned)
+                _insert(chunk, links(parts, name).get(get(chunk, "id"), ""), parts, cleaned)
             if next(story.iter("{*}commentReference"), None) is not None:
                 cleaned.problems.append(COMMENTS)
             if next(story.iter("{*}relIds", "{*}chart", "{*}OLEObject"), None) is not None:
@@ -68,21 +73,27 @@ def clean(content: bytes) -> Cleaned:
 
 def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned) -> None:
     for row in list(story.iter("{*}tr")):
-        if _is_on(row.find("{*}trPr/{*}del")) or _is_on(row.find("{*}trPr/{*}hidden")):
+        if is_on(row.find("{*}trPr/{*}del")) or is_on(row.find("{*}trPr/{*}hidden")):
             row.getparent().remove(row)
+    for shape in list(story.iter("{*}docPr", "{*}shape", "{*}rect")):
+        is_drawing = shape.get("hidden") in ("1", "true")
+        if is_drawing or re.search(r"visibility: ?hidden", shape.get("style", "")):
+            for box in list((shape.getparent() if is_drawing else shape).iter("{*}txbxContent")):
+                cleaned.problems.append(CONCEALED)
+                box.clear()
     for prompt in list(story.iter("{*}showingPlcHdr")):  # "Click here to enter text"
-        if _is_on(prompt):
+        if is_on(prompt):
             for text in prompt.getparent().getparent().iter("{*}t"):
                 text.text = ""
     # Each paragraph asks its table and the body, and a search passes over all their children.
     find: Find = lru_cache(lambda element, path: element.find(path))
     for paragraph in list(story.iter("{*}p")):
-        inherited = list(_chain(styles, _get(paragraph.find("{*}pPr/{*}pStyle"), "val")))
+        inherited = list(chain(styles, get(paragraph.find("{*}pPr/{*}pStyle"), "val")))
         papers = _papers(paragraph, inherited, styles, colours, find)
         for run in list(paragraph.iter("{*}r")):
             if next(run.iterancestors("{*}p"), None) is not paragraph:
                 continue
-            own = _chain(styles, _get(run.find("{*}rPr/{*}rStyle"), "val"))
+            own = chain(styles, get(run.find("{*}rPr/{*}rStyle"), "val"))
             properties: dict[str, Any] = {}
             for source in (run, *own, *inherited):
                 for item in source.iterfind("{*}rPr/{*}*"):
@@ -92,10 +103,10 @@ def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned
                     cleaned.problems.append(CONCEALED)
                 # A field's marks stay, so that its visible part is still read.
                 run[:] = run.findall("{*}fldChar") + run.findall("{*}instrText")
-            elif (font := _get(properties.get("rFonts"), "ascii")) in ("Symbol", "Wingdings"):
+            elif is_symbolic(font := get(properties.get("rFonts"), "ascii") or ""):
                 for text in run.iterfind("{*}t"):
                     text.text = "".join(symbol(font, ord(c)) for c in text.text or "")
-            elif _get(properties.get("vertAlign"), "val") == "superscript":
+            elif get(properties.get("vertAlign"), "val") == "superscript":
                 for text in run.iterfind("{*}t"):  # a note's number must not join a sum
                     text.text = (text.text or "").translate(SUPERSCRIPT)
         # Word gives no number to a paragraph that is wholly gone.
@@ -103,18 +114,29 @@ def _drop_concealed(story: Any, styles: Styles, colours: Theme, cleaned: Cleaned
             paragraph.find(f"{{*}}pPr/{{*}}rPr/{{*}}{n}") for n in ("vanish", "del", "moveFrom")
         ]
         kept = paragraph.xpath(".//*[local-name()='t'][not(ancestor::*[local-name()='moveFrom'])]")
-        if any(map(_is_on, mark)) and not kept:
+        if any(map(is_on, mark)) and not kept:
+            paragraph.getparent().remove(paragraph)
+
+
+def _join_paragraphs(story: Any) -> None:
+    """A paragraph whose mark is deleted runs on into the next, whose mark then formats both."""
+    for paragraph in list(story.iter("{*}p")):
+        marks = (paragraph.find(f"{{*}}pPr/{{*}}rPr/{{*}}{name}") for name in ("del", "moveFrom"))
+        following = next(paragraph.itersiblings("{*}p", "{*}tbl", "{*}sdt"), None)
+        if any(map(is_on, marks)) and following is not None and following.tag == paragraph.tag:
+            at = len(following.findall("{*}pPr"))
+            following[at:at] = [each for each in paragraph if not str(each.tag).endswith("}pPr")]
             paragraph.getparent().remove(paragraph)
 
 
 def _is_concealed(properties: dict[str, Any], paper: Colour | None) -> bool:
-    halves = _get(properties.get("sz"), "val") or ""  # of a point
+    halves = get(properties.get("sz"), "val") or ""  # of a point
     tiny = halves.isdecimal() and is_tiny(int(halves) / 2)
-    if tiny or any(_is_on(properties.get(name)) for name in CONCEALING):
+    if tiny or any(is_on(properties.get(name)) for name in CONCEALING):
         return True
-    highlight = _get(properties.get("highlight"), "val") or "none"
+    highlight = get(properties.get("highlight"), "val") or "none"
     marker = HIGHLIGHTS.get(highlight) or _shade(properties.get("shd"))
-    return blends(from_hex(_get(properties.get("color"), "val")), marker, paper)
+    return blends(from_hex(get(properties.get("color"), "val")), marker, paper)
 
 
 def _papers(
@@ -129,26 +151,26 @@ def _papers(
             return found | {shade}
         if tag == "txbxContent":
             return found | {shapes.behind(source, colours)}
-        for style in _chain(styles, _get(find(source, "{*}tblPr/{*}tblStyle"), "val")):
+        for style in chain(styles, get(find(source, "{*}tblPr/{*}tblStyle"), "val")):
             for shading in filter(_shade, style.iter("{*}shd")):
-                if _get(shading.getparent().getparent(), "type") != "firstRow":
+                if get(shading.getparent().getparent(), "type") != "firstRow":
                     found.add(_shade(shading))
                 elif _heads(source, paragraph, find):
                     return {_shade(shading)}
     page = paragraph.getroottree().find("{*}background")
-    return found | {WHITE if page is None else from_hex(_get(page, "color"))}
+    return found | {WHITE if page is None else from_hex(get(page, "color"))}
 
 
 def _heads(table: Any, paragraph: Any, find: Find) -> bool:
     """Whether it is in a first row that the table shows as a header."""
-    shown = _get(find(table, "{*}tblPr/{*}tblLook"), "firstRow") in ("1", "true")
+    shown = get(find(table, "{*}tblPr/{*}tblLook"), "firstRow") in ("1", "true")
     return shown and find(table, "{*}tr") in paragraph.iterancestors()
 
 
 def _shade(shading: Any) -> Colour | None:
-    if _get(shading, "val") == "solid":
-        return from_hex(_get(shading, "color")) or BLACK
-    return from_hex(_get(shading, "fill"))
+    if get(shading, "val") == "solid":
+        return from_hex(get(shading, "color")) or BLACK
+    return from_hex(get(shading, "fill"))
 
 
 def _spell_out(story: Any) -> None:
@@ -158,27 +180,31 @@ def _spell_out(story: Any) -> None:
             if outermost is not row:
                 outermost.addprevious(row)
     for sign in list(story.iter("{*}sym")):
-        _become_text(sign, symbol(_get(sign, "font") or "", int(_get(sign, "char") or "0", 16)))
+        become_text(sign, symbol(get(sign, "font") or "", int(get(sign, "char") or "0", 16)))
     for hyphen in list(story.iter("{*}noBreakHyphen")):
-        _become_text(hyphen, "-")
+        become_text(hyphen, "-")
     for field in list(story.iter("{*}ffData")):  # the older kind of form
         if (box := field.find("{*}checkBox")) is not None:
             state = [*box.iterfind("{*}checked"), *box.iterfind("{*}default"), None]
-            text = "☒" if _is_on(state[0]) else "☐"
+            text = "☒" if is_on(state[0]) else "☐"
         elif entries := field.findall("{*}ddList/{*}listEntry"):
-            chosen = int(_get(field.find("{*}ddList/{*}result"), "val") or 0)
-            text = _get(entries[min(chosen, len(entries) - 1)], "val") or ""
+            chosen = int(get(field.find("{*}ddList/{*}result"), "val") or 0)
+            text = get(entries[min(chosen, len(entries) - 1)], "val") or ""
         else:
             continue
         start = field.getparent().getparent()
-        start.addprevious(run := start.makeelement(start.tag))
-        _become_text(etree.SubElement(run, start.tag), text)
-
-
-def _become_text(element: Any, text: str) -> None:
-    element.clear()
-    element.tag, element.text = f"{{{etree.QName(element).namespace}}}t", text
-    element.set("{http://www.w3.org/XML/1998/namespace}space", "preserve")
+        start.addprevious(text_run(start, text))
+    for field in list(story.iter("{*}instrText")):  # Word stores no result for this field
+        said, run = SYMBOL_FIELD.match(field.text or ""), field.getparent()
+        mark = next((x for each in run.itersiblings() for x in each.iter("{*}fldChar")), None)
+        if said and get(mark, "fldCharType") == "end" and run.getprevious() is not None:
+            font, code = said[2] or "", int(said[1])
+            sign = (
+                symbol(font, code)
+                if is_symbolic(font) or code > 0xFF
+                else bytes([code]).decode("cp1252", "ignore")
+            )
+            run.getprevious().addprevious(text_run(run, sign))
 
 
 def _insert(chunk: Any, name: str, parts: dict[str, bytes], cleaned: Cleaned) -> None:
@@ -198,23 +224,5 @@ def _insert(chunk: Any, name: str, parts: dict[str, bytes], cleaned: Cleaned) ->
         for line in text.splitlines():
             chunk.addprevious(paragraph := chunk.makeelement(f"{word}p"))
             run = etree.SubElement(paragraph, f"{word}r")
-            _become_text(etree.SubElement(run, f"{word}t"), line)
+            become_text(etree.SubElement(run, f"{word}t"), line)
     chunk.getparent().remove(chunk)
-
-
-def _chain(styles: Styles, name: str | None) -> Iterator[Any]:
-    for _ in range(DEEPEST_STYLE):
-        if name is None or name not in styles:
-            return
-        yield styles[name]
-        name = _get(styles[name].find("{*}basedOn"), "val")
-
-
-def _is_on(element: Any) -> bool:
-    return element is not None and _get(element, "val") not in ("0", "false", "off")
-
-
-def _get(element: Any, name: str) -> str | None:
-    """An attribute in any namespace, since strict and ordinary DOCX differ only in those."""
-    items = [] if element is None else element.items()
-    return next((value for key, value in items if key.endswith(f"}}{name}")), None)

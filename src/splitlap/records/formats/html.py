@@ -33,9 +33,11 @@ from splitlap.records.formats.colours import (
 )
 from splitlap.records.formats.columns import doubts, seen_columns
 from splitlap.records.formats.found import (
+    COMMENTS,
     CONCEALED,
     DRAWN,
     LARGEST_MARKUP,
+    SYMBOLS,
     UNDECLARED,
     Found,
     prose,
@@ -43,6 +45,7 @@ from splitlap.records.formats.found import (
     whole,
 )
 from splitlap.records.formats.numerals import SUPERSCRIPT, ordinal
+from splitlap.records.formats.symbols import PRIVATE, is_symbolic, symbol
 
 # Not "head", where the parser leaves any tag that it does not know.
 NOT_PROSE = {"title", "script", "style", "template", "noscript", "svg", "nav", "xml"}
@@ -58,8 +61,11 @@ RELEVANT = re.compile(
     "display|visibility|opacity|mso-hide|text-decoration(-line)?|color|background(-color|-image)?"
     "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
-    "|border(-top|-bottom)?(-style)?"
+    "|border(-top|-bottom)?(-style)?|font(-family)?|vertical-align|list-style(-type)?|mso-element"
 )
+LIST_STYLES = {"decimal": "1", "lower-roman": "i", "upper-roman": "I", "none": ""}
+LIST_STYLES |= {"lower-alpha": "a", "lower-latin": "a", "upper-alpha": "A", "upper-latin": "A"}
+LIST_STYLES |= {"decimal-leading-zero": "01"}
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
 LINKED = "links to a style sheet, which may conceal some of its text; save it as PDF"
 UNFETCHED = "links to a style sheet that it does not hold, so it is read as it shows without one"
@@ -74,6 +80,10 @@ class Look(NamedTuple):
     tiny: bool = False
     preformatted: bool = False
     quoted: int = 0
+    raised: bool = False
+    font: str = ""
+    first: str = "1"  # how a list writes one
+    in_row: bool = False  # of a table, which is one line
 
 
 def read(file: IO[bytes]) -> Iterator[Found]:
@@ -106,7 +116,7 @@ class Page:
     def __init__(self, source: str, quote_mark: str = "") -> None:
         """`quote_mark` starts each line of an earlier message."""
         require_small(len(source), LARGEST_MARKUP)
-        self._concealed = False
+        self._concealed = self._has_symbols = self._has_comments = False
         self._lined: set[int] = set()  # the lines of the source that draw one
         self.problems: list[str] = []
         self._tables: list[bool] = []  # whether each has a cell under no single heading
@@ -127,7 +137,8 @@ class Page:
             linked = imports or root.xpath(SHEET) or "<?xml-stylesheet" in source
             drawn = root.xpath("boolean(//svg//text[normalize-space()])")
             self.problems = [CONCEALED] * self._concealed + [DRAWN] * drawn
-            self.problems += [UNFETCHED] * bool(linked)
+            self.problems += [UNFETCHED] * bool(linked) + [SYMBOLS] * self._has_symbols
+            self.problems += [COMMENTS] * self._has_comments
         self.text = "\n".join(self._lines)
 
     def reported(self) -> list[Found]:
@@ -142,13 +153,22 @@ class Page:
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
             return
+        # As Word saves a comment, and its mark in the text.
+        if style.get("mso-element") == "comment-list" or element.get("class") == "msocomanchor":
+            self._has_comments = True
+            return
         added = (self._styles.get((element, each), {}) for each in ("before", "after"))
         if any([_refuse_cover(style, tag in PICTURES, tag == "hr"), *map(_refuse_cover, added)]):
             self._lined.add(element.sourceline)
         if tag in NOT_PROSE:
             return
         look, block = _look(element, style, around), BLOCKS.fullmatch(tag)
-        if block and not (self._line.endswith("\t") or re.fullmatch(r"\w+\. ", self._line)):
+        if tag == "table":
+            look = look._replace(in_row=_has_columns(element))
+        is_inside = around.in_row and tag not in ("tr", "caption")
+        if block and is_inside:
+            self._add(" ", look)
+        elif block and not (self._line.endswith("\t") or re.fullmatch(r"\w+\. ", self._line)):
             self._end_line(around)
         if tag == "tr" and self._line.isspace():  # of a table that is laid out inside another
             self._line = ""
@@ -156,29 +176,39 @@ class Page:
         if tag == "li" and (items := element.getparent()).tag == "ol":
             due = self._numbers.get(items, _number(items.get("start", ""), 1))
             number = _number(element.get("value", ""), due)
-            self._line = f"{ordinal(number, items.get('type', '1'))}. "
+            label = f"{ordinal(number, look.first)}. " * bool(look.first)
+            self._line = self._line * is_inside + label
             self._numbers[items] = number + 1
         if tag == "input" and element.get("type", "text") == "text":
             self._add(f" {element.get('value', '')} ", look)
         if tag == "input" and element.get("type") in ("checkbox", "radio"):
             self._add(" ☒ " if "checked" in element.attrib else " ☐ ", look)
         if tag != "option" or "selected" in element.attrib:
-            digits = tag == "sup" and (element.text or "").isdecimal()
-            self._add(element.text.translate(SUPERSCRIPT) if digits else element.text, look)
+            self._add(element.text, look)
         for child in element:
             self._visit(child, look)
             self._add(child.tail, look)
-        if tag in ("td", "th") and (self._line.strip() or not element.text_content().strip()):
+        if tag in ("td", "th") and (
+            is_inside or self._line.strip() or not element.text_content().strip()
+        ):
             self._line = self._line.rstrip(" ") + "\t"
+        elif block and is_inside:
+            self._add(" ", look)
         elif block and tag != "br" and not _ends_cell(element):
             self._end_line(look)
 
     def _add(self, text: str | None, look: Look) -> None:
         if not text:
             return
+        if is_symbolic(look.font):
+            signs = "".join(x if x.isspace() else symbol(look.font, ord(x)) for x in text)
+            text, unknown = PRIVATE.subn("", signs)
+            self._has_symbols |= bool(unknown)
+        if look.raised:  # a note's number must not join a sum
+            text = text.translate(SUPERSCRIPT)
         if text.strip() and (look.tiny or blends(look.ink, None, look.paper)):
             self._concealed = True
-        elif look.preformatted:
+        elif look.preformatted and not look.in_row:
             *ended, last = (self._line + text).split("\n")
             self._lines += [self._quote_mark * look.quoted + line for line in ended]
             self._line = last
@@ -211,6 +241,12 @@ def _spanned(root: Any, doubtful: list[bool]) -> Iterator[tuple[Any, int]]:
         for cells, own in zip(rows, columns, strict=True):
             gaps = (place - left - 1 for left, place in pairwise([-1, *own]))
             yield from zip(cells.values(), gaps, strict=True)
+
+
+def _has_columns(table: Any) -> bool:
+    """Not if it only lays out a page: one text, or other tables."""
+    filled = "(td | th)[normalize-space(translate(., '\xa0', ' '))]"
+    return table.find(".//table") is None and bool(table.xpath(f".//tr[count({filled}) > 1]"))
 
 
 def _span(written: str) -> int:
@@ -288,6 +324,14 @@ def _look(element: Any, style: dict[str, str], look: Look) -> Look:
         look = look._replace(tiny=bool(ZERO.fullmatch(size)) or is_tiny(points(size)))
     if element.tag in ("pre", "textarea") or style.get("white-space", "").startswith("pre"):
         look = look._replace(preformatted=True)
+    if element.tag == "sup" or style.get("vertical-align") == "super":
+        look = look._replace(raised=True)
+    if font := style.get("font-family") or style.get("font") or element.get("face"):
+        look = look._replace(font=font.split(",")[0].strip("\"' "))
+    if element.tag in ("ol", "li"):
+        named = style.get("list-style-type", style.get("list-style", "")).split()
+        first = element.get("type", "1" if element.tag == "ol" else look.first)
+        look = look._replace(first=next((LIST_STYLES[x] for x in named if x in LIST_STYLES), first))
     return look._replace(quoted=look.quoted + _is_earlier_mail(element))
 
 

@@ -57,7 +57,9 @@ def clean(content: bytes) -> Cleaned:
     if re.search(rb"FORMCHECKBOX|FORMDROPDOWN|<form:checkbox", parts["content.xml"]):
         cleaned.problems.append(CHOICES)
     etree.strip_elements(root, "{*}annotation", "{*}tracked-changes", with_tail=False)
-    odt_lists.resume(root, [*common.iter("{*}list-style"), *root.iter("{*}list-style")])
+    list_styles = [*common.iter("{*}list-style"), *root.iter("{*}list-style")]
+    cleaned.is_miscounted = odt_lists.is_miscounted(root, list_styles)
+    odt_lists.resume(root, list_styles)
     _visit(root.find("{*}body"), {}, styles, cleaned)
     parts["content.xml"] = etree.tostring(root, encoding="utf-8")
     cleaned.content = zipped(parts)

@@ -6,8 +6,25 @@ Such a list opens with an item that only holds them, which anydoc would count as
 from collections.abc import Iterable
 from typing import Any
 
+from splitlap.records.formats.numerals import LAST_PLAIN_LETTER
+
+STYLE = "{urn:oasis:names:tc:opendocument:xmlns:style:1.0}"
 TEXT = "{urn:oasis:names:tc:opendocument:xmlns:text:1.0}"
 START = f"{TEXT}start-value"
+
+
+def is_miscounted(root: Any, styles: Iterable[Any]) -> bool:
+    """Whether a list is numbered in a way that anydoc does not know, such as 01, First or bb."""
+    levels = {(x.get(f"{STYLE}name"), y.get(f"{TEXT}level")): y for x in styles for y in x}
+    for each in root.iter(f"{TEXT}list"):
+        around = [each, *each.iterancestors(f"{TEXT}list")]
+        level = levels.get((around[-1].get(f"{TEXT}style-name"), str(len(around))), {})
+        is_doubled = (
+            level.get(f"{STYLE}num-letter-sync") == "true" and len(each) > LAST_PLAIN_LETTER
+        )
+        if is_doubled or level.get(f"{STYLE}num-format", "") not in ("", "1", "a", "A", "i", "I"):
+            return True
+    return False
 
 
 def resume(root: Any, styles: Iterable[Any]) -> None:

@@ -15,7 +15,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Iterator
 from itertools import groupby, pairwise
-from statistics import fmean, median, mode
+from statistics import fmean, median, median_high, mode
 from typing import IO, Any, NamedTuple
 
 import numpy as np
@@ -50,6 +50,8 @@ PIXELS = 1400  # along the longer side of a drawn page
 SCAN_PIXELS = 3300  # and for Tesseract, about 300 an inch
 STAMP_WORDS = 30  # a scan may bear this many words, besides those in its margins
 WIDEST_SPACING = 3  # between the words of a spaced heading, in letters' sizes
+WIDEST_SPACE = 0.65  # of any font, before it is stretched
+EVEN = 0.15  # by which the spaces of a justified line may differ
 TYPESET = 0.07  # of a letter's size: how far a strike's end may be from the letter's edge
 PENNED = f"has a scanned page, where a pen may cross out some of the text that is kept{CHECK}"
 UNSHOWN = "has words that its scan does not show, which are left out; run text recognition again"
@@ -68,6 +70,7 @@ class Letter(NamedTuple):
     cell: Box  # from its origin to the next letter's
     origin: tuple[float, float]
     run: Run
+    spaces: int = 0  # that the file itself has just before it
 
 
 def read(file: IO[bytes]) -> Iterator[Found]:
@@ -145,7 +148,7 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
     if len(uncovered) < len(groups):
         problems += CONCEALED, UNSHOWN
-    groups = uncovered
+    groups = list(_unjustified(uncovered))
     turned = 0
     for group in groups:
         if abs((group[0].run.angle - angle + 180) % 360 - 180) > 5:
@@ -309,6 +312,46 @@ def _spelt(page: Any, marks: Marks) -> Iterator[list[Letter]]:
         yield group
 
 
+def _unjustified(groups: list[list[Letter]]) -> Iterator[list[Letter]]:
+    """Gives a stretched space to the word before it, or it would look like a gutter.
+
+    A justified line has one space between its words, and all are stretched alike.
+    """
+    lines: list[list[list[Letter]]] = []
+    for group in groups:
+        if not (lines and group[0].spaces < 2 and 0 < _gap(lines[-1][-1][-1], group[0]) < math.inf):
+            lines.append([])
+        lines[-1].append(group)
+    ends = [_turn_box(line[-1][-1].cell, line[-1][-1].run.angle)[2] for line in lines]
+    spaces = list(map(_even_space, lines))
+    # A table's cells are evenly spaced too, if they are of one length or only two.
+    are_sure = [len(set(map(len, line[:-1]))) > 1 for line in lines]
+    margins = [
+        end for end, space, sure in zip(ends, spaces, are_sure, strict=True) if space and sure
+    ]
+    for line, end, space, is_sure in zip(lines, ends, spaces, are_sure, strict=True):
+        is_prose = is_sure or (
+            line[-1][0].text.islower() and any(abs(end - x) < 2 for x in margins)
+        )
+        for word, following in pairwise(line):
+            gap = _gap(last := word[-1], following[0])
+            if is_prose and space > WIDEST_SPACE and abs(gap - space) < EVEN:
+                x, y = _turn((gap - WIDEST_SPACE) * last.run.size, 0, -last.run.angle)
+                left, bottom, right, top = last.cell
+                cell = pdf_marks.union([last.cell, (left + x, bottom + y, right + x, top + y)])
+                word = [*word[:-1], last._replace(cell=cell)]
+            yield word
+        yield line[-1]
+
+
+def _even_space(line: list[list[Letter]]) -> float:
+    """The gap between all the words that are drawn together, or 0. A cell is drawn by itself."""
+    gaps = [_gap(a[-1], b[0]) for a, b in pairwise(line) if a[-1].run is b[0].run] or [0]
+    usual = median_high(gaps)
+    # A clause's label may end in a space that is not stretched.
+    return usual if all(abs(gap - usual) < EVEN or gap < WIDEST_SPACE for gap in gaps) else 0
+
+
 def _closed_up(groups: Iterator[list[Letter]]) -> Iterator[list[Letter]]:
     """Makes words of widely spaced letters, as in W I T N E S S E T H."""
     run: list[list[Letter]] = []
@@ -357,7 +400,7 @@ def _apart(one: Letter, next_one: Letter) -> bool:
 def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
     """None stands for a space."""
     text_page = page.get_textpage()
-    text, runs, last, is_broken = text_page.raw, {}, None, False
+    text, runs, last, is_broken, spaces = text_page.raw, {}, None, False, 0
     left, right, bottom, top, x, y = (ctypes.c_double() for _ in range(6))
     for at in range(text_page.count_chars()):
         code = raw.FPDFText_GetUnicode(text, at)
@@ -368,6 +411,7 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
             code in OWN_CODES or _font(text, at).endswith(TESSERACT_FONT)
         )
         if code == 32 or (not unnamed and code < 0x3001 and chr(code).isspace()):
+            spaces += not raw.FPDFText_IsGenerated(text, at)
             yield None
             continue
         if code == 2 and raw.FPDFText_IsHyphen(text, at):
@@ -401,12 +445,12 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
         raw.FPDFText_GetCharBox(text, at, left, right, bottom, top)
         raw.FPDFText_GetCharOrigin(text, at, x, y)
         box = left.value, bottom.value, right.value, top.value
-        found = Letter(letter, box, cell, (x.value, y.value), runs[key])
+        found = Letter(letter, box, cell, (x.value, y.value), runs[key], spaces)
         # PDFium may guess that a page's lines run downwards, and end one after every letter.
         if is_broken and last and abs(_gap(last, found)) > 0.1:
             yield None
         yield found
-        last, is_broken = found, False
+        last, is_broken, spaces = found, False, 0
 
 
 def _cell(text: Any, at: int) -> Box:

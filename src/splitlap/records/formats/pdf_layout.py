@@ -27,7 +27,7 @@ from splitlap.records.formats.pdf_columns import (
     rows,
 )
 from splitlap.records.formats.pdf_ligatures import mended
-from splitlap.records.formats.pdf_tables import gridded
+from splitlap.records.formats.pdf_tables import gridded, unwrapped
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
 APART = 1.5  # of the letters' size, between the parts of a footer
@@ -100,7 +100,7 @@ def text(whole: list[Page], problems: Problems) -> str:
     laid = list(zip(bodies, (page.rules for page in pages), strict=True))
     mend_split_rows(laid)
     for page, content in zip(pages, laid, strict=True):
-        for column in columns(*content):
+        for column in columns(unwrapped(*content), page.rules):
             lines = list(_lines(column))
             # Footnotes go last, so that they do not break a sentence that crosses pages.
             end = len(lines)

@@ -5,14 +5,15 @@ its first row counts as its headings. A cell under no single one gets a column w
 """
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby, pairwise
+from statistics import fmean
 from typing import NamedTuple
 
 from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CHECK
-from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Word, cells, rows
+from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Rule, Word, cells, rows
 
 WRAPPED = f"has a tight table with a cell of several lines, which may be read out of order{CHECK}"
 UNPARTED = f"has a line that may be a table's headings, and is read as prose{CHECK}"
@@ -46,6 +47,35 @@ def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word
         for word in row:
             around = (x for x in rooms if x[0] < (word.left + word.right) / 2 < x[1])
             yield word._replace(walls=next(around, None)) if len(rooms) >= FEWEST_COLUMNS else word
+
+
+def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
+    """Sets each row of a ruled table on one line, if the file draws it one cell after another."""
+    placed, boxes = list[Word](), defaultdict[float, list[Word]](list)
+    for line in lines:
+        for walls, cell in groupby(line, lambda word: word.walls):
+            over = (x.y for x in rules if x.left < fmean(walls) < x.right) if walls else ()
+            top = min((y for y in over if y > line[0].y), default=None)
+            (placed if top is None else boxes[round(top)]).extend(cell)
+    for box in boxes.values():
+        drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
+        parts = [rows(list(cell)) for _, cell in drawn]
+        # Without rules between its rows, a table may be drawn a column at a time.
+        are_lists = len(set(map(len, parts))) == 1 and not any(
+            line[0].text[0].islower() for part in parts for line in part[1:]
+        )
+        if are_lists or len(parts) > len({word.walls for word in box}):
+            placed += box
+            continue
+        y = max(word.y for word in box)
+        for words in ([word for line in part for word in line] for part in parts):
+            left = min(word.left for word in words)
+            step = (max(word.right for word in words) - left) / len(words)
+            for at, word in enumerate(words):
+                placed.append(
+                    word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
+                )
+    return rows(placed) if boxes else lines
 
 
 def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:

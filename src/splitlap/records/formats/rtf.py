@@ -16,7 +16,7 @@ from splitlap.records.formats.colours import (
 from splitlap.records.formats.doc import LINES, PICTURE, TEXT_BOX
 from splitlap.records.formats.found import CHOICES, COMMENTS, CONCEALED, DRAWN, Cleaned
 from splitlap.records.formats.numerals import SUPERSCRIPT
-from splitlap.records.formats.symbols import symbol
+from splitlap.records.formats.symbols import SYMBOLIC, symbol
 
 DEEPEST_GROUP = 256
 LONGEST_SHAPE = 4096  # bytes of its settings that are looked at
@@ -35,8 +35,9 @@ WRAPPED = {
     b"emdash": b"&mdash;",
 }
 WRAPPED |= {b"lquote": b"&lsquo;", b"rquote": b"&rsquo;", b"bullet": b"&bull;"}
-WRAPPED |= {b"ldblquote": b"&ldquo;", b"rdblquote": b"&rdquo;"}
-SYMBOL_FONT = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }](Symbol|Wingdings)\s*[;{]")
+WRAPPED |= {b"ldblquote": b"&ldquo;", b"rdblquote": b"&rdquo;", b"enspace": b" ", b"emspace": b" "}
+CONTROL_SYMBOLS = {rb"\~": b"&nbsp;", rb"\_": b"-", rb"\-": b""}
+SYMBOL_FONT = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }](%b)\s*[;{]" % SYMBOLIC.encode())
 DINGBATS = re.compile(rb"\\f(\d+)[^;]{0,200}?[ }]W(?:eb|ing)dings(?: \d)?\s*[;{]")
 BULLET = re.compile(rb"\\leveltext \\'01\\u(\d{2,3}) \?;\}\{\\levelnumbers;\}(\\f\d+)")
 BARE_NUMBER = re.compile(rb"\\leveltext[^;']{0,40}'01\\'0[0-8];")
@@ -45,6 +46,7 @@ SYMBOL_FIELD = re.compile(
 )
 LABEL = re.compile(rb"\{\\listtext\b((?>(?:[^{}]|\{[^{}]*\}){0,400}))\}")
 LABEL_END = "\u2063"
+EMPTIED = "\u2064"  # stands for a clause's concealed text, so that its label numbers no other
 SHAPE_END = re.compile(rb"\\(?:shptxt|shprslt|shpinst|par)\b")
 SETTING = re.compile(rb"(?:\\shp|\\sn )([a-zA-Z]+)(?:\}\s*\{\\sv )?(-?\d+)")
 
@@ -127,6 +129,8 @@ def clean(content: bytes) -> Cleaned:
             # As in Word, a label goes only with both its paragraph's text and its mark.
             if bare_label and is_emptied and any(map(look.get, CONCEALING)):
                 kept[bare_label:bare_label] = rb"\strike "
+            elif bare_label and is_emptied:
+                kept += _escaped(EMPTIED)
             bare_label = None
         elif text.strip(b"{} \r\n") and (not word or word == b"u") and b"label" not in look:
             bare_label = None
@@ -161,6 +165,8 @@ def wrapped_html(content: bytes) -> str:
             kept += b"&#%d;" % (int(token[2]) % 0x10000)
         elif word:
             kept += WRAPPED.get(word, b"")
+        elif text in CONTROL_SYMBOLS:
+            kept += b"" if stand_in else CONTROL_SYMBOLS[text]
         elif text[:2] == rb"\'":
             kept += b"" if stand_in else bytes.fromhex(text[2:].decode())
         else:

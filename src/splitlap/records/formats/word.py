@@ -28,11 +28,11 @@ from splitlap.records.formats.found import (
     whole,
 )
 from splitlap.records.formats.numerals import SUPERSCRIPT, ordinal
+from splitlap.records.formats.symbols import PRIVATE
 
 CLEANERS = {"docx": docx.clean, "doc": doc.clean, "odt": odt.clean, "rtf": rtf.clean}
 FIRST = {"lower_alpha": "a", "upper_alpha": "A", "lower_roman": "i", "upper_roman": "I"}
 HEADING = re.compile(r"[^\W\d_]{3}\S*\s")  # such as "SCHEDULE 1", which needs no text after it
-PRIVATE = re.compile("[\ue000-\uf8ff]")
 
 
 def read(file: IO[bytes]) -> Iterator[Found]:
@@ -53,7 +53,10 @@ def read(file: IO[bytes]) -> Iterator[Found]:
         content = content.replace(rb"\shpinst", rb"\shpinst\shpwr3")
     printed = programs.converted(content, kind, "pdf") if LINED in cleaned.problems else None
     if cleaned.is_miscounted:
-        cleaned, kind = docx.clean(programs.converted(content, kind, "docx")), "docx"
+        # DOCX has no hidden sections, so those of an ODT file go first.
+        source, found = (cleaned.content, cleaned.problems) if kind == "odt" else (content, [])
+        cleaned, kind = docx.clean(programs.converted(source, kind, "docx")), "docx"
+        cleaned.problems += found
     try:
         document = anydoc.to_document(cleaned.content, kind)
     except anydoc.EncryptedError as error:
@@ -86,7 +89,9 @@ class _Writer:
         self._cited: list[str] = []
 
     def lines(self, blocks: list[anydoc.Block]) -> Iterator[str]:
+        bare = ""  # a label with no text, which numbers the next paragraph if that has none
         for block in blocks:
+            above, bare = bare, ""
             if block.list:
                 yield from self._items(block.list)
             elif block.table:
@@ -97,9 +102,13 @@ class _Writer:
                 yield _formula(block.text or "")
             else:
                 text = block.text or self._inline(block.content or [])
-                label, _, rest = text.rpartition(rtf.LABEL_END)
+                label, _, rest = text.replace(rtf.EMPTIED, "").rpartition(rtf.LABEL_END)
+                if above and rest.strip() and not label:
+                    yield above
                 if rest.strip() or HEADING.search(label):
                     yield f"{label} {rest}" if label else rest
+                elif label != "-" and rtf.EMPTIED not in text:
+                    bare = label
 
     def notes(self) -> Iterator[str]:
         """Only those that the visible text cites."""
@@ -117,6 +126,11 @@ class _Writer:
         for row, own in zip(rows, columns, strict=True):
             cells = zip(own, row.values(), strict=True)
             texts = {at: "\n".join(self.lines(cell.blocks)) for at, cell in cells}
+            # A row is one line, unless it only frames a text or another table.
+            if len(texts) > 1 and not any(x.table for cell in row.values() for x in cell.blocks):
+                texts = {
+                    at: re.sub(r" ?[\t\n]\s*", " ", text.strip()) for at, text in texts.items()
+                }
             if any(texts.values()):
                 yield "\t".join(texts.get(at, "") for at in range(max(texts) + 1))
 

@@ -8,9 +8,13 @@ from typing import Any
 
 from openpyxl.utils.escape import unescape
 
+from splitlap.records.formats import xlsx_dates
+
 TOKEN = re.compile(r'"[^"]*"|\[[^]]*\]|[\\_*].|General|[#0?,]*\.?[#0?]+,*|.', re.I | re.S)
 DIGITS = re.compile(r"([#0?,]*?)(?:\.([#0?]+))?(,*)")
 GENERAL = ("general", "@")
+# Excel shows the first two in the order of its reader's country. Exports default to the third.
+UNCHOSEN_DATES = ("mm-dd-yy", "m/d/yy h:mm", "yyyy-mm-dd h:mm:ss")
 
 
 def shown(value: Any, number_format: str) -> str:
@@ -18,6 +22,9 @@ def shown(value: Any, number_format: str) -> str:
     sections = _sections(number_format)
     if type(value) in (int, float):
         return _number(value, sections)
+    is_time = isinstance(value, datetime.date | datetime.time | datetime.timedelta)
+    if is_time and number_format.lower() not in (*GENERAL, *UNCHOSEN_DATES):
+        return xlsx_dates.shown(value, "".join(sections[0]), _literal)
     if isinstance(value, datetime.datetime) and value.time() == datetime.time():
         return value.date().isoformat()
     text = str(unescape(str(value)))

@@ -38,7 +38,7 @@ FEWEST_USES = 4  # of the average label
 FEWEST_ASKED = 2 * FEWEST_USES
 MOST_READ = 8  # labels that the detector sees together
 CONTEXT = 300  # characters
-SENTENCE = re.compile(r"[^\s.?!][^.?!\n]*[.?!]?")
+SENTENCE = re.compile(r"[^\s.?!](?:[^.?!\n]|\.(?=\w))*[.?!]?")  # 2.5 ends none
 # Up to three words that open an answer or fill one of its fields.
 VALUE = re.compile(
     r"""(?:\A|(?<!\w)(?P<field>\w+)["*]*:)(?=[^\w\n]{0,8}
