@@ -187,3 +187,14 @@ def test_a_cropped_picture_covers_what_is_under_it_and_no_more(crop, place):
     page = words(b"The rent is due.", y=660) + OFFER + b"%b W n %b cm " % (crop, place)
     text, problems = read_back("a.pdf", pdf(page + STRIPES))
     assert text == "The rent is due." and ("page 1", CONCEALED) in problems
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the shape of Budget 2019")
+def test_a_footer_whose_page_number_is_like_a_year_is_dropped():
+    assert "Bundle" not in with_margins(b"Bundle %d", 2001, FOOT)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a name reads like prose")
+def test_an_attribution_with_a_name_in_lower_case_is_dropped():
+    mail = b"Subject: Costs\n\nOn 03/05/2021 10:30, john smith wrote:\n> No order.\n\nAppeal."
+    assert "wrote" not in read_back("a.eml", mail)[0]

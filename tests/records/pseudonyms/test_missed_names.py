@@ -19,3 +19,8 @@ def answer_taught(office, question, answer):
 )
 def test_a_name_goes_though_it_is_a_whole_answer_in_lower_case(office, question):
     assert answer_taught(office, question, "green") != "green"
+
+
+def test_a_letters_closing_is_no_name(office):
+    (learnt,) = office.texts(office.prepare(["Best wishes\nAnn Lee\nYours sincerely\nBob"]))
+    assert learnt.startswith("Best wishes\n")
