@@ -92,7 +92,8 @@ TERMS = re.compile(
     |miranda\ (?:warning|right|waiver|violation)s?|monell\ (?:claim|liability)|newton\ hearing
     |norwich\ pharmacal|roth\ ira|scott\ schedule|terry\ (?:stop|frisk)
     |tomlin\ order|totten\ trust|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
-    |lloyd['\u2019]s\ rep|(?:best|kind(?:est)?|warm(?:est)?)\ (?:regards|wishes)(?=[,.!]?\ *(?m:$)))\b""",
+    |lloyd['\u2019]s\ rep
+    |(?:best|kind(?:est)?|warm(?:est)?)\ (?:regards|wishes)(?=[,.!]?\ *(?m:$)))\b""",
     re.VERBOSE | re.IGNORECASE,
 )
 EPONYM = """(?:Batson|Bivens|Brady|Calderbank|Chevron|Daubert|Erie|Faretta|Frye|Giglio|Jencks|Mareva
