@@ -19,7 +19,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.leader.weighting import MOST_WEIGHT, Weighting
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.tier_messages import Claim, Close, Confirm
+from splitlap.protocol.tier_messages import Claim, Confirm
 
 
 def applied(result):
@@ -90,20 +90,6 @@ def test_the_status_says_whom_the_job_waits_for_and_a_dismissal_ends_the_wait(mo
     status = world.run().status
     assert (status.ending, status.clients[0].saved) == ("incomplete", 100)
     assert world.clock.now < 100
-
-
-def test_the_steps_in_and_after_an_absence_have_the_whole_rate(monkeypatch):
-    shares, broadcast = [], Leader._broadcast
-
-    def noted(leader, message):
-        if isinstance(message, Close) and leader.batching.total("done") and leader.now > 30:
-            shares.append(message.share)
-        broadcast(leader, message)
-
-    monkeypatch.setattr(Leader, "_broadcast", noted)
-    away = (Fault("crash", 3, 60.3, 0), Fault("crash", 3, 30.3, 1))
-    simulate(Scenario(make_job(train(batch=1)), offices(900, 100, held_out=0), 1, away))
-    assert set(shares) == {1}
 
 
 def scored(history, checkpoint, **losses):

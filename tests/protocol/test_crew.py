@@ -20,6 +20,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import MOST, Anchors
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
+WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
 
 
 @pytest.fixture
@@ -254,7 +255,7 @@ def test_a_group_never_trains_without_the_others_anchors_whichever_servers_resta
     at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
     crashes = [Fault("crash_server", at, 1, each) for each in ([0], [1], [0, 1], [0, 1])[seed % 4]]
     turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
-    result = run([60] * 4, *turns, *crashes, seed=seed, grace_seconds=14 * TURN_SECONDS)
+    result = run([60] * 4, *turns, *crashes, seed=seed, grace_seconds=WEEK)
     assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
     assert not result.status.is_doubted
 
@@ -281,9 +282,23 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
     assert status.is_doubted == (0 not in last)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one group scores the model")
-def test_a_job_of_two_equal_groups_is_not_called_unchecked():
-    assert run([40, 40], *taking_turns(2, [0])).status.notice == ""
+@pytest.mark.parametrize("sizes", [[40, 40], [40] * 4, [90, 30, 30]])
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
+    turns = taking_turns(len(sizes), [0] if is_first else range(1, len(sizes)))
+    assert run(sizes, *turns).status.notice == ""
+
+
+@pytest.mark.parametrize("kind", ["regroup", "crash_server", "vanish"])
+def test_the_wait_for_the_other_groups_scores_outlasts_a_generation_but_not_half_a_grace(kind):
+    def ended(*faults):
+        return run([40, 40], *taking_turns(2, [0]), *faults, grace_seconds=10 * TURN_SECONDS)
+
+    last = max(events(ended(), "apply"), key=lambda each: each["time"])
+    result = ended(Fault(kind, last["time"] + 70, 1, int(last["client"] == "client-0")))
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert ("unchecked" in result.status.notice) == (kind == "vanish")
+    assert max(x["time"] for x in events(result, "finish")) < last["time"] + 7 * TURN_SECONDS
 
 
 def test_servers_that_restart_every_night_still_let_the_job_complete():
@@ -297,7 +312,7 @@ def test_servers_that_restart_every_night_still_let_the_job_complete():
 
 def test_even_a_groups_first_turn_waits_for_the_others_anchors(versions):
     crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
-    result = run([60] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=14 * TURN_SECONDS)
+    result = run([60] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=WEEK)
     assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
 
 

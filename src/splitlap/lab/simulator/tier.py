@@ -31,7 +31,8 @@ REVOKE_SECONDS = 16  # that the command waits for any server that it cannot tell
 
 def _is_draining(leader: Leader) -> bool:
     """The last evaluation stops no training."""
-    is_last_evaluation = leader.measures.ending() and leader.evaluator.scoring
+    awaits_scores = leader.evaluator.scoring or leader.measures.owing_scores
+    is_last_evaluation = leader.measures.ending() and awaits_scores
     return not (leader.plan.admitting or leader.measures.started_at is None or is_last_evaluation)
 
 

@@ -106,8 +106,8 @@ class Attendance:
             if part >= NEARLY_DONE and share >= LITTLE * part:
                 self.keep = max(self.keep, round(part / 2, 3))
 
-    def can_wait_for_anchors(self, client: str) -> bool:
-        """Anchors get half of a grace, or nightly restarts would end the job as incomplete."""
+    def can_wait_for_idle(self, client: str) -> bool:
+        """Anchors and scores get half a grace, so that no wait for them leaves a job incomplete."""
         is_due = self.away_seconds.get(client, 0) < self.anchor_seconds.get(client, inf)
         return is_due and 2 * self.grace_left(client) > self.grace_seconds
 

@@ -609,12 +609,16 @@ class Leader(Core):
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
         record = self.measures.record
-        if ending == "regroup" or not (
-            self._awaits_offices() or self.evaluator.score_last(record, self.now)
-        ):
-            if self.handover.is_ruin and ending not in ("regroup", "stopped"):
-                self.evaluator.loss_rose, ending = True, "diverged"
-            self._finish(ending)
+        if ending != "regroup":
+            if self._awaits_offices() or self.evaluator.score_last(record, self.now):
+                return
+            if self._request != "stopped" and self.evaluator.awaits_turn(record, self.now):
+                if not self._request:
+                    return
+                ending = self._request
+        if self.handover.is_ruin and ending not in ("regroup", "stopped"):
+            self.evaluator.loss_rose, ending = True, "diverged"
+        self._finish(ending)
 
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished = True

@@ -173,7 +173,7 @@ class Crew:
         return self.has_anchors and is_mended and self._can_wait(office)
 
     def _can_wait(self, office: str) -> bool:
-        return self._attendance.can_wait_for_anchors(office)
+        return self._attendance.can_wait_for_idle(office)
 
     def _is_apart(self, office: str) -> bool:
         return office in self.turns and self.turns[office].is_apart(self._steps.get(office, 0))

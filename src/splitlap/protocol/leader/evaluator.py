@@ -171,6 +171,29 @@ class Evaluator:
             self._begin(Record(), t.StartEvaluation(last=True), now)
         return self._catching_up or self.score(newest, now, last=True)
 
+    def awaits_turn(self, newest: Record, now: float) -> bool:
+        """Tells whether the verdict on the last checkpoint waits for offices with other hours.
+
+        Where offices take turns, those who end the job may be too few to judge it.
+        """
+        measures, history = self.measures, self.history
+        scored = history.row(newest.trained).scores.keys()
+        measures.owing_scores = set()
+        if not (measures.crew.takes_turns and scored) or 2 * len(scored) > self._voters():
+            return False
+        taught = {x for x in measures.roster & newest.steps.keys() if newest.steps[x]}
+        owing = {
+            client
+            for client in taught - scored - self._mute()
+            if self._tries[newest.trained, client] < MOST_TRIES
+        }
+        if owing & self._present():
+            self._begin(newest, t.StartEvaluation(True, history.befores), now)
+            return True
+        away = owing - self.directory.owners.keys()
+        measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
+        return bool(measures.owing_scores)
+
     def score_start(self, start: Record, now: float) -> None:
         """Scores the starting checkpoint.
 

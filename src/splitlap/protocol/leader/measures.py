@@ -60,6 +60,7 @@ class Measures:
         self.started_at: float | None = None
         self.attendance = Attendance(job.clients.grace_seconds, record)
         self.crew = Crew(job.train, record, self.attendance)
+        self.owing_scores: set[str] = set()  # absent offices for which the ending waits
         self._running_since: float | None = None
         self.tokens_before, self._saved_before = record.tokens_saved, record.saved
         self._seconds_before = record.seconds
@@ -159,7 +160,8 @@ class Measures:
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 
     def count_absence(self, present: set[str], seconds: float) -> None:
-        self.attendance.count((self.unfinished - present) | self.crew.owing_anchors, seconds)
+        absent = (self.unfinished | self.owing_scores) - present
+        self.attendance.count(absent | self.crew.owing_anchors, seconds)
 
     def work_in_hand(self) -> tuple[dict[str, tuple[int, int]], int]:
         """Returns the work of the offices with text, and how many more may yet come."""

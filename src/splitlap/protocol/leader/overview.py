@@ -114,7 +114,12 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
     return status
 
 
-def _lost_anchors(leader: Leader) -> str:
+def _awaited_idle(leader: Leader) -> str:
+    if not leader.finished and (owing := sorted(leader.measures.owing_scores)):
+        return (
+            "Training is over, but too few offices have scored the model, so the job waits for "
+            f"held-out scores from {_some(owing)}. `splitlap dismiss` ends the wait."
+        )
     if leader.finished or not (owing := sorted(leader.measures.crew.owing_anchors)):
         return ""
     return (
@@ -145,7 +150,7 @@ def _notice(leader: Leader) -> str:
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
     goes_back = leader.handover.number != measures.record.number
     parts = [
-        _lost_anchors(leader),
+        _awaited_idle(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
