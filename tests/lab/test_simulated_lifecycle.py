@@ -25,26 +25,26 @@ MUTATIONS = {
     "an ending ignores new settings": (commands._is_overruled, "state.job != end.job", "False", 1),
     "an ending ignores a resume": (commands._is_overruled, "or is_withdrawn", "", 83),
     "a resume leaves the ending": (commands._ordered, "commit.resumed(at) if", "commit if", 2),
-    "a hold is no order": (commands._resumed, "hold=serial", "hold=0", 2308),
+    "a hold is no order": (commands._resumed, "hold=serial", "hold=0", 3218),
     "a save drops the pinned": (commands._saved, "in pinned", "in ()", 2),
     "a merge forgets a stop": (orders.merged, "stop=max", "stop=min", 0),
     "a merge forgets an approval": (orders.merged, "approval=max", "approval=min", 5),
     "a merge forgets dismissals": (orders.merged, "serial > recall", "False", 3),
     "a server follows lost orders": (witness.is_behind, "lacks_order or", "", 11),
     "a server follows lost work": (witness.is_behind, "or commit.position < seen.position", "", 2),
-    "earlier jobs have no witness": (witness.lacking, "for x in seen", "for x in ()", 110),
+    "earlier jobs have no witness": (witness.lacking, "for x in seen", "for x in ()", 211),
     "a recovery keeps old settings": (recovery._with_orders, "if latest and", "if False and", 11),
     "a recovery lifts a hold": (recovery._with_orders, "holds or orders.is_holding", "False", 32),
     "a recovery ignores reports": (recovery._copies_of, "return said +", "return", 13),
-    "a try outranks saved work": (Progress.require_past, "if not any", "if False and any", 48),
+    "a try outranks saved work": (Progress.require_past, "if not any", "if False and any", 3043),
     "a step back has no number": (
         Progress.go_back,
         "max(PAST_ALL_DATES + serial, 1 + max(earlier))",
         "max(earlier)",
         4,
     ),
-    "nothing is awaited": (retention.may_give_up, "commit.awaited", "()", 2060),
-    "a dropped best is not lost": (Progress.leave_out_pruned, "in gone", "in ()", 2260),
+    "nothing is awaited": (retention.may_give_up, "commit.awaited", "()", 3429),
+    "a dropped best is not lost": (Progress.leave_out_pruned, "in gone", "in ()", 2380),
     "histories go by numbers": (Sources.safe, "TIMELINE_FILE in files", "False", 719),
     "listed copies are deleted": (retention.may_delete, "in commit.checkpoints", "in ()", 0),
     "strays are deleted": (retention.may_delete, "*state.strays", "", 2),
@@ -52,30 +52,30 @@ MUTATIONS = {
         retention.left_on_server,
         "commit.descends_from(seen)",
         "True",
-        719,
+        1353,
     ),
-    "an absence leaves none": (retention.left_on_server, "if was_away or", "if", 255),
+    "an absence leaves none": (retention.left_on_server, "if was_away or", "if", 781),
     "a backup forgets a fork": (
         retention.left_in_backup,
         "not commit.descends_from(seen, kept.reference)",
         "False",
-        172,
+        491,
     ),
-    "a backup guesses the best": (backups.wanted, "commit.is_unjudged", "False", 318),
+    "a backup guesses the best": (backups.wanted, "commit.is_unjudged", "False", 819),
     "a backup lacks its start": (backups.require_start, "in missing or unreached", "in ()", 0),
     "a running job is approved": (commands._ordered, "commit.final is None or", "", 0),
-    "a lost copy is deleted": (retention.may_delete, "commit.lost", "()", 0),
-    "a lost copy is not taken back": (retention.may_take_back, "in commit.lost", "in ()", 0),
-    "only what is in sight strays": (retention.left_on_server, "listed.union", "set().union", 0),
-    "a step back drops the verdict": (Progress.keep_verdict, "judged_by(known", "judged_by(()", 0),
-    "a newcomer is voted out": (hand_over, "elif late and", "elif False and", 0),
+    "a lost copy is deleted": (retention.may_delete, "commit.lost", "()", 1610),
+    "a lost copy is not taken back": (retention.may_take_back, "in commit.lost", "in ()", 108),
+    "only what is in sight strays": (retention.left_on_server, "listed.union", "set().union", 187),
+    "a step back drops the verdict": (Progress.keep_verdict, "[commit, *known]", "()", 114),
+    "a newcomer is voted out": (hand_over, "elif late and", "elif False and", 125),
     "a worse model than the base goes out": (
         hand_over,
         "is_worse or history.is_in_doubt(number)",
         "False",
         0,
     ),
-    "two folders count apart": (orders.serial_after, "int(now)", "0", 0),
+    "two folders count apart": (orders.serial_after, "int(now)", "0", 314),
 }
 
 
@@ -100,3 +100,9 @@ def test_breaking_a_rule_is_caught(monkeypatch, name):
         for seed in range(first, first + 5000):
             simulate(seed)
     assert simulate(seed)  # which holds with the rule as it is
+
+
+@pytest.mark.xfail(strict=True, raises=Broken, reason="restores can give up a fork's saved work")
+@pytest.mark.parametrize("seed", [1932, 2035, 2706, 3211, 4476])
+def test_saved_work_outlives_restores_that_meet_hidden_disks_or_old_leaders(seed):
+    assert simulate(seed)
