@@ -140,3 +140,4 @@ The independent test of the fixes read these differences. It found `test_a_file_
 | `test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing`, odd seeds | It required that a restart takes edits unasked. | The same assertions with `reread="changes"`; without it, `test_the_rest_of_a_reading_takes_nothing_that_was_filed_later` and `test_folder_histories.py` |
 | `test_an_office_reports_only_the_kind_of_what_stopped_it` | A full disk no longer ends the client | The same assertions, with the run ended at its first pause, and `test_a_client_outlasts_a_disk_that_is_full_as_it_sets_up` |
 | `test_the_revocation_list_is_in_the_only_encoding...`, and the stand-in channel of `test_own_tensors.py` | They follow new signatures | The same assertions |
+| `test_breaking_a_rule_is_caught` of the life cycle | New events redrew every story. Three searches stopped at seeds that fail with no rule broken. | The same mutations, each from a seed that fails only with it. Those seeds that fail anyway are an expected failure. |
