@@ -141,3 +141,4 @@ The independent test of the fixes read these differences. It found `test_a_file_
 | `test_an_office_reports_only_the_kind_of_what_stopped_it` | A full disk no longer ends the client | The same assertions, with the run ended at its first pause, and `test_a_client_outlasts_a_disk_that_is_full_as_it_sets_up` |
 | `test_the_revocation_list_is_in_the_only_encoding...`, and the stand-in channel of `test_own_tensors.py` | They follow new signatures | The same assertions |
 | `test_breaking_a_rule_is_caught` of the life cycle | New events redrew every story. Three searches stopped at seeds that fail with no rule broken. | The same mutations, each from a seed that fails only with it. Those seeds that fail anyway are an expected failure. |
+| `test_a_salvages_lines_end_a_log_only_if_they_leave_no_gap` | Its log had no `resume`, which now marks one that was emptied. | The same assertions, with a log that begins as a real one does |

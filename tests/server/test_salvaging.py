@@ -78,6 +78,7 @@ def test_a_recovery_or_another_generation_of_that_number_ends_a_merges_offer():
 @pytest.mark.parametrize(("on_disk", "read"), [(2, 2), (3, 6), (5, 6)])
 def test_a_salvages_lines_end_a_log_only_if_they_leave_no_gap(tmp_path, on_disk, read):
     events = [{"time": time, "event": "accept", "generation": 1} for time in range(6)]
+    events[0]["event"] = "resume"  # as every whole log begins
     own, other, lines = tmp_path / "own", tmp_path / "other", msgspec.json.Encoder().encode_lines
     for end in 6, 4:  # two tries
         keep_stranded(other, 1, 2, {"own": lines(events[2:end])}, salvaged=True)
