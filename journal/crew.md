@@ -30,5 +30,5 @@ Anchors at their whole weight, 30 times the trips', left the late office 58%, so
 ## Costs
 
 Every job now keeps anchors. A laggard's text is added to the job's end, at its own link's speed. An office that falls idle costs a server 24 forward passes. None of this was timed.
-The offices' layers still learn at a 64th in a turn: a server has no tokens, so it cannot anchor them. With no balance, only the last group scores the last checkpoint.
+The offices' layers still learn at a 64th in a turn: a server has no tokens, so it cannot anchor them. If a minority ends a job of turns, the ending waits for the others to score it, for up to half a grace.
 Drift steers the draw only within a server. Deep cuts, large tiers and larger models were not measured.

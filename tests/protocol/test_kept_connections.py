@@ -12,7 +12,7 @@ from splitlap.protocol import regrouping
 from splitlap.protocol.client import Client
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.tier_messages import Claim, Deny
+from splitlap.protocol.tier_messages import Claim, Deny, Move
 
 
 def connections(world):
@@ -23,14 +23,23 @@ def connections(world):
 
 @pytest.mark.parametrize("fault", ["crash", "lose_power", "partition", "restart"])
 @pytest.mark.parametrize("rank", [0, 1])
-def test_only_the_lost_servers_offices_dial_again(fault, rank):
+def test_only_the_lost_servers_offices_dial_again(monkeypatch, fault, rank):
     world = run(world_of(5, offices=20), 20)
     before, lost = connections(world), members(world)[rank]
+    moved_from, emit = {}, Leader.emit  # the next leader may even the load before all are back
+
+    def noting(leader, effect):
+        if isinstance(move := getattr(effect, "message", None), Move):
+            moved_from.setdefault(move.client, connections(world)[move.client])
+        emit(leader, effect)
+
+    monkeypatch.setattr(Leader, "emit", noting)
     getattr(world.tier, fault)(lost, 100)
     while world.tier.generation.number == 1 or len(connections(world)) < len(before):
         assert world.clock.now < 35
         world.clock.step()
-    kept = {name for name, each in connections(world).items() if each == before[name]}
+    after = connections(world) | moved_from
+    kept = {name for name, each in after.items() if each == before[name]}
     assert kept == {name for name, (server, _) in before.items() if server != lost}
 
 

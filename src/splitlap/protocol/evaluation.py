@@ -54,7 +54,7 @@ class History(Ranking, frozen=True):
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
-    unbalanced: tuple[tuple[str, ...], ...] = ()  # the offices of two shifts, until their balance
+    unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
 
     @property
     def first(self) -> Scores:

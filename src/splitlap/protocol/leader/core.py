@@ -480,7 +480,8 @@ class Leader(Core):
         lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
         # One that moves is in no server's tally. Among hundreds some small one always does, and
         # can catch up, so the clock waits only for a large one.
-        away = self._moving() + self.directory.between_parts(now)
+        between = self.directory.between_parts(now)
+        away = self._moving() + between
         if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in away):
             lefts = []
         left = min(self.plan.left, max(lefts, default=1), measures.believed_left)
@@ -497,7 +498,7 @@ class Leader(Core):
             1 if measures.crew.is_held else measures.attendance.keep,
             self._servers_limit,
             self._most_credit(),
-            max((tally.most_work for tally in tallies), default=0),
+            max([0, *(tally.most_work for tally in tallies), *map(measures.work_left, between)]),
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
         )

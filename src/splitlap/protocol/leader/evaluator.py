@@ -362,7 +362,8 @@ class Evaluator:
             self.scored_last = record.trained
         self._kept_tries.clear()
         voters, epochs = self._voters(), self.measures.job.train.epochs
-        is_open = not self._order.last or 2 * len(scores) <= voters
+        scorers = scores.keys() | self.history.row(record.trained).scores.keys()
+        is_open = not self._order.last or 2 * len(scorers) <= voters
         expected = self.measures.remaining(()) & record.accounts.keys()
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
