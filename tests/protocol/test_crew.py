@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections import defaultdict
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
@@ -18,6 +19,7 @@ from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import MOST, Anchors
+from splitlap.protocol.tier_messages import Closed, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
 WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
@@ -289,15 +291,18 @@ def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
     assert run(sizes, *turns).status.notice == ""
 
 
-@pytest.mark.parametrize("kind", ["regroup", "crash_server", "vanish"])
+@pytest.mark.parametrize("kind", ["regroup", "crash_server", "crash"])
 def test_the_wait_for_the_other_groups_scores_outlasts_a_generation_but_not_half_a_grace(kind):
-    def ended(*faults):
-        return run([40, 40], *taking_turns(2, [0]), *faults, grace_seconds=10 * TURN_SECONDS)
-
-    last = max(events(ended(), "apply"), key=lambda each: each["time"])
-    result = ended(Fault(kind, last["time"] + 70, 1, int(last["client"] == "client-0")))
+    turns, ended = [*taking_turns(2, [0])], partial(run, [40, 40], grace_seconds=10 * TURN_SECONDS)
+    last = max(events(ended(*turns), "apply"), key=lambda each: each["time"])
+    if kind == "crash":  # the absent one never comes back
+        gone = max((x for x in turns if x.at < last["time"]), key=lambda x: x.at)
+        turns = [x for x in turns if x.at < gone.at] + [Fault(kind, gone.at, WEEK, gone.target)]
+    else:
+        turns.append(Fault(kind, last["time"] + 70, 1))
+    result = ended(*turns)
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
-    assert ("unchecked" in result.status.notice) == (kind == "vanish")
+    assert ("unchecked" in result.status.notice) == (kind == "crash")
     assert max(x["time"] for x in events(result, "finish")) < last["time"] + 7 * TURN_SECONDS
 
 
@@ -331,3 +336,18 @@ def test_the_doubt_of_an_earlier_releases_shifts_lasts_until_they_have_taught_ag
     for steps in 10, 14, 15:
         history = leader.measures.with_doubt(record.history, accounts(steps))
         assert history.is_in_doubt(1) == (steps < 15)
+
+
+def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
+    def hear(leader, server, message, now, real=Leader.from_shard):
+        older = partial(replace, can_hold=False, work={})
+        if isinstance(message, Tally):
+            message = older(message)
+        elif isinstance(message, Closed):
+            message = replace(message, tally=older(message.tally))
+        real(leader, server, message, now)
+
+    monkeypatch.setattr(Leader, "from_shard", hear)
+    result = run([200] * 4, *(Fault("crash_server", 9, 1, x) for x in (0, 1)))
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert run([40] * 4, *taking_turns(4, [0])).status.is_doubted  # as nothing held the absent

@@ -1,5 +1,7 @@
 """Offices of healthy servers stay connected through a regrouping. Time is virtual."""
 
+from unittest.mock import patch
+
 import pytest
 from test_failover import members, run, world_of
 from test_verdicts import hello, train
@@ -23,7 +25,7 @@ def connections(world):
 
 @pytest.mark.parametrize("fault", ["crash", "lose_power", "partition", "restart"])
 @pytest.mark.parametrize("rank", [0, 1])
-def test_only_the_lost_servers_offices_dial_again(monkeypatch, fault, rank):
+def test_only_the_lost_servers_offices_dial_again(fault, rank):
     world = run(world_of(5, offices=20), 20)
     before, lost = connections(world), members(world)[rank]
     moved_from, emit = {}, Leader.emit  # the next leader may even the load before all are back
@@ -33,11 +35,11 @@ def test_only_the_lost_servers_offices_dial_again(monkeypatch, fault, rank):
             moved_from.setdefault(move.client, connections(world)[move.client])
         emit(leader, effect)
 
-    monkeypatch.setattr(Leader, "emit", noting)
-    getattr(world.tier, fault)(lost, 100)
-    while world.tier.generation.number == 1 or len(connections(world)) < len(before):
-        assert world.clock.now < 35
-        world.clock.step()
+    with patch.object(Leader, "emit", noting):
+        getattr(world.tier, fault)(lost, 100)
+        while world.tier.generation.number == 1 or len(connections(world)) < len(before):
+            assert world.clock.now < 35
+            world.clock.step()
     after = connections(world) | moved_from
     kept = {name for name, each in after.items() if each == before[name]}
     assert kept == {name for name, (server, _) in before.items() if server != lost}

@@ -100,6 +100,7 @@ class Leader(Core):
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
+        self._older: set[str] = set()  # servers of release 0.3.0, which know of no crew
         self.open: OpenCheckpoint | None = None
         self._merge_ledger = MergeLedger(servers, record.accounts)
         self.finished = False
@@ -175,15 +176,13 @@ class Leader(Core):
         self.now = self.measures.now = now
         match message:
             case t.Tally():
-                self.batching.tallies[server] = message
-                self.measures.crew.take(message.work)
+                self._take_tally(server, message)
             case t.Closed(tally, accounts):
                 if self.open is not None and self.open.version == self.version:
                     self.open.tokens += tally.folded_tokens
                     self._work_at_cut += tally.results + tally.folded
                 self._note_accounts(server, accounts)
-                self.batching.tallies[server] = tally
-                self.measures.crew.take(tally.work)
+                self._take_tally(server, tally)
                 self.batching.closing.discard(server)
                 if merged := self._merge_ledger.closed(server, message):
                     self._broadcast(merged)
@@ -221,6 +220,13 @@ class Leader(Core):
                 if self.plan.admitting:
                     self._weighting.count(message.sketches)
                 self.placement.take_report(server, message, now)
+
+    def _take_tally(self, server: str, tally: t.Tally) -> None:
+        self.batching.tallies[server] = tally
+        self.measures.crew.take(tally.work)
+        if not tally.can_hold:
+            self._older.add(server)
+            self.measures.crew.has_anchors = False
 
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
         self.measures.attendance.dismissed = dismissed
@@ -335,8 +341,10 @@ class Leader(Core):
     def _follow_crew(self) -> None:
         directory, anchoring = self.directory, self.anchoring
         present = {*directory.owners, *self._moving(), *directory.between_parts(self.now)}
-        anchors = anchoring.closing(), anchoring.holders, anchoring.outdated
-        self.measures.crew.follow(*self.measures.work_in_hand(), present, *anchors)
+        crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
+        crew.take({x: (work[x][0], True) for x in work if directory.owners.get(x) in self._older})
+        held = anchoring.holders if crew.has_anchors else ()
+        crew.follow(work, unknown, present, anchoring.closing(), held, anchoring.outdated)
         if self.plan.admitting:
             anchoring.recall()
 
