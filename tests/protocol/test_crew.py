@@ -10,7 +10,9 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
+from splitlap.lab.simulator.absences import simulate_absences
 from splitlap.lab.simulator.connection import Connection
+from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.client import Client
@@ -18,7 +20,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.shard.anchors import MOST, Anchors
+from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
 from splitlap.protocol.tier_messages import Closed, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
@@ -351,3 +353,15 @@ def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
     result = run([200] * 4, *(Fault("crash_server", 9, 1, x) for x in (0, 1)))
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
     assert run([40] * 4, *taking_turns(4, [0])).status.is_doubted  # as nothing held the absent
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_every_promise_holds_whatever_hours_the_offices_keep(seed):
+    assert simulate_absences(seed).status.ending == "complete"
+
+
+def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
+    monkeypatch.setattr(Kept, "drop", lambda *_: None)
+    with pytest.raises(Violation, match="anchors outlive"):
+        for seed in range(24):
+            simulate_absences(seed)

@@ -5,6 +5,7 @@ from collections import Counter
 from functools import partial
 from multiprocessing import Pool
 
+from splitlap.lab.simulator.absences import simulate_absences
 from splitlap.lab.simulator.deaths import simulate_deaths
 from splitlap.lab.simulator.membership import simulate_membership
 from splitlap.lab.simulator.scenario import draw, draw_with_lag, draw_with_loans
@@ -12,10 +13,17 @@ from splitlap.lab.simulator.world import simulate
 
 
 def try_seed(
-    seed: int, clients: int | None, membership: bool, lag: bool, loans: bool, deaths: bool
+    seed: int,
+    clients: int | None,
+    membership: bool,
+    lag: bool,
+    loans: bool,
+    deaths: bool,
+    absences: bool,
 ) -> Counter[str]:
     drawn = draw_with_loans if loans else draw_with_lag if lag else draw
     own = simulate_deaths if deaths else simulate_membership if membership else None
+    own = simulate_absences if absences else own
     try:
         result = own(seed) if own else simulate(drawn(seed, clients))
     except Exception as error:  # a core that raises has failed as well
@@ -35,6 +43,7 @@ def main() -> int:
     parser.add_argument("--lag", action="store_true", help="jobs with a train.max_lag")
     parser.add_argument("--loans", action="store_true", help="jobs whose passes are lent")
     parser.add_argument("--deaths", action="store_true", help="survivors that keep their work")
+    parser.add_argument("--absences", action="store_true", help="offices that keep hours")
     parser.add_argument("--cores", type=int, default=1)
     options = parser.parse_args()
     seeds = range(options.first, options.stop)
@@ -47,6 +56,7 @@ def main() -> int:
                 lag=options.lag,
                 loans=options.loans,
                 deaths=options.deaths,
+                absences=options.absences,
             ),
             seeds,
         )

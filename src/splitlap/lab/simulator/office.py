@@ -44,7 +44,8 @@ class Learner:
                 self._tapes[seq] = Term((self.spec.name, seq), self._version, self.shared.merges)
                 return m.Activation(seq, Symbol.of(self._tapes[seq], shared=self.shared))
             case c.Recall(seq):
-                return m.Recalled(seq, MASK, Symbol.of(shared=self.shared))
+                passage = Term((self.spec.name, seq), 0)
+                return m.Recalled(seq, MASK, Symbol.of(passage, shared=self.shared))
             case c.Loss(seq, payload):
                 return m.Gradient(seq, MASK, Symbol.of(self._answered(seq, payload)))
             case c.Backward(seq, payload):
