@@ -142,3 +142,8 @@ The independent test of the fixes read these differences. It found `test_a_file_
 | `test_the_revocation_list_is_in_the_only_encoding...`, and the stand-in channel of `test_own_tensors.py` | They follow new signatures | The same assertions |
 | `test_breaking_a_rule_is_caught` of the life cycle | New events redrew every story. Three searches stopped at seeds that fail with no rule broken. | The same mutations, each from a seed that fails only with it. Those seeds that fail anyway are an expected failure. |
 | `test_a_salvages_lines_end_a_log_only_if_they_leave_no_gap` | Its log had no `resume`, which now marks one that was emptied. | The same assertions, with a log that begins as a real one does |
+| `test_every_promise_holds_under_random_faults` of loans; `test_an_office_whose_preparation_hangs_uses_up_its_grace`; `test_a_job_trains_through_a_broken_release_to_a_sound_one` | 0.3.0 had loosened them | Their earlier seeds, grace and assertion. The loans' scenarios are 0.3.0's. |
+| `test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_killed` | 0.3.0 had spared the leader, and cut the notes to 16 | 50 notes, and a second case that strikes only the leader |
+| `test_nothing_is_lent_or_settled_where_moves_can_even_the_load` | 0.3.0 had cut it to 200 trips | Not restored: the whole job lends 7 of its 240 passes, as its last trips are accepted. |
+| The starts of `--deaths` and `--membership` | 0.3.0 had put their faults later | They stay so. What they skip is two expected failures in `test_open_limits.py`. |
+| The expected failures for a second office, `roster.json` and `memfd_create` | They pass | Unmarked. The first has real installations in place of a mock. |

@@ -67,11 +67,14 @@ def write_notes(site):
 
 def test_an_office_whose_preparation_hangs_uses_up_its_grace(site):
     write_notes(site)
-    assert main(["resume", str(site.cluster.folder), "--set=clients.grace_seconds=20"]) == 0
     hasty = "from splitlap.client import parts; parts.STUCK_SECONDS = 3"
     with started("server", site.folder / "server-0.invite", "--cores=1") as server:
         wait_until_listening(server, site.addresses[0])
         with office(site, hasty) as hung:
+            while not has_saved_a_later_part(site):
+                assert hung.poll() is None
+                time.sleep(0.2)
+            assert main(["resume", str(site.cluster.folder), "--set=clients.grace_seconds=8"]) == 0
             while not ((status := read_status(site.cluster.folder)) and status.ending):
                 assert hung.poll() is None
                 time.sleep(0.2)

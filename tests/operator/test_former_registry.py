@@ -94,6 +94,7 @@ def test_the_only_roster_is_taken_from_an_etcd_without_tls(
     old.revoke("revoked")
     commit(old, write(S0, 1))
     old.shared.delete(OWNER_KEY), (CLUSTER / "roster.json").unlink()  # 0.1.0 wrote neither
+    (CLUSTER / "roster.spare.json").unlink()
     monkeypatch.setattr(etcd_gateway, "_is_loopback", lambda _: False)
     with pytest.raises(UserError, match="has no TLS"):
         Cluster.open(CLUSTER)

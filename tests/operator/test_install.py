@@ -49,7 +49,6 @@ def test_an_installed_office_trains_from_any_folder_with_its_options(site, machi
     assert variables(machine / "etc/splitlap/upgrade-nobody.env") == {
         "SOURCE": f"{machine}/notes",
         "STATE": f"{machine}/a.state",
-        "https_proxy": "",
     }
     units = machine / "etc/systemd/system"
     assert f"={machine}/bin/splitlap client" in (units / "splitlap-client@.service").read_text()
@@ -112,3 +111,16 @@ def test_a_server_is_not_installed_from_a_home_which_its_unit_hides(machine, mon
 
 def test_a_reader_that_runs_out_of_memory_does_not_end_the_offices_service():
     assert "\nOOMPolicy=continue\n" in (installer.FILES / "splitlap-client@.service").read_text()
+
+
+@pytest.mark.parametrize("is_an_option", [True, False])
+def test_the_service_gets_its_proxy_where_no_other_user_can_read_it(
+    machine, monkeypatch, is_an_option
+):
+    proxy = "http://anna:secret@127.0.0.1:1"
+    monkeypatch.setenv("https_proxy", "http://127.0.0.1:2" if is_an_option else proxy)
+    words = ["--data", "notes", "--keep-names", *["--proxy", proxy] * is_an_option]
+    assert main(["install", "a.invite", *words]) == 0
+    kept = machine / "etc/splitlap/client-nobody.env"
+    assert variables(kept)["https_proxy"] == proxy and not kept.stat().st_mode & 0o077
+    assert "secret" not in variables(kept)["OPTIONS"]

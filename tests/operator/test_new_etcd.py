@@ -110,6 +110,10 @@ def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site):
         invite("before-the-revocation", "successor", "spare")
         assert listed("before-the-revocation/etcd/members/spare/crl.pem") == {"stolen", "retired"}
 
+        serials["replaced"] = serials["kept"]
+        invite("cluster", "kept")
+        assert listed("cluster/etcd/crl.pem") == {"stolen", "retired", "replaced"}
+
 
 @pytest.mark.parametrize("words", ["", "--etcd http://127.0.0.1:1", "--etcd nowhere"])
 def test_new_certificates_need_members_with_tls(site, words):

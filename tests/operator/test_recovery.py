@@ -1339,7 +1339,8 @@ def test_a_cluster_of_the_first_release_moves_to_its_own_etcd_with_its_roster(cl
         commit(cluster, write(S0, 1))
     write(S0, 1)
     cluster.shared.delete("cluster")
-    Path("cluster/roster.json").unlink()
+    for each in Path("cluster").glob("roster*.json"):
+        each.unlink()
     moving = Cluster.open(Path("cluster"))
     moving.is_moving, moving._first_settings = True, RegistrySettings(endpoints=("http://a:1",))
     host = "a" if proof == "the address" else "b"
@@ -1436,7 +1437,8 @@ def test_a_backup_outwaits_the_servers_restart_after_a_submit(cluster, monkeypat
 
 def test_a_cluster_of_the_first_release_keeps_its_offices_on_an_empty_etcd(cluster):
     commit(cluster, write(S0, 1))
-    Path("cluster/roster.json").unlink()
+    for each in Path("cluster").glob("roster*.json"):
+        each.unlink()
     empty = RegistrySettings(path=str(Path("empty.sqlite").resolve()))
     recover(moving := Cluster.open(Path("cluster"), empty), [S0])
     assert moving.roster.read().clients == {"office"}

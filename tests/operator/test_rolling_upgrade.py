@@ -1,6 +1,7 @@
 """A job trains through an upgrade between built wheels, one of which is broken."""
 
 import ast
+import copy
 import os
 import platform
 import random
@@ -11,7 +12,6 @@ import sys
 import sysconfig
 import time
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -147,8 +147,11 @@ def test_a_job_trains_through_a_broken_release_to_a_sound_one(site, launcher, re
     assert os.listdir(box.root / "releases") == ["9.2"]
     assert main(["audit", "cluster"]) == 2  # it would take growing logs for broken promises
     site.run("stop cluster")
-    assert site.status_once(lambda status: status.ending).rollbacks == 0
+    final = site.status_once(lambda status: status.ending)
+    assert (final.rollbacks, final.salvages) == (0, 0)
     site.run("audit cluster")
+    applied = sum(len(site.events(name, "apply")) for name in ("s0", "s1"))
+    assert applied == final.saved  # so nothing was undone
 
     assert main(["upgrade", "cluster", "--finish"]) == 2
     assert "Install 9.2 here first" in capsys.readouterr().err
@@ -265,9 +268,22 @@ def test_the_timers_script_has_no_syntax_that_an_older_system_python_lacks():
     assert ast.parse(Path(upgrader.__file__).read_text(), feature_version=(3, 9)).body
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the installation is looked at")
 def test_a_boxs_second_office_is_restarted_for_a_release_that_the_first_installed(tmp_path):
-    (tmp_path / upgrader.NEEDED_FILE).write_text("9.0")
-    box = Mock(is_on_trial=False, rejected=lambda: "", is_older_than=lambda _: False)
-    box.in_use = tmp_path / "9.0"
-    assert upgrader.step(box, tmp_path, "", "") == upgrader.RESTART
+    wheel, *_ = [build_wheel(tmp_path, each) for each in ("9.0", "9.1", "9.2", "9.3")]
+    first = Box(tmp_path / "box", wheel, tmp_path / "first")
+    second = copy.copy(first)
+    second.state = tmp_path / "second"
+
+    def ends_trial(words):
+        (first.state / upgrader.TRIAL_FILE).write_text(words)
+        return first.tick()
+
+    for office in first, second:
+        office.state.mkdir()
+        assert (office.is_told("9.1"), office.tick()) == (RESTART, SKIP)
+    assert (first.is_told("9.2"), ends_trial("9.2 trained")) == (RESTART, SKIP)
+    assert second.tick() == SKIP and (first.root / "releases/9.1").exists()  # which it still runs
+    assert (second.is_told("9.2"), second.tick()) == (RESTART, SKIP)
+    assert (first.is_told("9.3"), second.is_told("9.3")) == (RESTART, RESTART)
+    assert ends_trial("9.3 failed") == RESTART
+    assert (second.tick(), second.release, second.tick()) == (RESTART, "9.2", SKIP)

@@ -172,7 +172,6 @@ def test_a_new_invite_that_the_registry_refuses_leaves_the_working_one(monkeypat
     assert Path("a.invite").read_bytes() == working
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only roster.json names the servers")
 def test_a_folder_without_its_roster_file_asks_the_servers_where_etcd_has_gone(monkeypatch):
     init("first")
     main(["invite", "first", "s", "--server", "127.0.0.1:1"])

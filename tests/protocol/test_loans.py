@@ -86,7 +86,7 @@ def test_lenders_hold_nothing_for_loans_that_have_ended():
     assert sum(each.shard.lending.held_bytes for each in members) <= 12 * a_trip
 
 
-@pytest.mark.parametrize("seeds", [range(12), range(12, 24)])
+@pytest.mark.parametrize("seeds", [range(12), range(12, 24), range(24, 36)])
 def test_every_promise_holds_under_random_faults(seeds):
     counts = sum((simulate(draw_with_loans(seed)).referee.counts for seed in seeds), Counter())
     assert counts["loan"] > 200

@@ -4,13 +4,13 @@ from itertools import product
 
 import pytest
 from msgspec.structs import replace
-from test_failover import members, run, times, world_of
+from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_salvage import merge
 
 from splitlap.job import Checkpoint, Train
-from splitlap.lab.simulator.scenario import Scenario
+from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.retention import left_on_server
@@ -45,6 +45,25 @@ def test_two_survivors_of_three_keep_their_work():
     world.tier.crash(members(world)[1], 100)
     assert len(members(run(world, 30))) == 2
     expect(not world.tier.rollbacks)
+
+
+@fails("a merge is not salvaged while a score holds up the next checkpoint")
+def test_survivors_keep_their_work_while_the_start_is_scored():
+    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
+    world = run(World(Scenario(JOB, scorers, 4)), 8)
+    assert times(world, "share") and not times(world, "commit")
+    world.tier.crash(members(world)[1], 100)
+    assert len(members(run(world, 30))) == 3
+    expect(not world.tier.rollbacks)
+
+
+@fails("only the registry can open a generation")
+def test_training_goes_on_through_an_outage_that_begins_in_a_regrouping():
+    world = run(world_of(4), 22)
+    world.tier.restart(members(world)[1], 100)
+    run(world, 23).tier.stop_registry(100)
+    before = run(world, 50).referee.counts["apply"]
+    expect(run(world, 60).referee.counts["apply"] > before)
 
 
 @fails("until a server has failed, a large job gathers its moments only at a checkpoint")

@@ -139,7 +139,7 @@ def test_lanes_fit_the_cores_and_the_memory(mib, values, cores, count, monkeypat
         file.truncate(3 * 2**20)
     monkeypatch.setattr(lanes, "weight_files", lambda _: [weights])
     memory = type("Memory", (), {"total": mib * 2**20})
-    monkeypatch.setattr(lanes.psutil, "virtual_memory", lambda: memory)
+    monkeypatch.setattr("psutil.virtual_memory", lambda: memory)
     assert lanes.count_lanes(tmp_path, values, cores) == count
 
 

@@ -119,7 +119,6 @@ def test_a_lane_outlives_sigterm_and_ends_with_its_server():
     assert subprocess.run([sys.executable, "-c", code], timeout=100).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="keys are loaded through that call")
 def test_a_python_without_memfd_create_can_load_its_keys(monkeypatch):
     monkeypatch.delattr("os.memfd_create")
     own = credentials_of("here")

@@ -10,8 +10,10 @@ import time
 import psutil
 import pytest
 
+from splitlap.errors import UserError
 from splitlap.storage import sqlite
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
+from splitlap.storage.sqlite import SqliteRegistry
 
 fork = multiprocessing.get_context("fork")
 
@@ -176,3 +178,9 @@ def test_a_node_does_not_go_on_with_a_file_that_a_restore_has_replaced(registry,
         registry.put("key", b"unseen")
     shutil.copytree(backup, path.parent)
     assert registry.get("key").value == b"old"
+
+
+def test_an_sqlite_that_is_too_old_is_refused_with_the_cause(tmp_path, monkeypatch):
+    monkeypatch.setattr("sqlite3.sqlite_version_info", (3, 34, 1))
+    with pytest.raises(UserError, match=r"needs 3\.35"):
+        SqliteRegistry(str(tmp_path / "registry"))

@@ -25,12 +25,12 @@ def start(words, then=main):
     return lagging.start(words, then)
 
 
-def start_with_failing_lenders(words):
+def start_with_failing_lenders(words, strikes_leader=False):
     finished, counter = Member._guest_finished, itertools.count(1)
 
     def failing(self, guest, done):
-        leads = folder_of(words).name == next(iter(self.shard.addresses))  # a pause ends its lease
-        fault = done.gradient is not None and not leads and FAULTS.get(next(counter))
+        leads = folder_of(words).name == next(iter(self.shard.addresses))
+        fault = done.gradient is not None and leads == strikes_leader and FAULTS.get(next(counter))
         if fault and not (mark := folder_of(words).parent.parent / fault).exists():
             mark.touch()
             if fault == "paused":
@@ -44,6 +44,10 @@ def start_with_failing_lenders(words):
 
     Member._guest_finished, borrowing.SHUNNED_IF_LATE = failing, 0.1
     return start(words, with_known_gradients)
+
+
+def start_with_a_failing_leader(words):
+    return start_with_failing_lenders(words, strikes_leader=True)
 
 
 def start_with_forgetful_lenders(words):

@@ -1,5 +1,6 @@
 """Real jobs in which each server's passes run on the others."""
 
+import pytest
 import torch
 from lenders import FAULTS
 from test_system_faults import COUNTABLE, times_counted
@@ -14,10 +15,11 @@ def lent(lab):
     return [line for line in lab.events("server-*", "apply") if "lender" in line]
 
 
-def test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_killed(lab):
-    lab.write_notes(offices=2, notes=16)
+@pytest.mark.parametrize("entry", ["start_with_failing_lenders", "start_with_a_failing_leader"])
+def test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_killed(lab, entry):
+    lab.write_notes(offices=2, notes=50)
     job = lab.job(*COUNTABLE, "local.servers=3", "train.batch=4", "train.max_lag=2")
-    summary = lab.complete(job, entry="lenders:start_with_failing_lenders")
+    summary = lab.complete(job, entry=f"lenders:{entry}")
     assert all((lab.out / fault).exists() for fault in FAULTS.values())
     assert lab.failures(summary) == 1  # the death's
     assert len(lent(lab)) >= 10

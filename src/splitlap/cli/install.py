@@ -3,10 +3,12 @@
 import argparse
 import os
 import pwd
+import re
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
+from urllib.request import getproxies
 
 from splitlap.cli import client, server
 from splitlap.cli.common import use_proxy
@@ -126,6 +128,7 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     load_policy(given.policy)
     use_proxy(given)
     text_options(given)
-    proxy = given.proxy if "://" in (given.proxy or "") else ""
-    words = [str(given.invite), *options]
-    return installer.install_office(user.pw_name, words, state, source, proxy)
+    # Every user can read a command line, so a proxy goes by the variables that are now set.
+    proxies = {f"{x}_proxy": url for x, url in getproxies().items() if x in ("http", "https", "no")}
+    words = [str(given.invite), *(x for x in options if not re.match("--proxy=.*://", x))]
+    return installer.install_office(user.pw_name, words, state, source, proxies)

@@ -99,6 +99,8 @@ def run(arguments: argparse.Namespace) -> int:
         pair = _issued(authority, arguments.etcd_member) if authority else pair
         stranded = before_replacing(cluster, name)
         cluster.invite_server(name, arguments.server, files[name], pair, arguments.site)
+        if earlier and (listing := EtcdAuthority.of(cluster)):
+            print(f"Install {listing.revoked_file} on etcd's members, to end what it had before.")
         if stranded:
             print(f"Start it with the folder that it had, which may have the only {stranded[0]}.")
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")

@@ -16,7 +16,6 @@ from typing import Literal
 import psutil
 
 from splitlap.client.dialler import Dialler, OfficeOptions
-from splitlap.client.memory import free_bytes
 from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import base_model, office_snapshot, outdated
 from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
@@ -24,6 +23,7 @@ from splitlap.client.trial import Trial, try_block
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.learning.blocks import ClientBlock
+from splitlap.learning.memory import free_bytes
 from splitlap.learning.model import describe
 from splitlap.learning.threads import SpareCores, use_cores
 from splitlap.protocol.leader.directory import OTHER_DATA

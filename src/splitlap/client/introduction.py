@@ -11,11 +11,11 @@ from msgspec.structs import replace
 
 from splitlap.client.arrival import telling_progress
 from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
-from splitlap.client.memory import free_bytes
 from splitlap.client.preparation import base_model, office_snapshot
 from splitlap.cut import has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
+from splitlap.learning.memory import free_bytes
 from splitlap.learning.speed import measure_speed
 from splitlap.profiles import OfficeProfile, Speed
 from splitlap.protocol import messages as m

@@ -58,7 +58,7 @@ class EtcdAuthority:
             return None
         with reaching_registry():
             stored = {int(x.removeprefix(REVOKED_KEYS)) for x in cluster.shared.scan(REVOKED_KEYS)}
-            own.revoke(stored | _of_revoked_servers(cluster))
+            own.revoke(stored | own._of_ended_invites(cluster))
             for serial in own._revoked() - stored:
                 cluster.shared.put(f"{REVOKED_KEYS}{serial}", b"revoked")
         return own
@@ -103,15 +103,15 @@ class EtcdAuthority:
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
 
-
-def _of_revoked_servers(cluster: Cluster) -> set[int]:
-    return {
-        _serial(access.certificate)
-        for member in cluster.refresh().members.values()
-        if (member.role, member.state) == ("server", "revoked")
-        for access in cluster.ways_into_etcd(member.name)
-        if access.certificate and not etcd_keys.same_key(access, cluster.settings)
-    }
+    def _of_ended_invites(self, cluster: Cluster) -> set[int]:
+        """A server that is invited again keeps only its new one, and those of etcd's members."""
+        members = {x.read_text() for x in self.folder.glob(f"members/*/{MEMBER_FILES[0]}")}
+        ended: set[str | None] = set()
+        for server in (x for x in cluster.refresh().members.values() if x.role == "server"):
+            ways = cluster.ways_into_etcd(server.name)
+            own = {x.certificate for x in ways if not etcd_keys.same_key(x, cluster.settings)}
+            ended |= own if server.state == "revoked" else own - {ways[0].certificate, *members}
+        return set(map(_serial, filter(None, ended)))
 
 
 def _serial(certificate: str) -> int:

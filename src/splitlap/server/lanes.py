@@ -32,12 +32,14 @@ from splitlap.errors import RunError
 from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
+from splitlap.learning.memory import total_bytes
 from splitlap.learning.model_files import Unwritten, weight_files
 from splitlap.learning.sharing import CoreShares
 from splitlap.learning.threads import HeapTrimmer, executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
 from splitlap.server.worker import Done, Sizes, Task, Worker
+from splitlap.wire.memory_file import memory_file
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 
@@ -66,7 +68,7 @@ class PassHung(RunError):
 def count_lanes(folder: Path, values: int, cores: int) -> int:
     """Chooses how many passes a CPU server runs at once, for micro-batches of that many values."""
     size = sum(x.stat().st_size for x in weight_files(folder))
-    room = SHARE_OF_MEMORY * psutil.virtual_memory().total
+    room = SHARE_OF_MEMORY * total_bytes()
     if values <= NARROW_VALUES:  # each process has a copy in fp32
         return cores if 2 * size * cores <= room else 1
     pass_bytes = PASS_BYTES * values * size ** (1 / 3)
@@ -166,7 +168,7 @@ class ForkedLane(Lane):
     """One model, in a child process that ends when this one does."""
 
     def __init__(self, siblings: "list[ForkedLane]") -> None:
-        (near, far), file = multiprocessing.Pipe(), io.FileIO(os.memfd_create("lane"), "r+")
+        (near, far), file = multiprocessing.Pipe(), io.FileIO(memory_file("lane"), "r+")
         self.line, theirs = _Line(near, file, Done), _Line(far, file, _Load | _Run)
         ours = [near, *(lane.line for lane in siblings)]
         context = multiprocessing.get_context("fork")

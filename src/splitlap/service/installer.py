@@ -6,7 +6,7 @@ import re
 import shutil
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from splitlap.errors import UserError
@@ -45,7 +45,7 @@ def install_server(invite: Path, options: Sequence[str]) -> str:
 
 
 def install_office(
-    user: str, options: Sequence[str], state: Path, source: str | None, proxy: str
+    user: str, options: Sequence[str], state: Path, source: str | None, proxies: Mapping[str, str]
 ) -> str:
     """Returns the unit's name. With a `source` of wheels, a timer installs later releases."""
     timer = f"splitlap-upgrade@{user}.timer"
@@ -55,10 +55,10 @@ def install_office(
             f"root would run the upgrades from {PREFIX}, which another user can change. Install "
             f"splitlap in {USUAL_PREFIX} with sudo, or leave out --upgrade-from."
         )
-    _write_variables(f"client-{user}.env", OPTIONS=_joined(options))
+    _write_variables(f"client-{user}.env", OPTIONS=_joined(options), **proxies)
     if source:
         _write(PREFIX / "bin/splitlap-upgrade", (FILES / "upgrader.py").read_bytes(), mode=0o755)
-        _write_variables(upgrades.name, SOURCE=source, STATE=str(state), https_proxy=proxy)
+        _write_variables(upgrades.name, SOURCE=source, STATE=str(state), **proxies)
         _copy_unit("splitlap-upgrade@.service")
         _start(timer)
     elif upgrades.exists():

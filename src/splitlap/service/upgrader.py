@@ -7,8 +7,10 @@ SOURCE alone, and never an older release. See docs/office.md. The system's Pytho
 
 Each release gets an environment under `releases`, which shares the unchanged packages of the first.
 `bin/splitlap` links to the one in use, and `bin/splitlap.previous` exists until that has trained.
+A box may have several offices, so `offices` links each to the one that it was last restarted on.
 """
 
+import hashlib
 import os
 import re
 import shutil
@@ -39,12 +41,26 @@ def last_report() -> str:
 
 class Installation:
     def __init__(self, root: Path) -> None:
-        self.root, self.releases = root, root / "releases"
+        self.root, self.releases, self.offices = root, root / "releases", root / "offices"
         self.command, self.previous = root / "bin/splitlap", root / "bin/splitlap.previous"
 
     @property
     def in_use(self) -> Path:
         return self.command.resolve().parents[1]
+
+    def release_of(self, state: Path) -> Path:
+        link = self._link_of(state)
+        return link.resolve() if link.is_symlink() else self.root
+
+    def restarts(self, state: Path) -> int:
+        """Notes that this office goes to the release in use."""
+        self.offices.mkdir(exist_ok=True)
+        (link := self._link_of(state)).unlink(missing_ok=True)
+        link.symlink_to(self.in_use)
+        return RESTART
+
+    def _link_of(self, state: Path) -> Path:
+        return self.offices / hashlib.sha256(bytes(state)).hexdigest()[:16]
 
     def report(self, text: str) -> None:
         (self.in_use / REPORT_FILE).write_text(text)
@@ -84,7 +100,8 @@ class Installation:
 
     def keep(self) -> None:
         self.previous.unlink()
-        for home in set(self.releases.iterdir()) - {self.in_use}:
+        running = map(Path.resolve, self.offices.glob("*"))
+        for home in set(self.releases.iterdir()) - {self.in_use, *running}:
             shutil.rmtree(home)
 
     def go_back(self) -> None:
@@ -106,14 +123,17 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
         elif stage == "failed" or (is_trying and age > TRIAL_SECONDS) or _has_crashed(unit):
             box.go_back()
             print(f"Release {release} could not train here, so the one before it is back.")
-            return RESTART
+            return box.restarts(state)
         else:
             report = "trial" if is_trying or since_switch < TRIAL_SECONDS else "untried"
     needed = " ".join(_read(state / NEEDED_FILE)[0])
-    if not RELEASE.fullmatch(needed) or needed == box.rejected() or not box.is_older_than(needed):
+    is_told = RELEASE.fullmatch(needed) and needed != box.rejected()
+    if not (is_told and box.is_older_than(needed)):
         if not box.rejected():
             box.report(report)
-        return SKIP
+        own = box.release_of(state)  # another office's timer may have switched, or gone back
+        must_leave = (is_told and needed != own.name) or own.name == box.rejected()
+        return box.restarts(state) if must_leave and own != box.in_use else SKIP
     failure = "missing"
     try:
         command = box.add(needed, source)
@@ -124,7 +144,7 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
         raise
     box.switch(command)
     print(f"Release {needed} is installed, and on trial until it has trained.")
-    return RESTART
+    return box.restarts(state)
 
 
 def _has_crashed(unit: str) -> bool:

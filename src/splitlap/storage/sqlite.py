@@ -2,6 +2,7 @@
 
 import os
 import socket
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -15,6 +16,7 @@ from typing import Any, TypeVar
 import msgspec
 import psutil
 
+from splitlap.errors import UserError
 from splitlap.storage.files import make_folder
 from splitlap.storage.interface import Entry, RegistryUnavailable
 
@@ -44,6 +46,11 @@ UNDER_PREFIX = "substr(key, 1, length(:prefix)) = :prefix"
 
 class SqliteRegistry:
     def __init__(self, path: str) -> None:
+        if sqlite3.sqlite_version_info < (3, 35):  # which brought RETURNING
+            raise UserError(
+                f"this Python has SQLite {sqlite3.sqlite_version}, and a registry on one machine "
+                "needs 3.35 or later. Use a Python that has it, such as conda-forge's, or etcd."
+            )
         self._entries = _Database(Path(path).absolute(), ENTRIES)
         self._leases = _Database(Path(f"{path}.leases").absolute(), LEASES)
 

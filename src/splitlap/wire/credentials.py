@@ -5,7 +5,6 @@ live there because that is where TLS enforces an issuer's name constraints: see 
 """
 
 import hashlib
-import os
 import secrets
 import ssl
 import time
@@ -19,6 +18,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat, PublicFormat
 from cryptography.x509.oid import NameOID
+
+from splitlap.wire.memory_file import memory_file
 
 Role = Literal["server", "client", "operator", "invite"]
 
@@ -175,7 +176,7 @@ def now() -> datetime:
 
 def load_key_pair(context: ssl.SSLContext, pem: str) -> None:
     """`ssl` reads a key only from a file. This one is in memory, since the disk may be full."""
-    with open(os.memfd_create("key"), "w") as file:
+    with open(memory_file("key"), "w") as file:
         file.write(pem)
         file.flush()
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}", password="")

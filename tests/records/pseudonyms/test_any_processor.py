@@ -51,3 +51,19 @@ def test_each_build_of_the_kernels_gives_what_torch_gives(flags, is_extreme):
     for tokens in 2, 5, 6, 7, 33, 100, 512:
         ids = torch.randint(99, (1, tokens))
         assert (fast(ids)[0] - twin(ids)[0]).abs().max() < 1e-12
+
+
+def test_a_processor_without_avx2_gives_the_same_whatever_engine_torch_has_there(monkeypatch):
+    torch.manual_seed(0)
+    config = BertConfig(vocab_size=99, num_hidden_layers=2)
+    here = BertModel(config, add_pooling_layer=False).eval().requires_grad_(False)
+    for each in here.parameters():
+        each += 0.1 * torch.randn_like(each)
+    there = copy.deepcopy(here)
+    encoder.quantise(here, None)
+    ids = torch.randint(99, (1, 300))
+    expected = here(ids)[0]
+    monkeypatch.setattr(encoder, "builds", list)
+    monkeypatch.setattr(torch.backends.quantized, "engine", "onednn")
+    encoder.quantise(there, None)
+    assert (there(ids)[0] - expected).abs().max() < 1e-12

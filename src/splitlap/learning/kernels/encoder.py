@@ -18,7 +18,7 @@ from splitlap.learning.kernels.builds import WINOGRAD
 from splitlap.learning.kernels.fused_head import instruction_sets
 from splitlap.learning.kernels.loader import compiled
 
-ROWS, DEEP, STRIP_BYTES, HEAD, KEYS = 6, 64, 448, 64, 32  # as in encoder.c
+ROWS, DEEP, STRIP_BYTES, HEAD, KEYS, LARGEST = 6, 64, 448, 64, 32, 127  # as in encoder.c
 
 
 def builds() -> list[tuple[str, ...]]:
@@ -36,8 +36,35 @@ def quantise(bert: Any, flags: tuple[str, ...] | None) -> None:
     suits &= config.intermediate_size % DEEP == 0 and config.hidden_act == "gelu"
     if flags and suits and (kernels := compiled("encoder", *flags)):
         _use_kernels(bert, kernels)
-    else:
+    elif builds():
         _use_torch(bert)
+    else:  # without AVX2, torch's eight-bit engine is another, which rounds otherwise
+        for name, module in [*bert.named_modules()]:
+            if isinstance(module, nn.Linear):
+                bert.set_submodule(name, _PlainLinear(module))
+
+
+def _counts_and_units(weight: Tensor) -> tuple[Tensor, Tensor]:
+    units = (weight.abs().amax(1) / 127.5).clamp(min=torch.finfo(torch.float32).eps)
+    return (weight * (1 / units)[:, None]).round_().clamp_(-128, 127), units
+
+
+class _PlainLinear(nn.Module):
+    """`project` of encoder.c. Doubles hold its sums exactly, and stand in for its fused steps."""
+
+    def __init__(self, linear: nn.Linear) -> None:
+        super().__init__()
+        counts, self._units = _counts_and_units(linear.weight.detach())
+        self._counts, self._bias = counts.char(), linear.bias.detach()
+
+    def forward(self, x: Tensor) -> Tensor:
+        x = x.float().double()
+        low, high = x.min().clamp(max=0), x.max().clamp(min=0)
+        unit = torch.where(high > low, (high - low) / LARGEST, 0.1)
+        zero, unit = (-low / unit).round(), unit.float()
+        counts = (x * (1 / unit) + zero).float().round().clamp(min=0).double() - zero
+        sums = (counts @ self._counts.double().T).float().double()
+        return (sums * (unit * self._units) + self._bias).float().double()
 
 
 def _use_torch(bert: Any) -> None:
@@ -68,8 +95,7 @@ class _Linear:
         weight = torch.cat([each.weight.detach() for each in linears])
         bias = torch.cat([each.bias.detach() for each in linears])
         self._outputs, inputs = weight.shape
-        units = (weight.abs().amax(1) / 127.5).clamp(min=torch.finfo(torch.float32).eps)
-        counts = (weight * (1 / units)[:, None]).round_().clamp_(-128, 127)
+        counts, units = _counts_and_units(weight)
         tiles = counts.view(-1, panel, inputs // DEEP, DEEP // 4, 2, 2).permute(0, 2, 3, 1, 4, 5)
         squares, halves = tiles.square().sum(2).sum(-1).amax((2, 3)), tiles.sum(2).sum(-1).short()
         fields = tiles.char(), squares, halves, counts.sum(1).int(), units, bias

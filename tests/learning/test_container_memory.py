@@ -1,6 +1,7 @@
 import pytest
 
-from splitlap.client import memory
+from splitlap.learning import memory
+from splitlap.server.lanes import count_lanes
 
 
 @pytest.mark.parametrize(
@@ -23,8 +24,11 @@ def test_free_memory_is_within_the_limit_of_any_group_above(
     (tmp_path / folder / "office").mkdir(parents=True)
     (tmp_path / folder / "office" / files[0]).write_text("max\n")
     assert memory.free_bytes() > 9000
+    (tmp_path / "model.safetensors").write_bytes(bytes(1000))
+    assert count_lanes(tmp_path, 1, cores=8) == 8
     (tmp_path / folder / files[0]).write_text("9000\n")
     (tmp_path / folder / files[1]).write_text("5000\n")
     (tmp_path / folder / "memory.stat").write_text(f"anon 4700\n{files[2]} 300\n")
     assert memory.free_bytes() == 4300
     assert memory.free_bytes(own=8000) == 9000
+    assert count_lanes(tmp_path, 1, cores=8) == 1

@@ -15,7 +15,17 @@ FILES = {
 
 def free_bytes(own: int = 0) -> int:
     """If this process gave up `own` bytes."""
-    free = [int(psutil.virtual_memory().available) + own]
+    return _within_groups(int(psutil.virtual_memory().available) + own, own)
+
+
+def total_bytes() -> int:
+    """If nothing were in use."""
+    total = int(psutil.virtual_memory().total)
+    return _within_groups(total, total)
+
+
+def _within_groups(on_machine: int, own: int) -> int:
+    free = [on_machine]
     for line in OWN_GROUPS.read_text().splitlines() if OWN_GROUPS.exists() else []:
         _, controller, path = line.split(":", 2)
         # A container may show its own group as the root, so every level is tried.
