@@ -85,3 +85,37 @@ def test_a_term_of_art_and_a_wrapped_courts_name_stay(text):
 )
 def test_the_same_words_are_not_protected_where_they_may_be_a_clients(text):
     assert not is_protected(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "## 2023 accounts\n#### 1099 forms\n* **1500 dollars** is due\n***2020 results***",
+        "The account ended with 4500 dollars in it. The year ended with 1250 in the bank.",
+        "The account ended in 2019. The final four were sold in 2021.",
+        "The last four of the payments were 1200 each. The last two numbers come to 450 pounds.",
+        "Statement of the Case ........ 125\nLoan ........ 4500\nPaid on account        1250",
+        "See 2021 SB 1421 and 85 FR 12345.",
+        "Roe v. Wade, 410 US 113, 153. Hill v Miranda, 248 NY 339.",
+        "Zyx v. Hill, 93 F 101 (2d Cir 1899).",
+        "Roe v. Wade, 93 S. Ct. 705. Hill v. Miranda, 43 Ohio St. 171.",
+        "Zyx v. Hill, 12 Missouri, 238.",
+    ],
+)
+def test_headings_sums_and_citations_stay(replace, text):
+    assert replace(text) == text
+
+
+BRIEF = (
+    "I. THE CLAIM FAILS UNDER ROE AND MIRANDA\nSee Roe v. Wade, 410 U.S. 113 (1973); Miranda v. "
+    "Arizona, 384 U.S. 436 (1966). Roe extended Miranda. After Roe, courts ask more. See Miranda."
+)
+
+
+def test_a_briefs_short_names_stay_in_any_phrase(replace):
+    assert replace(BRIEF) == BRIEF
+
+
+@pytest.mark.parametrize("use", ["Our client Roe rang.", "Orla Roe rang.", "Roe lost her job."])
+def test_a_namesake_of_a_briefs_case_goes(replace, use):
+    assert "Roe" not in replace(f"{BRIEF}\n{use} Roe kept the letters.").split("\n")[-1]

@@ -27,6 +27,12 @@ def test_a_case_that_is_named_with_no_citation_stays(office):
     assert "Daubert" in office.texts(office.prepare(["Daubert requires a hearing."]))[0]
 
 
+@known("nothing shows that a person has the case's name")
+def test_a_client_goes_who_is_named_just_as_a_cited_case_is(replace):
+    said = replace("See Roe v. Wade, 410 U.S. 113 (1973). Under Wade, we lose. Wade owes rent.")
+    assert "Wade owes" not in said
+
+
 @known("one person of that name costs the whole set")
 def test_labels_stay_though_a_client_has_the_name_of_one(office):
     labels, asked = ["Red", "Amber", "Green"], "It is {} days late. Rate it: Red, Amber or Green."

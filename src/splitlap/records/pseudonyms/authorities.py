@@ -5,10 +5,10 @@ A case counts only with a law report's citation. Without one it is likely the of
 
 import logging
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from eyecite import get_citations
-from eyecite.models import CaseCitation, ResourceCitation, ShortCaseCitation
+from eyecite.models import CaseCitation, FullLawCitation, ResourceCitation, ShortCaseCitation
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.patterns import MONTH
@@ -30,30 +30,40 @@ CASE_NAME = re.compile(
 )
 # After a report's first page come any others, and in brackets any court, and the year.
 DECIDED = re.compile(
-    r"(?:,\s?\d{1,5}(?:[-\u2013]\d{1,5})?){0,3}\s?[(\[](?:[^()\n]{0,30}\.\s)?\d{4}[)\]]"
-)
-# A reporter that eyecite does not know is a word or is shortened with stops, unlike a case type.
-UNKNOWN_REPORT = re.compile(
-    rf"""\b{VERSUS},\s\d{{1,3}}\s(?!(?i:{MONTH}|ci?v|cr))
-    (?:[A-Z](?:[a-z]{{1,14}}\.?|\.)\s?){{1,3}},?\s\d{{1,4}}(?={DECIDED.pattern})""",
+    rf"""(?:,\s?\d{{1,5}}(?:[-\u2013]\d{{1,5}}|\s[A-Z][\w.]{{0,8}}\s\d{{1,4}})?){{0,5}}\s?
+    [(\[](?!(?i:{MONTH}))(?:(?:[^()\n]{{0,30}}\.|(?:\w{{1,4}}\s){{0,2}}[A-Z]\w{{1,3}})\s)?
+    \d{{4}}[)\]]""",
     re.VERBOSE,
 )
+# A reporter that eyecite does not know has a word in it, unlike a case type, or a year follows.
+UNKNOWN_REPORT = re.compile(
+    rf"""\b{VERSUS},\s(?P<report>\d{{1,3}}\s(?!(?i:{MONTH}|ci?v|cr|mag\b|[ap]\.?m\b))
+    (?:[A-Z][a-z]{{0,14}}\.?\s?){{1,4}},?\s\d{{1,4}})\b(?![-/])""",
+    re.VERBOSE,
+)
+LIKE_STREET = re.compile(
+    r"\b\d{1,3}\s[A-Z][A-Za-z.\s]{1,20}[SC]t\.?\s?(?:\dd\s)?(?:at\s)?\d{1,4}\b(?!-\d{3}-)"
+)
 # State courts number their cases by year, type and serial, as in 22 P 341.
-CASE_TYPE = re.compile(r"[A-Z]{1,4}")
+YEAR_AND_TYPE = re.compile(r"(?:19|20)?\d\d\s(?!US\b)[A-Z]{1,4}")
 NUMBER_SIGN = re.compile(r"(?:\b(?:nos?\.?|number|docket)|#)[:\s]*\Z", re.IGNORECASE)
 # The words around a case's short name, where no person could stand.
 LEADS_TO_CASE = re.compile(
     r"""(?:\b(?:in|under|cf\.|accord|citing|quoting|applying|applied|overrul(?:ed|ing)
-    |distinguish(?:ed|ing)?|see\ also|but\ see|rel(?:y|ies|ied|iance)\ on)\s|[*_])\Z""",
+    |distinguish(?:ed|ing)?|see\ also|but\ see|rel(?:y|ies|ied|iance)\ on)\s
+    |[*_]|\b(?:pre|post)-)\Z""",
     re.VERBOSE | re.IGNORECASE,
 )
 FOLLOWS_CASE = re.compile(
-    r""",?\s(?:supra|ante)\b|\s(?:[Cc]ourt|majority|plurality|dissent|decision|opinion|holding|rule
-    |test|standard|factors|doctrine|framework|analysis|(?:holds|held)\sthat|requires|applies|governs
-    |controls|stands\sfor|and\sits\sprogeny|does\snot\s(?:apply|require|control)
+    r""",?\s(?:supra|ante)\b|,?\sat\s\d{3,4}[-\u2013.;)]
+    |(?:['\u2019]s(?:\s[a-z-]+)?|\s[a-z]+-[a-z]+)?\s(?:standard|framework|prong|progeny|holding)s?\b
+    |\s(?:[Cc]ourt|majority|plurality|dissent|decision|opinion|rule|test|factors|doctrine|analysis
+    |(?:holds?|held)\sthat|requires?|applies|governs?|controls?|teach(?:es)?|overruled
+    |stands\sfor|and\s(?:its|their)\sprogeny|does\snot\s(?:apply|require|control)
     |(?:is|was)\s(?:decided|overruled|distinguishable|controlling|binding|(?:still\s)?good\slaw))\b""",
     re.VERBOSE,
 )
+FOLLOWS_PERSON = re.compile(r"(?:\s[a-z]+){1,4}?\s(?:he|she|him|his|her)\b")
 # As notes write it. Only one word on each side, since nothing shows where a name begins.
 SHORT_CASE_NAME = re.compile(r"\b\w+\svs?\.?\s\w+(?:\s\w+){0,2},?\s$")
 # eyecite knows American reporters, and only with their capitals.
@@ -77,7 +87,8 @@ INSTITUTION = re.compile(
 # Codes and rules in their short forms, such as Fed. R. Civ. P., 755 ILCS 5/18 or Tex. Fam. Code §.
 SHORT_LAW = re.compile(
     r"""\b(?:[A-Z][a-z]{0,5}\.\ ?){1,3}(?:R\.\ ?(?:[A-Z][a-z]{1,4}\.\ ?P|Evid)\.|Code\b|Stat\.|§)
-    |\b\d{1,3}\ (?:ILCS|NYCRR|CCR|TAC|DCMR)\b|\b[A-Z]{3,5}\ ?§""",
+    |\b\d{1,3}\ (?:ILCS|NYCRR|CCR|TAC|DCMR)\b|\b[A-Z]{3,5}\ ?§
+    |\b(?:(?:DC\ |Fed\ )?Cir|Ct\ App|Dept)(?=\ \d{4}[)\]])""",
     re.VERBOSE,
 )
 # Most eponyms are also someone's name, so each counts only in its own phrase.
@@ -108,15 +119,25 @@ BARE_TERMS = re.compile(
 )
 
 
-def cited_cases(text: str, claimed: bytes = b"") -> Iterator[tuple[int, int]]:
-    """Citations, each with the name of its case. What is `claimed`, as by an address, is none."""
-    yield from (match.span() for match in UNKNOWN_REPORT.finditer(text))
+def reports_like_streets(text: str) -> Iterator[tuple[int, int]]:
+    """Such as 127 S. Ct. 1955 and 43 Ohio St. 171."""
+    return (match.span() for match in LIKE_STREET.finditer(text) if get_citations(match[0]))
+
+
+def cited_cases(
+    text: str, is_taken: Callable[[int, int], bool] = lambda *_: False
+) -> Iterator[tuple[int, int]]:
+    """Citations, each with the name of its case. What is taken, as by an address, is none."""
+    for match in UNKNOWN_REPORT.finditer(text):
+        is_report = not match["report"].isupper() or DECIDED.match(text, match.end())
+        if is_report and not is_taken(*match.span("report")):
+            yield match.span()
     reports = [match.span() for match in OTHER_REPORTS.finditer(text)]
     for start, end in _passages(text):
         for citation in get_citations(text[start:end]):
             first, last = (start + at for at in citation.span())  # type: ignore[no-untyped-call]
             if isinstance(citation, CaseCitation):
-                if not (any(claimed[first:last]) or _may_be_docket(citation, text, first, last)):
+                if not (is_taken(first, last) or _may_be_docket(citation, text, first, last)):
                     reports.append((first, last))
             elif isinstance(citation, ResourceCitation) and not _may_be_docket(
                 citation, text, first, last
@@ -129,7 +150,7 @@ def cited_cases(text: str, claimed: bytes = b"") -> Iterator[tuple[int, int]]:
 
 
 def _may_be_docket(citation: ResourceCitation, text: str, start: int, end: int) -> bool:
-    """Bare capitals are a reporter only with a year of decision, or in a form that has no stops."""
+    """What reads as a year and a type needs a year of decision, or a form that has no stops."""
     if NUMBER_SIGN.search(text, max(0, start - 12), start):
         return True
     kinds = {edition.reporter.cite_type for edition in citation.exact_editions}
@@ -138,16 +159,24 @@ def _may_be_docket(citation: ResourceCitation, text: str, start: int, end: int) 
         "specialty_west",
     }
     is_short = isinstance(citation, ShortCaseCitation)
-    is_bare = CASE_TYPE.fullmatch(citation.groups.get("reporter") or "")
-    has_volume = citation.groups.get("volume")
-    return bool(is_bare and has_volume and not (is_neutral or is_short or DECIDED.match(text, end)))
+    is_law = isinstance(citation, FullLawCitation) and not CASE_NAME.search(
+        text, max(0, start - PARTY_CHARACTERS), start
+    )
+    opening = f"{citation.groups.get('volume')} {citation.groups.get('reporter')}"
+    is_report = is_neutral or is_short or is_law or DECIDED.match(text, end)
+    return bool(YEAR_AND_TYPE.fullmatch(opening) and not is_report)
 
 
 def names_case(text: str, start: int, end: int) -> bool:
-    """Whether a cited party's name stands here for its case. A client may have the same name."""
+    """Whether the words around a cited party's name show that it stands for the case."""
     is_led = LEADS_TO_CASE.search(text, max(0, start - 20), start)
     owns = text.startswith(("'", "\u2019"), end)
     return bool((is_led and not owns) or FOLLOWS_CASE.match(text, end) or " v" in text[start:end])
+
+
+def names_person(text: str, end: int) -> bool:
+    """Whether the words after a name show that it is a person's."""
+    return bool(FOLLOWS_PERSON.match(text, end))
 
 
 def institutions(text: str) -> Iterator[tuple[int, int]]:

@@ -7,12 +7,12 @@ ordinary one.
 """
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import groupby, pairwise, zip_longest
+from itertools import pairwise, zip_longest
 
 from splitlap.records.pseudonyms import words
-from splitlap.records.pseudonyms.authorities import names_case
+from splitlap.records.pseudonyms.authorities import names_case, names_person
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.shapes import CITED, FREE, INNOCENT, INSTITUTION, TAKEN, claims_on
@@ -32,6 +32,7 @@ MOSTLY_WORDS = (
 NATIONALITIES = ("ish", "an", "ans", "ese", "ic", "ch", "i", "im", "ims")
 FORMS_AND_WORDS = ("limited", "incorporated", "corporation", "co")
 FORMS_OF_ADDRESS = frozenset({"mr", "mrs", "ms", "mx"})
+BETWEEN_CASES = frozenset({"v", "vs", "and", "or", "nor"})
 NOT_IN_NAMES = words.ROLES | words.LEGAL
 NOT_IN_PEOPLE = words.NEVER | words.TRADES | words.PUBLIC_BODIES | words.PUBLIC_NAMES | words.LEGAL
 
@@ -110,10 +111,9 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     """The identifiers in each of a document's strings, in order and apart."""
     spans, strings = zip(*map(_read, texts, tags, ["", *texts]), strict=True)
     everything = [word for string in strings for word in string]
-    cited = {word.key for word in everything if word.state == CITED}
+    _note_short_names(texts, strings)
     no_capitals = not any(word.stands_out for word in everything)
-    for text, string in zip(texts, strings, strict=True):
-        _note_short_names(text, string, cited)
+    for string in strings:
         _mark_listed(string, known)
         _mark_listed_surnames(string, known)
         _mark_before_institutions(string)
@@ -162,15 +162,51 @@ def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], l
     return claims.spans, string
 
 
-def _note_short_names(text: str, string: list[Word], cited: set[str]) -> None:
-    def is_party(word: Word) -> bool:
-        return word.key in cited and (word.key not in words.NEVER or word.key in ("v", "vs"))
+def _note_short_names(texts: list[str], strings: Sequence[list[Word]]) -> None:
+    """A cited party's name stands for its case, unless someone in the document may share it."""
+    cited = {word.key for string in strings for word in string if word.state == CITED}
+    cases: set[str] = set()
+    people: set[str] = set()
+    unclear: list[Word] = []
+    for text, string in zip(texts, strings, strict=True):
+        for run in _runs_of_parties(string, cited):
+            keys = {word.key for word in run}
+            if _is_introduced(run[0]):
+                people |= keys
+            elif names_case(text, run[0].start, run[-1].end):
+                cases |= keys
+                for word in run:
+                    word.names_case = True
+            elif names_person(text, run[-1].end):
+                people |= keys
+            else:
+                unclear += run
+    for word in unclear:
+        is_rare = not (is_known_name(word.key) or is_common(word.key))
+        word.names_case = word.key not in people and (word.key in cases or is_rare)
 
-    for are_parties, group in groupby(string, lambda word: word.state != CITED and is_party(word)):
-        run = list(group)
-        if are_parties and names_case(text, run[0].start, run[-1].end):
-            for word in run:
-                word.names_case = True
+
+def _runs_of_parties(string: list[Word], cited: set[str]) -> Iterator[list[Word]]:
+    """Outside citations, such as "McDonnell Douglas" or "Twombly and Iqbal"."""
+    run: list[Word] = []
+    for word in string:
+        if word.state == CITED or word.key not in cited or word.key in words.NEVER:
+            continue
+        link = word.before if word.before and word.follows(BETWEEN_CASES) else word
+        if run and not (link.before is run[-1] and link.gap in (" ", "\n", "/", "-")):
+            yield run
+            run = []
+        run.append(word)
+    if run:
+        yield run
+
+
+def _is_introduced(word: Word) -> bool:
+    """By a title, a role or a given name."""
+    before = word.before
+    given = before and before.capital and before.may_be_name and is_known_name(before.key)
+    is_led = word.gap == " " and (given or word.follows(words.ROLES))
+    return bool(is_led or word.follows(words.TITLES))
 
 
 def _mark_listed(string: list[Word], known: Known) -> None:

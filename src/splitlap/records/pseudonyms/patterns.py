@@ -158,18 +158,25 @@ CERTAIN = [
         r"\bsort\ ?code\W{1,3}(?P<NUMBER>\d\d[ -]?\d\d[ -]?\d\d)",
     )
 ]
+UNIT = rf"(?:dollars|pounds|euros|miles|acres|shares|words|{CURRENCY}|in\ (?:{MONEY})s?)\b"
+# Markdown's headings and emphasis have the same characters.
+MASK = r"""(?:(?:[*x•\#]{2,12}[ -]){2,4}|[*x•\#]{2,12}-|(?:[*x]{4,12}|•{2,12})\ |[x•\#]{2,16}
+    |\*{4,16}|\*{2,3}(?![^*\n]{0,200}[^\s*]\*\*))"""
 # Its label makes it an identifier, though it looks like a sum or a range.
 LABELLED = [
     # The end of a number whose rest is masked or unsaid.
-    compiled(r"(?<![\w*])(?:[*x•\#]{2,12}[ -]?){1,4}(?<=[*x•\# -]{3})(?P<NUMBER>\d{4})(?![\w*])"),
-    compiled(rf"""\b(?:(?:card|account|number|ssn)\ end(?:s|ing|ed)(?:\ in|\ with)?\s
-        |end(?:s|ing|ed)\ (?:in|with)\s(?!{YEAR})
-        |(?:last|final)\ (?:\w+\ (?:digits|numbers)|(?:four|4)\ (?:of|are|is|were))\b
-            [^\d$£€]{{1,80}})
-        (?P<NUMBER>\d{{3,6}})\b(?![,.]\d)"""),
+    compiled(rf"""(?:(?<![\w*]){MASK}|\b(?:{NUMBERED}|card|number|no)[.:\ ]{{1,3}}[*x\#]{{2,12}}\ )
+        (?P<NUMBER>\d{{4}})(?!\w)"""),
+    compiled(rf"""\b(?:(?:card|account(?!\ ended)|number|ssn)\ end(?:s|ing|ed)(?:\ in|\ with)?\s
+        |(?:end(?:s|ing)\ (?:in|with)|ended\ in|account\ ended\ with)\s(?!{YEAR})
+        |(?:last|final)\ (?:(?:\w+\ (?:digits|numbers)
+            |(?:four|4)\ of\ (?:\w+\ ){{0,3}}(?:{NUMBERED}|card|number|social))\b[^\d$£€]{{1,80}}
+            |(?:four|4)\ (?:are|is|were)\W{{1,3}}))
+        (?P<NUMBER>\d{{3,6}})\b(?![,.]\d|\ {UNIT})"""),
     compiled(rf"""\b(?:(?:{NUMBERED}|card|security|routing)\ (?:number|no\.|code)
-        |pin|ssn|passcode|cvv)
-        \ (?:is|was)\s(?!{DATE})(?=(?:[a-z/:.-]{{0,9}}\d){{3}})(?P<NUMBER>{CODE})(?![, ]?\d)"""),
+            (?!\ \w+\s{YEAR}\s)|pin|ssn|passcode|cvv)
+        \ (?:is|was)\s(?!{DATE})(?=(?:[a-z/:.-]{{0,9}}\d){{3}})
+        (?P<NUMBER>(?>{CODE}))(?![, ]?\d|\ {UNIT})"""),
     # One digit to a box.
     compiled(rf"""\b(?:{NUMBERED}|{BORN}|number|no|code|zip|card|mobile)\b[\s.:\#\[]{{1,6}}
         (?!1\ 2\ 3\ 4\b)(?P<NUMBER>\d(?:[][ /-]{{1,5}}\d\b){{3,24}})"""),
@@ -219,7 +226,8 @@ LIKELY = [
         # A court's number: the year, the type of case and a serial.
         r"\b(?P<NUMBER>\d{2,4}\ (?:cv|cr|civ)\.?\ \d{2,6})\b",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>(?:{YEAR}|\d\d)[ -]
-            (?!(?:{CODES_OF_LAW}|{CURRENCY}|[ap]m|and|at|by|for|in|of|on|or|to|x)\b)
+            (?!(?:{CODES_OF_LAW}|{CURRENCY}|[ap]m|and|at|by|for|in|of|on|or|to|x
+                |[ahs]b|irs|q[1-4])\b)  # nor a bill, a tax form or a quarter
             (?-i:[A-Z]{{1,4}}\d?)\ ?\d{{2,7}})\b(?![,.]\d)""",
         rf"""\bnos?\.\ (?!{DATE})
             (?P<NUMBER>\d{{2,4}}\ (?!and|of|or|to|in|on)[a-z.]{{1,5}}\ \d{{1,7}})\b""",

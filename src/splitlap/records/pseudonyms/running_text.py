@@ -13,6 +13,12 @@ STRETCH = re.compile(rf"{LETTER}+(?:\ {LETTER}+)*|\t")
 JOINS = "/-"
 ENDED = re.compile(r"(?:[?!:]|(?<!\b[A-Z])(?<!\b[A-Z][a-z])\.)[\"'\u201d)]?\s*\Z")
 OPENS_ENTRY = re.compile(r"[QA][.:]|[QA]\s\s|[A-Z][\w .]{0,30}:|\(?\w{1,2}[.)]\s|[-•*]\s")
+# A line of a bill or of a table of contents. Its figure is a sum or a page.
+ITEM_AND_FIGURE = re.compile(
+    r"""\b(?:claim|invoice|loan|on\ account|title|index|application|the\ case|public\ policy)
+    [ .…]{3,200}\d{1,4}\s*\Z""",
+    re.VERBOSE | re.IGNORECASE,
+)
 SHORTEST_WRAPPED = 30  # characters, with the word that did not fit
 
 
@@ -27,11 +33,12 @@ def running(text: str) -> Iterator[tuple[str, re.Match[str]]]:
         is_margin = margin and (not margin[1] or int(margin[1]) in counted)
         start = margin.end() if margin and is_margin else line.start()
         said = text[start : line.end()]
+        is_item = ITEM_AND_FIGURE.search(said)
         for stretch in STRETCH.finditer(text, start, line.end()):
             is_joined = last in JOINS or stretch[0][0] in JOINS
             goes_on = not breaks or (breaks == "\n" and _wraps(above, said))
             yield " " * (not is_joined) if goes_on else breaks, stretch
-            last, breaks = stretch[0][-1], ""
+            last, breaks = stretch[0][-1], ";" if is_item else ""
         if line[0].strip() or not counted:  # a transcript may be double-spaced
             above, breaks = said, breaks + "\n"
 

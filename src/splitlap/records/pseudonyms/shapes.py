@@ -26,6 +26,9 @@ class Claims:
                 self.spans.append(span)
                 self.protect([span[:2]], TAKEN)
 
+    def is_taken(self, start: int, end: int) -> bool:
+        return TAKEN in self.states[start:end]
+
     def protect(self, found: Iterable[tuple[int, int]], state: int) -> None:
         for start, end in found:
             self.states[start:end] = self.states[start:end].replace(b"\0", bytes([state]))
@@ -62,13 +65,14 @@ def claims_on(text: str, previous: str) -> Claims:
 
 def _numbers(text: str, previous: str, in_tables: Iterable[Span]) -> Claims:
     claims, plain = Claims(text), text.translate(patterns.DASHES)
+    claims.protect(authorities.reports_like_streets(text), CITED)
     claims.take(patterns.matches(patterns.CERTAIN, plain))
     claims.take(births.birth_answer(previous, plain))
     claims.take(births.birth_answers(plain))
     claims.take(births.listed_births(plain))
     claims.take(births.further_births(plain, claims.spans))
     claims.take(in_tables)
-    claims.protect(authorities.cited_cases(text, bytes(claims.states)), CITED)
+    claims.protect(authorities.cited_cases(text, claims.is_taken), CITED)
     if not DIGIT.search(text):
         return claims
     claims.take(patterns.matches(patterns.LABELLED, plain))
