@@ -23,6 +23,7 @@ def touch(folder, *names):
     ["A\\*", "A\\(b)", "A\\.b", "'A/'", '"A"/', "B/'A'", "\u2018A\u2019", "`A`", '"A",', "!'A'"],
 )
 def test_quotes_and_backslashes_are_refused(tmp_path, pattern):
+    touch(tmp_path, "A/c")
     with pytest.raises(UserError, match="no quotes"):
         listed(tmp_path, pattern)
 
@@ -36,6 +37,10 @@ def test_quotes_and_backslashes_are_refused(tmp_path, pattern):
         ("'t Hooft", "'t Hooft"),
         ("[']A'", "'A'"),
         ("why[?]", "why?"),
+        ("why\\?", "why?"),
+        ("~\\$*", "~$old/a"),
+        ("*\\.old", "A/a.old"),
+        ("Mill\\ \\&\\ Co\\ \\(old\\)/", "Mill & Co (old)/a"),
     ],
 )
 def test_odd_names_can_be_excluded(tmp_path, pattern, name):
@@ -51,6 +56,13 @@ def test_a_name_that_would_pass_for_a_comment_or_an_exception_is_refused(tmp_pat
     (tmp_path / IGNORE_FILE).write_text(line)
     with pytest.raises(UserError, match="before its"):
         listed(tmp_path)
+
+
+@pytest.mark.parametrize("pattern", [r"M*\*.txt", r"M\&Co\*", r"M&Co\#1", r"x/M&Co\[#]1"])
+def test_a_backslash_that_stands_where_a_folder_ends_is_refused(tmp_path, pattern):
+    touch(tmp_path, "x/M&Co/#1/a.txt", "x/M&Co/a.txt")
+    with pytest.raises(UserError, match="with / between"):
+        listed(tmp_path, pattern)
 
 
 def test_an_option_that_would_pass_for_an_exception_is_refused(tmp_path):

@@ -419,7 +419,7 @@ def before(data, start):
 def test_a_file_is_not_withdrawn_as_it_is_being_saved(data, start, before):
     (data / "Müller/c.txt").unlink()
     with patch.object(excluded_later, "time") as clock:
-        clock.sleep.side_effect = lambda _: write(data, {"Müller/c.txt": f"{SHARED}\nSaved."})
+        clock.sleep.side_effect = lambda _: write(data, {"Müller/c.txt": "Saved."})
         assert start("SEALED").manifest == before.manifest
 
 

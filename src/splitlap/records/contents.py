@@ -54,7 +54,7 @@ class Listed(NamedTuple):
     """One reading's files."""
 
     files: dict[str, Stamp]
-    closed: set[bytes]  # the marks of those that were excluded or hidden
+    marks: set[bytes]  # see `marks_of`
     missed: set[str]  # those that were listed, and then out of reach
 
 
@@ -65,6 +65,7 @@ class Withdrawal(NamedTuple):
     lost: set[bytes]  # their documents and pieces that no kept file holds
     kept: dict[str, tuple[Stamp, set[bytes]]]  # the new and changed files that hold the others
     unsure: Set[bytes] = frozenset()  # those that only files out of sight may hold
+    settled: Set[bytes] = frozenset()  # the places of the closed files whose coming it answers
 
 
 class Source(msgspec.Struct, array_like=True):
@@ -98,7 +99,7 @@ class Listing(msgspec.Struct):
     held: dict[str, msgspec.Raw] = {}
     columns: tuple[str, ...] = ()
     mounts: set[str] = set()
-    closed: set[bytes] | None = None
+    marks: set[bytes] | None = None
     excluded: set[tuple[int, int]] = set()
     unread: set[str] = set()
     awaited: set[str] = set()
@@ -129,7 +130,7 @@ class Contents(msgspec.Struct):
     common: set[bytes] = field(default_factory=set)
     # By document of release 0.2.0 that has no wrapping yet: each line's key, and if it is short.
     unrecorded: dict[bytes, list[tuple[bytes, bool]]] = field(default_factory=dict)
-    closed: set[bytes] | None = None  # as in `Listed`; release 0.3.0 kept none
+    marks: set[bytes] | None = None  # as in `Listed`; release 0.3.0 kept none
     excluded: set[tuple[int, int]] = field(default_factory=set)  # withdrawn files' sizes and times
     owed: set[bytes] | None = None  # pieces that were read, and are in no sealed part; likewise
     unread: set[str] = field(default_factory=set)  # files and folders that are `Listed.missed`
@@ -189,6 +190,8 @@ class Contents(msgspec.Struct):
         for name, (stamp, own) in change.kept.items():
             self.held.setdefault(name, set()).update(own)
             self.files.setdefault(name, stamp._replace(digest=b""))
+        if self.marks is not None:
+            self.marks |= change.settled
         self.unread -= change.files
         self.awaited = set()  # a kept file may now hold what they owe
 
@@ -236,7 +239,7 @@ class Contents(msgspec.Struct):
                     report.skip(name, LEFT_EARLY)
             self.unread = unread | {x for x in listed.missed if is_within(x, self.unread)}
         else:
-            self.files, self.held, self.faults, self.closed = files, held, faults, listed.closed
+            self.files, self.held, self.faults, self.marks = files, held, faults, listed.marks
             self.columns, self.excluded = tuple(columns), set()
             self.unread = unread | listed.missed
             still = {folder for name in unknown | unread for folder in (name, *folders_of(name))}

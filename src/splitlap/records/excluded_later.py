@@ -1,7 +1,9 @@
 """Finds the text that was excluded after a snapshot took it. It opens no excluded file.
 
-1. A file is in doubt if a pattern names its place, or if it has gone or changed while some closed
-   file has come that may be it. A file that is out of sight has not gone.
+1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
+   gone, that is any that has come or changed. For one whose place another has taken, as in an
+   editor's save, it is any of its format that has come. One that was written over has not moved,
+   and one that is out of sight has not gone.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back.
 
@@ -12,7 +14,7 @@ import logging
 import os
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,11 +22,12 @@ from splitlap.errors import UserError
 from splitlap.records.contents import Contents, Listing, Withdrawal
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
+from splitlap.records.formats.readers import reader
 from splitlap.records.kept_files import KeptFiles
 from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import PLACES_NAMED, Report, some
 from splitlap.records.snapshot_file import Manifest
-from splitlap.records.tree import Tree
+from splitlap.records.tree import Seen, Tree
 from splitlap.text import printable
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
@@ -41,7 +44,7 @@ def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str
     """Finds those that a pattern names, or a closed file is like. For files of unknown lines."""
     search = _Search(files, Listing(), data, patterns)
     search.follow(dict(search.seen))
-    return search.named | search.alike() - search.altered.keys()
+    return search.named | search.alike()
 
 
 def withdrawal(
@@ -160,28 +163,29 @@ class _Search:
             self._tree.update(stale, exclusions, self._watch)
 
     def alike(self) -> set[str]:
-        """Finds the files that a new closed one resembles, by its size and time or by its name."""
-        new = self._newly_closed()
+        """Finds the absent files that a new closed one is like, in size and time or in name."""
+        new = {(path.name, x.stamp) for path, x in self._newly_closed().items()}
         stamps, names = {x for _, x in new}, {name for name, x in new if x not in self._known}
-        own = {x: (self._paths[x].name, self._stamps[x]) for x in self._displaced(self._unseen)}
-        left = own.keys() - self._unseen
-        return {x for x in left if own[x][0] in names or own[x][1] in stamps} | {
-            x
-            for x in own
-            if own[x] in new  # its leaving may have emptied a share
-        }
+        absent = (self._gone | self._unseen) & self._stamps.keys()
+        own = {x: (self._paths[x].name, self._stamps[x]) for x in absent}
+        same = {x for x in absent if own[x] in new}  # its leaving may have emptied a share
+        return same | {x for x in absent & self._gone if own[x][0] in names or own[x][1] in stamps}
 
     def doubted(self) -> set[str]:
-        may_be_any = any(stamp not in self._known for _, stamp in self._newly_closed())
-        return self.named | self.alike() | (self._displaced() if may_be_any else set())
+        may_be_any = any(x.stamp not in self._known for x in self._newly_closed().values())
+        gone = self._gone & self._stamps.keys() if may_be_any else set()
+        return self.named | self.alike() | gone | set(self._supplanted())
 
     def settle(self) -> Withdrawal | None:
         """Finds what is to be withdrawn. A file that is just being saved gets a second look."""
-        found, stamps = self.judge(self.doubted()), {stamp for _, stamp in self._newly_closed()}
+        found, closed = self.judge(self.doubted()), self._newly_closed()
+        stamps = {each.stamp for each in closed.values()}
         if found and any(self._stamps[x] not in stamps for x in found.files - self.named):
             time.sleep(SAVE_SECONDS)
             self.follow(dict(self.seen))
             found = self.judge(self.doubted())
+            if found and not self._unseen:
+                found = found._replace(settled={*map(self._tree.mark, closed)})
         if not found:
             self._name_deleted()
         return found
@@ -196,10 +200,6 @@ class _Search:
         others = {self._name_of(path): path for path, _ in self._tree.files(closed=False)}
         others |= {x: self._paths[x] for x in self.altered.keys() - self.named}
         kept = self._kept.holders(sought, others)
-        for name in (doubted & self.altered.keys() & kept.keys()) - self.alike():
-            own = held(name) & sought
-            if 2 * len(own & kept[name][1]) > len(own):  # so it is the same file, edited
-                doubted.remove(name)
         lost = sought.difference(*(lines for _, lines in kept.values()))
         losing = self.named | {name for name in doubted if lost & held(name)}
         if not losing:
@@ -208,23 +208,36 @@ class _Search:
         unsure = {each for name in self._unseen - losing for each in lost & held(name)}
         return Withdrawal(losing, lost - unsure, kept, unsure)
 
-    def _displaced(self, more: Collection[str] = ()) -> set[str]:
-        """An editor's backup beside a changed file shows that it was edited in its place."""
-        backups = {x: self._paths[x].with_suffix(".bak") for x in self.altered}
-        altered = {x for x in backups if size_and_time(backups[x]) != self._stamps[x]}
-        return altered.union(self._gone, more) & self._stamps.keys()
+    def _supplanted(self) -> Iterator[str]:
+        """Yields the changed files that may lie in a closed place, with another in their own."""
+        tree, marks = self._tree, self._listing.marks
+        kept = {seen.inode for _, seen in tree.files(closed=False)}
+        new = {path: x.stamp for path, x in self._newly_closed().items() if x.inode not in kept}
+        stamps = {(reader(path.name), stamp) for path, stamp in new.items()}
+        edited = [path for path, stamp in new.items() if stamp not in self._known]
+        names = {path.name for path in edited}
+        come = {reader(x.name) for x in edited if marks is not None and tree.mark(x) not in marks}
+        for name in self.altered:
+            path, stamp = self._paths[name], self._stamps[name]
+            if size_and_time(path.with_suffix(".bak")) == stamp:
+                continue  # an editor's backup shows that it was edited in its place
+            may_be_edited = path.name in names or reader(path.name) in come
+            if (reader(path.name), stamp) in stamps or (
+                may_be_edited and tree.identity(path) not in (marks or ())
+            ):
+                yield name
 
-    def _newly_closed(self) -> set[tuple[str, tuple[int, int]]]:
-        """Lists their names and stamps. A listing with no marks can go only by their times."""
-        since = self._read_at if self._listing.closed is None else None
+    def _newly_closed(self) -> dict[Path, Seen]:
+        """Finds those that have come or changed. A listing with no marks goes by their times."""
+        since = self._read_at if self._listing.marks is None else None
         return {
-            (path.name, seen.stamp)
+            path: seen
             for path, seen in self._tree.files(closed=True)
             if since is None or seen.stamp[1] > since or seen.stamp in self._known
         }
 
-    def _is_new(self, path: str, stamp: tuple[int, int], mark: bytes) -> bool:
-        return self._in_place.get(path) != stamp and mark not in (self._listing.closed or ())
+    def _is_new(self, path: str, stamp: tuple[int, int], version: bytes) -> bool:
+        return self._in_place.get(path) != stamp and version not in (self._listing.marks or ())
 
     def _name_of(self, path: Path) -> str:
         return printable(str(path.relative_to(self.top)))

@@ -9,7 +9,7 @@ import os
 import re
 import stat
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -22,12 +22,16 @@ from splitlap.text import printable
 IGNORE_FILE = ".splitlapignore"
 LONGEST_FILE = 2**20  # bytes
 MOST_LINKS = 40  # in one path, as in Linux
-# Git would take the first as an escape and the rest as part of a name, and so match nothing.
+# Git would take these as part of a name, and so match nothing.
 QUOTE = "[\"'`\u00ab\u00bb\u2018-\u201f]"
 MISTYPED = re.compile(
-    r"\\[^][#! ]|^!?\s+\S|\S\s*[^\S ]\s*$|\ufeff" rf"|(^!?|/){QUOTE}.*{QUOTE}\s*(/|,?\s*$)"
+    r"\\\w|^!?\s+\S|\S\s*[^\S ]\s*$|\ufeff" rf"|(^!?|/){QUOTE}.*{QUOTE}\s*(/|,?\s*$)"
 )
 MISNAMED = re.compile(r"[\s._]*splitlap[\s._-]?ignore(\.(txt|text|rtf|docx?|odt))*[\s.]*", re.I)
+REWRITE = (
+    "Write it with / between folders, and no quotes or padding. If such a sign is part of a name, "
+    "put it in brackets, as in [*]."
+)
 NAMED_CLASS = re.compile(r"\[.*\[:[a-z]+:\].*\]")  # git knows these, and the library misreads them
 
 
@@ -42,6 +46,7 @@ class Exclusions:
         patterns = [re.sub(r"^(\s*)#", r"\1\\#", each) for each in patterns]
         self._given = _parse(patterns, "--exclude", [data, *self._roots])
         self._signed = [(root, x) for root in self._roots for x in patterns if x.startswith("!")]
+        self._slashed = [(root, *x) for root in self._roots for x in _with_slashes(patterns)]
         self._data = data
         self._shares: dict[Path, set[Path]] | None = None
         self._own = list(self._given)  # and those of the ignore files within `data`
@@ -95,7 +100,18 @@ class Exclusions:
                     return bool(rule.include)
         if path.name.startswith(("#", "!")):
             self._refuse_unescaped(path, is_folder)
+        self._refuse_backslashes(path, is_folder)
         return False
+
+    def _refuse_backslashes(self, path: Path, is_folder: bool) -> None:
+        """Refuses an escape that stands where a kept entry's path has a slash."""
+        for folder, line, rule in self._slashed:
+            name = _composed("/".join(path.parts[len(folder.parts) :]))
+            if _names(rule, name, is_folder) and folder in path.parents:
+                raise UserError(
+                    f"the pattern `{printable(line)}` would not exclude anything of "
+                    f"{printable(str(path))}. {REWRITE}"
+                )
 
     def _refuse_unescaped(self, path: Path, is_folder: bool) -> None:
         """Refuses a line that spells a kept entry's name, but is a comment or an exception."""
@@ -118,6 +134,7 @@ class Exclusions:
         path = folder / IGNORE_FILE
         own = _parse(lines := _read_lines(path), printable(str(path)), [folder])
         self._signed += [(folder, x) for x in lines if x.startswith(("#", "!"))]
+        self._slashed += [(folder, *x) for x in _with_slashes(lines)]
         self._own += own if any(map(folder.is_relative_to, self._roots)) else []
         return [(folder, own), *above] if own else above
 
@@ -160,6 +177,16 @@ def _names(rule: Pattern, name: str, is_folder: bool) -> bool:
     return any(each.lastgroup is None or each.end() == len(name) for each in found)
 
 
+def _with_slashes(lines: Iterable[str]) -> Iterator[tuple[str, Pattern]]:
+    """Yields each line with what it leads to, if one of its backslashes is meant as a slash."""
+    for line in (each for each in lines if not each.lstrip().startswith(("#", "!"))):
+        for found in re.finditer(r"(?<=[^/\\])\\(?=.)", line):
+            head, tail = line[: found.start()], line[found.end() :]
+            is_usual = head.endswith("*") or tail[0] in "[]#! "  # then a folder alone shows nothing
+            with suppress(ValueError, re.error):
+                yield line, Pattern(_composed(f"**/{head.lstrip('/')}/{tail if is_usual else ''}"))
+
+
 def _refuse_misnamed(folder: Path) -> None:
     """Refuses what was meant as an ignore file, such as one that Notepad has given `.txt`."""
     try:
@@ -199,10 +226,7 @@ def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> list[P
     for line in (each for each in lines if each.strip() and not each.lstrip().startswith("#")):
         where = f"{source} has the pattern `{printable(line)}`"
         if MISTYPED.search(line):
-            raise UserError(
-                f"{where}. Write it with / between folders, and no quotes or padding. If such a "
-                "sign is part of a name, put it in brackets, as in [*]."
-            )
+            raise UserError(f"{where}. {REWRITE}")
         if NAMED_CLASS.search(line):
             raise UserError(f"{where}. Write a class such as [:digit:] as a range, such as 0-9.")
         if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in folders):

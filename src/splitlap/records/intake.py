@@ -14,7 +14,7 @@ from splitlap.records.folder import Placed, list_files, read_listed
 from splitlap.records.formats.found import UNREADABLE
 from splitlap.records.presence import Look, Stamp, size_and_time
 from splitlap.records.report import Report
-from splitlap.records.tree import closed_files
+from splitlap.records.tree import marks_of
 
 BAD_OFFSET = f"{UNREADABLE} ({os.strerror(errno.EINVAL)})"  # as a damaged archive gives
 
@@ -37,7 +37,7 @@ def read_now(
 ) -> Intake:
     report, paths, broken = Report(), dict[str, Path](), set[str]()
     # First, so that any file that is listed and then excluded counts as newly closed.
-    listed = Listed({}, closed_files(data, exclude), set())
+    listed = Listed({}, marks_of(data, exclude), set())
     for name, path in list_files(data, report, node_dir, exclude):
         paths[name] = path
         if os.path.islink(path) and not os.path.exists(path):

@@ -4,9 +4,11 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from splitlap.records.birth import birth
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.folder import DEEPEST_FOLDER, is_clutter
 from splitlap.records.formats.readers import reader
@@ -19,7 +21,8 @@ STATE = "snapshot/tokens.bin"  # by which an office's own folder is known
 
 class Seen(NamedTuple):
     stamp: tuple[int, int]  # its size and time
-    mark: bytes  # which changes if it is written or moved
+    inode: tuple[int, int]  # with its device
+    version: bytes  # a mark that changes if it is written or moved
     is_closed: bool
 
 
@@ -27,13 +30,22 @@ class Tree:
     def __init__(
         self, data: Path, is_wanted: Callable[[str, tuple[int, int], bytes], bool] = lambda *_: True
     ) -> None:
-        """Keeps the files whose path, stamp and mark `is_wanted`."""
+        """Keeps the files whose path, stamp and version `is_wanted`."""
         self.top, self._is_wanted = Path(os.path.abspath(data)), is_wanted
         self.folders: dict[Path, dict[str, Seen]] = {}
 
     def files(self, closed: bool) -> Iterator[tuple[Path, Seen]]:
         for folder, files in self.folders.items():
             yield from ((folder / name, x) for name, x in files.items() if x.is_closed == closed)
+
+    def mark(self, path: Path | str, *facts: object) -> bytes:
+        """Digests a place in the folder, with what is to be remembered of it."""
+        place = str(path).removeprefix(str(self.top))
+        return digest(ascii((place, *facts)).encode())[:KEY_BYTES]
+
+    def identity(self, path: Path) -> bytes | None:
+        """Returns a mark that lasts until another file takes its place."""
+        return self.mark(path, born) if (born := birth(str(path))) else None
 
     def update(
         self,
@@ -42,7 +54,7 @@ class Tree:
         before: Callable[[Path], object] = lambda _: None,
     ) -> None:
         """Lists these again, and those inside them that are new."""
-        queue, followed = list(folders), set[Path]()
+        queue, followed = list(folders), set[tuple[Path, bool]]()
         for folder in queue:
             before(folder)
             files = self.folders[folder] = {}
@@ -53,7 +65,7 @@ class Tree:
                     with suppress(OSError):
                         if not entry.is_dir():
                             files |= self._seen(entry, is_closed, exclusions)
-                        elif self._enters(path := Path(entry), followed):
+                        elif self._enters(path := Path(entry), is_closed, followed):
                             queue.append(path)
 
     def _seen(
@@ -61,28 +73,31 @@ class Tree:
     ) -> dict[str, Seen]:
         name, own = entry.name, entry.stat()
         stamp = own.st_size, own.st_mtime_ns
-        mark = digest(ascii((name, stamp, own.st_ctime_ns)).encode())[:KEY_BYTES]
-        if not self._is_wanted(entry.path, stamp, mark):
+        version = self.mark(entry.path, stamp, own.st_ctime_ns)
+        if not self._is_wanted(entry.path, stamp, version):
             return {}
+        seen = partial(Seen, stamp, (own.st_dev, own.st_ino), version)
         if is_clutter(path := Path(entry)):
-            return {name: Seen(stamp, mark, True)} if _is_hidden(name) and reader(name) else {}
-        return {name: Seen(stamp, mark, is_closed or exclusions.excludes(path))}
+            return {name: seen(True)} if _is_hidden(name) and reader(name) else {}
+        return {name: seen(is_closed or exclusions.excludes(path))}
 
-    def _enters(self, folder: Path, followed: set[Path]) -> bool:
-        """Tells whether it is to be listed. A link is followed only outwards, and once."""
+    def _enters(self, folder: Path, is_closed: bool, followed: set[tuple[Path, bool]]) -> bool:
+        """Tells whether it is to be listed. A link is followed outwards: once open, once closed."""
         if folder.is_symlink():
-            if (real := folder.resolve()) in followed or real.is_relative_to(self.top.resolve()):
+            way = (real := folder.resolve()), is_closed or _is_hidden(folder.name)
+            if way in followed or real.is_relative_to(self.top.resolve()):
                 return False
-            followed.add(real)
+            followed.add(way)
         if folder in self.folders or len(folder.relative_to(self.top).parts) > DEEPEST_FOLDER:
             return False
         return (_is_hidden(folder.name) or not is_clutter(folder)) and not (folder / STATE).exists()
 
 
-def closed_files(data: Path, patterns: Sequence[str]) -> set[bytes]:
-    """Returns their marks."""
+def marks_of(data: Path, patterns: Sequence[str]) -> set[bytes]:
+    """Returns the place and version of each closed file, and the identity of each other one."""
     (tree := Tree(data)).update([tree.top], Exclusions(data, patterns, to_read=False))
-    return {each.mark for _, each in tree.files(closed=True)}
+    closed = {x for path, seen in tree.files(closed=True) for x in (tree.mark(path), seen.version)}
+    return closed | {x for path, _ in tree.files(closed=False) if (x := tree.identity(path))}
 
 
 def _is_hidden(name: str) -> bool:

@@ -16,6 +16,7 @@ from splitlap.client import parts
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
+from splitlap.records.birth import birth
 from splitlap.records.contents import stamps
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
@@ -165,6 +166,53 @@ def test_an_edited_file_is_withdrawn_whatever_its_twins_and_its_clock(site, to):
     os.utime(site.data / to, (5, 5))
     (site.data / "local/0.txt").unlink()
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
+@pytest.mark.parametrize("other", ["SEALED/old.txt", "SEALED/0.txt", ".todo.txt", ".app/new.txt"])
+def test_a_note_that_is_written_over_stays_whatever_closed_file_is_saved(site, other):
+    if not birth(str(site.data)):
+        pytest.skip("this file system keeps no times of birth")
+    site.write("SEALED/old.txt", LATER[0])
+    before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/0.txt", LATER[1])
+    site.write(other, *LATER[2:4])
+    assert site.open(privacy).manifest == before.manifest
+
+
+@pytest.mark.parametrize("other", ["SEALED/old.txt", "SEALED/new.pdf", ".app/state.json"])
+def test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come(site, other):
+    site.write("SEALED/old.txt", LATER[0])
+    (site.data / "SEALED/0.txt").symlink_to("../local/0.txt")
+    before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").unlink()
+    site.write("local/0.txt", LATER[1])
+    site.write(other, *LATER[2:4])
+    assert site.open(privacy).manifest == before.manifest
+
+
+def test_a_moved_form_is_withdrawn_though_its_blank_takes_its_place(site):
+    site.write("local/form.txt", *LATER[:6])
+    site.write("SEALED/old.txt", LATER[7])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/form.txt", *LATER[:7])
+    (site.data / "local/form.txt").rename(site.data / "SEALED/filled.txt")
+    site.write("local/form.txt", *LATER[:5])
+    assert site.taught(after := site.open(privacy)) == Counter(LOCAL + SHARED + LATER[:5])
+
+    (site.data / "local/0.txt").unlink()  # one move does not make every later edit cost a reread
+    site.write("local/0.txt", LATER[8])
+    assert site.open(privacy).manifest == after.manifest
+
+
+@pytest.mark.parametrize("link", [os.link, os.symlink])
+def test_a_moved_file_is_withdrawn_though_a_hidden_folder_has_a_link_to_it(site, link):
+    site.write("SEALED/old.txt", LATER[0])
+    (site.data / ".recent").mkdir()
+    for path in site.share.iterdir():
+        link(path, site.data / ".recent" / path.name)
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.data / "share").rename(site.data / "SEALED/share")
+    assert site.taught(site.open(privacy)) == Counter(LOCAL)
 
 
 def test_text_that_moves_in_the_open_stays_and_can_be_excluded_there(site):

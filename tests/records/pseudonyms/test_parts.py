@@ -6,7 +6,7 @@ import shutil
 from collections import Counter
 from contextlib import closing
 from functools import partial
-from itertools import count, islice, pairwise
+from itertools import count, islice, pairwise, product
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from splitlap.job import Taught
 from splitlap.records import reading
 from splitlap.records.pseudonyms import detector
-from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Rest, Snapshot, open_snapshot
 from splitlap.storage.jobs import job_folder
 
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling", "kitchen"]
@@ -62,11 +62,14 @@ def test_each_part_is_ready_before_the_rest_is_searched_and_changes_no_earlier_o
     assert start(office, documents[::-1], "another").account(1) == account
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office, seed):
+@pytest.mark.parametrize(
+    ("seed", "reread"), [*product(range(12), [""]), *product(range(1, 12, 2), ["changes"])]
+)
+def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office, seed, reread):
     draw, matters = random.Random(seed), MATTERS[:50]
     unused, told = iter(MATTERS[50:]), []
-    again = partial(start, office, reread="changes" * (seed % 2))
+    again = partial(start, office, reread=reread)
+    listed, sealed = set(), set()
     for _ in range(4):
         calls, last = count(), draw.randrange(3000)
 
@@ -80,12 +83,18 @@ def test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing(office
                 told.extend(islice(rest, draw.randrange(3)))
         except KeyboardInterrupt:
             pass
+        if (office.folder / "node" / SNAPSHOT).exists():
+            listed = listed or set(matters)
+            now = set(taught(office, Snapshot.load(office.folder / "node")))
+            assert reread or now - sealed <= listed.intersection(matters)
+            sealed |= now
         if seed % 2:
             matters = [*draw.sample(matters, len(matters) - 2), next(unused)]
         elif draw.random() < 0.3:
             shutil.rmtree(office.folder / "node")
     whole = again(map(document, matters))
-    assert taught(office, whole) == Counter(matters) and not whole.manifest.pending
+    due = matters if reread or not listed else sealed | listed.intersection(matters)
+    assert taught(office, whole) == Counter(due) and not whole.manifest.pending
     assert all(each.account(1).precedes(whole.account(1)) for each in told if each.manifest.pending)
     assert Snapshot.load(office.folder / "node").manifest == whole.manifest
     assert seed % 2 or whole.account(1) == start(office, map(document, matters), "new").account(1)
