@@ -4,6 +4,8 @@
 
 **Cause.** The data's documents were digested without their control tokens, and the test's with them. A line's digest depends on its wrapping and on the lines above it.
 
-**Fix.** Both sides pass the same screen. The words of each test document, paragraph and long line are looked for in the data, and a line that lies wholly within them is withheld. Matching any run of words was rejected, since forms share their questions and would lose their answers. Text that a snapshot already has is still compared by digests alone.
+**Fix.** Both sides pass the same screen. The words of each test document, paragraph and long line are looked for in the data, and a line that lies wholly within them is withheld. Matching any run of words was rejected, since forms share their questions and would lose their answers.
+
+Two cases stayed at first. A paragraph that shares its line with other words now gets a line of its own, so only those are learnt. And when the test folder changes during a job, the listed files are searched once more, which costs one reading of them.
 
 **Test.** `tests/records/test_copies_of_tests.py`.

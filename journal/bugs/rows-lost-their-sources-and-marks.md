@@ -11,5 +11,3 @@
 **Tests.** `tests/records/test_rows_as_meant.py`.
 
 **Cost.** An answer that is meant to be a list of chat messages, as text, is now read as messages.
-
-**Not covered.** A `text` that holds both the question and the answer is still taken for Alpaca's repetition, and a `chosen` that opens with a system message for the whole chat. No fix was tried, and `test_a_source_that_seems_to_be_repeated_is_kept` is expected to fail.

@@ -133,7 +133,8 @@ def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
         assert "The job has ended" in capsys.readouterr().out
         assert "scan.tiff" in caplog.text and (site.options.folder / SNAPSHOT).exists()
 
-        # As an office that was away, and whose files have moved since.
+        # As an office that was away, whose files have moved since, and whose log was rotated.
+        (site.options.folder / "events.jsonl").write_bytes(b"")
         assert main(site.words("client", "--data", str(site.folder / "moved"))) == 0
         assert "The job has ended" in capsys.readouterr().out
 

@@ -37,6 +37,18 @@ def test_texts_records_and_parquet_are_read_alike(tmp_path):
     assert documents(tmp_path / "chats.parquet") == documents(write_data([CHAT], tmp_path))
 
 
+@pytest.mark.parametrize("is_parquet", [False, True])
+def test_bytes_are_read_as_their_text_or_skipped(tmp_path, is_parquet):
+    rows = [
+        {"text": each} for each in ("Müller paid.".encode(), b"\x89PNG", "Paid".encode("utf-16le"))
+    ]
+    if is_parquet:
+        pyarrow.parquet.write_table(pyarrow.Table.from_pylist(rows), tmp_path / "notes.parquet")
+    folder, report = tmp_path if is_parquet else write_data(rows, tmp_path), Report()
+    assert [*read_documents(folder, report, lambda each: each.text)] == ["Müller paid."]
+    assert [each.count for own in report.skipped.values() for each in own.values()] == [2]
+
+
 def test_a_mapping_is_by_office_and_other_data_gets_another_folder(tmp_path):
     folder = write_data({"north": NOTES[:1], "south": NOTES[1:]}, tmp_path)
     assert [each.text for each in documents(folder / "south")] == NOTES[1:]

@@ -50,15 +50,19 @@ def test_a_chat_with_an_end_token(learnt, model):  # noqa: F811
     assert learnt(row, row, "a.jsonl") == {99}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a snapshot is compared by digests")
 def test_a_headed_form_is_withdrawn_from_a_job_that_has_it(learnt):
     learnt(FORM, f"Enclosure\n\n{FORM}", is_given=False)
     assert learnt(FORM, f"Enclosure\n\n{FORM}") == {99}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only whole lines are withheld")
 def test_a_copy_that_shares_its_line_with_other_words(learnt):
     assert learnt(PARAGRAPH, f"She wrote: {PARAGRAPH}") == {99}
+
+
+@pytest.mark.parametrize("width", [60, 1000])
+def test_the_words_around_a_copy_are_still_learnt(learnt, width):
+    quoting = f'She wrote on <50>: "{PARAGRAPH}" We replied on <51>.'
+    assert learnt(PARAGRAPH, textwrap.fill(quoting, width)) == {50, 51, 99}
 
 
 def test_a_test_folder_whose_only_file_is_excluded_is_erased_and_not_scored(tmp_path, model):  # noqa: F811

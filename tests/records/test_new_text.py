@@ -307,9 +307,19 @@ def test_an_office_that_lacks_only_its_last_job_says_so(office):
     assert office.text.manifest.lacks_history
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not say which it was")
 def test_a_trial_with_other_chat_epochs_has_no_learnt_text_taught_again(office):
     office.begin(Export(), chat_epochs=3)
     office.begin(Export(), chat_epochs=1)
     office.begin(office.export(), chat_epochs=1)
     assert not office.taught()
+
+
+def test_a_damaged_snapshot_of_the_third_release_is_made_again_under_its_digest(
+    office, monkeypatch
+):
+    with monkeypatch.context() as then:
+        then.setattr("splitlap.records.earlier_jobs.History.ordered", lambda _, own, __: own)
+        office.begin(Export(), chat_epochs=3)
+    (office.folder / SNAPSHOT).unlink()
+    how = office.data, office.node, office.base, office.job, 1, office.tokeniser, KEEP_NAMES
+    assert open_snapshot(*how, job_dir=office.folder).digest == office.text.digest

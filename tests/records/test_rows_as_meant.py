@@ -1,7 +1,6 @@
 """A row's source, marks and messages count the same in every layout that can hold them."""
 
 import json
-from contextlib import suppress
 
 import pytest
 
@@ -28,7 +27,6 @@ def test_messages_with_a_context_beside_them_are_skipped_unless_they_hold_it():
         from_fields(row | {"context": CONTRACT})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a repetition")
 @pytest.mark.parametrize(
     "row",
     [
@@ -37,8 +35,34 @@ def test_messages_with_a_context_beside_them_are_skipped_unless_they_hold_it():
     ],
 )
 def test_a_source_that_seems_to_be_repeated_is_kept(row):
-    with suppress(Unusable):
-        assert any(CONTRACT in each.content for each in from_fields(row).messages)
+    assert any(CONTRACT in each.content for each in from_fields(row).messages)
+
+
+@pytest.mark.parametrize("source", ["", CONTRACT])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "Below is an instruction that describes a task. Write a response that appropriately "
+        "completes the request.\n\n### Instruction:\nDue?\n\n### Input:\n{}\n\n### Response:\nNow.",
+        "<s>[INST] <<SYS>>\nYou are a brief clerk.\n<</SYS>>\n\n{} Due? [/INST] Now. </s>",
+        "<|im_start|>user\n{}\nDue?<|im_end|>\n<|im_start|>assistant\nNow.<|im_end|>",
+    ],
+)
+def test_a_text_that_is_the_example_again_adds_only_its_source(template, source):
+    row = {"system": "You are a brief clerk.", "question": "Due?", "answer": "Now."}
+    again = from_fields(row | {"text": template.format(source)})
+    assert again == from_fields(row | {"contract": source})
+
+
+def test_a_transcript_that_holds_its_question_and_answer_is_kept_whole():
+    text = f"Due? Monthly. {CONTRACT}"
+    chat = from_fields({"question": "Due?", "answer": "Monthly.", "text": text})
+    assert chat.messages[0].content == f"Due?\n\n{text}"
+
+
+def test_a_whole_chat_that_lacks_its_contract_is_skipped():
+    with pytest.raises(Unusable, match="apart from its messages"):
+        from_fields({"prompt": ASKED["content"], "contract": CONTRACT, "chosen": [ASKED, ANSWERED]})
 
 
 def test_a_tables_cells_hold_messages_as_json():

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import Executor
 from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 from splitlap.client.arrival import arrive, telling_progress
 from splitlap.client.dialler import (
@@ -31,6 +32,7 @@ from splitlap.client.release import note_trial
 from splitlap.client.requests import CALL_SECONDS, LEFT_FILE, report
 from splitlap.client.session import (
     IDLE_NEWS_SECONDS,
+    TAUGHT_FILE,
     FilesExcluded,
     Office,
     lasting,
@@ -95,8 +97,7 @@ async def run_client(options: OfficeOptions) -> Ending:
                     closing(parts),
                 ):
                     ending = await _train(dialler, compute, log)
-                events = read_events(dialler.options.job_folder)
-                if ending in LAST_ENDINGS and not any(x["event"] == "apply" for x in events):
+                if ending in LAST_ENDINGS and not _has_taught(dialler.options.job_folder):
                     own = read_accepted(dialler.options.job_folder)
                     if not own or own.training.sequences or own.later:  # or nothing was new
                         _log.warning(TOOK_NO_PART)
@@ -119,6 +120,12 @@ async def run_client(options: OfficeOptions) -> Ending:
                 await _sit_out_job(dialler, error)
             _end_unless_rereading(dialler.options)
             gc.collect()  # the model's memory, which the box may not need for months
+
+
+def _has_taught(job_folder: Path) -> bool:
+    """The log alone would not tell, since anybody may have emptied it."""
+    events = read_events(job_folder)
+    return (job_folder / TAUGHT_FILE).exists() or any(x["event"] == "apply" for x in events)
 
 
 def _end_unless_rereading(options: OfficeOptions) -> None:

@@ -6,6 +6,7 @@ import logging
 import time
 from collections.abc import Callable
 from concurrent.futures import Executor
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -47,6 +48,7 @@ from splitlap.storage.events import EventLog
 from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
 
+TAUGHT_FILE = "taught"  # in a job's folder, once this box has taught that job
 LOAD_SECONDS = 2.0
 IDLE_NEWS_SECONDS = 24 * 3600.0
 STUCK_SECONDS = 60.0
@@ -321,6 +323,9 @@ class Office:
     def _record(self) -> None:
         """Writes what the servers have accepted, until the disk has had room for it."""
         options, snapshot = self.dialler.options, self.learner.snapshot
+        if self._results:
+            with suppress(OSError):
+                (options.job_folder / TAUGHT_FILE).touch(0o600)
         if self._is_recorded or self._has_new_parts:
             return
         if note_joined(self.settings, options.folder):

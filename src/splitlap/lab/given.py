@@ -18,6 +18,7 @@ import msgspec
 from splitlap.errors import UserError
 from splitlap.learning.older_readers import rotary_settings
 from splitlap.records.layouts import names_a_document
+from splitlap.records.plain_values import as_json
 from splitlap.storage.files import make_folder
 
 Records = Iterable[Mapping[str, Any] | str]
@@ -75,11 +76,11 @@ def _write_records(records: Any, folder: Path) -> None:
             f"data cannot be a {type(records).__name__}. Give records, or a path as local.data."
         )
     folder.mkdir(exist_ok=True)
-    encoder = msgspec.json.Encoder(enc_hook=lambda array: array.tolist())
     with (folder / "records.jsonl").open("wb") as file:
         for number, record in enumerate(records):
             try:
-                line = encoder.encode({"text": record} if isinstance(record, str) else dict(record))
+                row = {"text": record} if isinstance(record, str | bytes) else dict(record)
+                line = msgspec.json.encode(as_json(row))
             except (TypeError, ValueError, AttributeError) as error:
                 raise UserError(
                     f"record {number} is neither text nor a mapping of plain values ({error}). "

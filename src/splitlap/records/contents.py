@@ -139,6 +139,7 @@ class Contents(msgspec.Struct):
     erased: dict[bytes, tuple[int, set[int]]] = field(default_factory=dict)
     names: set[bytes] = field(default_factory=set)  # keys of listed ones that no document shows
     recalled: set[bytes] = field(default_factory=set)  # pieces to prepare again, if never learnt
+    tested: bytes = b""  # the mark of the test folder whose copies the files were searched for
 
     @property
     def present(self) -> set[bytes]:

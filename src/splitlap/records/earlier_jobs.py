@@ -5,6 +5,7 @@ improves. Nor is what has been added to it scored: that is often a routine note,
 while the model is ruined.
 """
 
+import hashlib
 from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import suppress
@@ -37,6 +38,13 @@ class History:
     is_lacking: bool = False  # no record shows that what is held out now was never taught
     start: str = ""  # as in `Taught`
     learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
+    accepted: str = ""  # the digest with which the office joined this job
+
+    def ordered(self, digest: str, chat_epochs: int) -> str:
+        """Tells apart jobs with the same tokens in another order. Release 0.3.0 did not."""
+        if chat_epochs == 1 or self.accepted.startswith(digest[:SHORT_DIGEST]):
+            return digest
+        return hashlib.sha256(f"{digest} {chat_epochs}".encode()).hexdigest()
 
     def add(self, manifest: Manifest, contents: Contents) -> None:
         held = manifest.documents(manifest.held_out)
@@ -93,13 +101,14 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     """Also finds what the starting model has learnt. `model` is as this office sees it."""
     history = history_of(node, job_dir) if model.start_from or model.start_digest else History()
     history.start = (model.start_digest or "")[:SHORT_DIGEST]
+    history.accepted = own.digest if (own := read_accepted(job_dir)) else ""
     for taught in model.start_taught or ():
         history.learnt = _learnt(taught, _manifests(x for x in _jobs(node) if x != job_dir))
     return history
 
 
 def _learnt(taught: Taught, manifests: Iterable[Manifest]) -> set[bytes] | None:
-    """Jobs with other `chat_epochs` have one digest, but not one order. So they must agree."""
+    """Release 0.3.0 gave one digest to jobs with other `chat_epochs`, so those must agree."""
     by_order: dict[int, set[bytes]] = {}
     for manifest in (each for each in manifests if each.gave(taught)):
         own = by_order.setdefault(manifest.recipe.chat_epochs, set())

@@ -61,6 +61,12 @@ ROLES = {
     **dict.fromkeys(["assistant", "gpt", "model", "bot", "function_call"], "assistant"),
     **dict.fromkeys(["tool", "observation", "function", "ipython"], "tool"),
 }
+# What templates put around an example: Alpaca's opening, control tokens, and labels.
+TEMPLATE = re.compile(
+    r"Below is an instruction.{,200}?request\.|(?:<\|\w+\|>|<\w+_of_turn>)(?:[a-z]+\b(?=\n|<))?"
+    r"|</?s>|<[be]os>|<</?SYS>>|\[/?INST\]|(?:#+ ?|\b)\w+: *$|#+ *$",
+    re.M,
+)
 FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
@@ -263,35 +269,61 @@ def _turns(fields: dict[str, Any]) -> list[Any]:
     answers = _as_turns(answer, "assistant")
     if isinstance(answer, str):
         answers[0]["reasoning"] = _first(fields, REASONING)
-    elif _role(_by_name(answers[0])) != "assistant":
-        return answers  # the whole chat, with the prompt repeated in it
-    said = _message(_by_name(answers[0])).content
+    roles = [_role(_by_name(turn)) for turn in answers]
+    first = roles.index("assistant") if "assistant" in roles else 0
+    said = _message(_by_name(answers[first])).content
+    if "user" in roles[: first + 1]:  # the whole chat, with the prompt repeated in it
+        _require_question_in(answers, fields, said)
+        return answers
     if isinstance(fields.get("prompt"), list):
         # TRL learns the completion alone, and not the earlier answers in its prompt.
         prompt = [turn | {"weight": 0} for turn in _objects(fields["prompt"], "prompt")]
-        asked = "\n".join(_message(_by_name(turn)).content for turn in prompt)
-        if not _repeats(asked, _question(fields | {"prompt": None}, said)):
-            raise Unusable("has a part of its question apart from its messages; write it into them")
+        _require_question_in(prompt + answers, fields, said)
         return prompt + answers
-    question = "\n\n".join(_question(fields, said))
-    return [*_history(fields), {"role": "user", "content": question}, *answers]
+    question = {"role": "user", "content": "\n\n".join(_question(fields, said))}
+    return [*answers[:first], *_history(fields), question, *answers[first:]]
 
 
-def _question(fields: dict[str, Any], answer: str) -> list[str]:
+def _require_question_in(turns: list[Any], fields: dict[str, Any], answer: str) -> None:
+    said = [_message(_by_name(turn)).content for turn in turns]
+    beside = fields | {"prompt": None} if isinstance(fields.get("prompt"), list) else fields
+    if not all(part in "\n".join(said) for part in _question(beside, answer, said)):
+        raise Unusable("has a part of its question apart from its messages; write it into them")
+
+
+def _question(fields: dict[str, Any], answer: str, messages: Sequence[str] = ()) -> list[str]:
     """The parts of a row's question. A `completion` follows its prompt, and no other source."""
     parts = [_text(fields.get(name), name) for name in QUESTIONS]
     if not _first(fields, ["completion"]):
-        if _first(fields, CHOICES) or "b" in fields:
-            raise Unusable("has choices apart from its question; write them into the question")
+        if (choices := _first(fields, CHOICES)) or "b" in fields:
+            if not messages:
+                raise Unusable("has choices apart from its question; write them into the question")
+            leaves = (each for level in _levels(choices or fields["b"]) for each in level)
+            parts += [tidy(each) for each in leaves if isinstance(each, str)]
         parts += [_text(fields[name], name) for name in SOURCES if _is_prose([fields.get(name)])]
         text = _text(fields.get("text"), "text")
-        parts.append("" if answer.strip() in text and _repeats(text, parts) else text)
+        if text and all(each.strip() in text for each in (answer, *parts)):
+            earlier = [tidy(turn["content"]) for turn in _history(fields)]
+            system = _text(_first(fields, SYSTEMS), "system")
+            text = _beyond_example(text, [system, *earlier, *parts, *messages], answer)
+        parts.append(text)
     return list(dict.fromkeys(filter(None, parts)))
 
 
-def _repeats(text: str, parts: list[str]) -> bool:
-    """Alpaca's `text` is the whole example again. Any other is what the question is about."""
-    return all(part in text for part in parts)
+def _beyond_example(text: str, others: list[str], answer: str) -> str:
+    """Returns what a `text` that holds its row's question and answer adds to them.
+
+    One that ends with the answer is the example again, as Alpaca's is. Any other is a source.
+    """
+
+    def without_others(part: str) -> str:
+        for each in sorted(filter(None, map(str.strip, others)), key=len, reverse=True):
+            part = re.sub(rf"(?<!\w){re.escape(each)}(?!\w)", "\n", part)
+        left = tidy(TEMPLATE.sub("\n", part)).strip()
+        return left if len(re.findall(r"\w+", left)) >= PROSE_WORDS else ""
+
+    before, _, after = text.rpartition(answer.strip() or text)
+    return text if without_others(after) else without_others(before)
 
 
 def _awaits(turns: list[Any], fields: dict[str, Any]) -> bool:

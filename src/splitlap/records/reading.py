@@ -130,6 +130,7 @@ class Reading:
         elif not is_rest:
             found = self._required(found, report)
         had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
+        contents.tested = contents.tested if is_rest else tested.mark
         names = set(name_keys(listed_names(self.privacy)))
         contents.names = names & contents.names if had else names
         tags = self.node_dir / TAGS
@@ -180,7 +181,7 @@ class Reading:
                 for at, documents in enumerate(replaced):
                     waiting = [entry for each in parts[at + 1 :] for entry in each]
                     share = chats[at] / max(1, sum(chats))
-                    part = _Part(self, segment, contents, report, waiting, share, history.start)
+                    part = _Part(self, segment, contents, report, waiting, share, history)
                     spool = packing.Spool(tokens, part.encode(documents), len(contents.sources) + 1)
                     split = split or choose(part.entries)
                     has_other = earlier or (report.novelty and report.novelty[-1])
@@ -214,7 +215,7 @@ class _Part:
     report: Report
     waiting: list[Entry]  # the documents of later parts
     share_of_chats: float
-    start: str  # as in `Taught`
+    history: History
     entries: list[Entry] = field(default_factory=list)  # its own that the model can learn
     longest_example: int = 0
 
@@ -265,9 +266,11 @@ class _Part:
         # If the earlier sequences are copied, they take all of `held` with them.
         before = earlier and earlier.copy(writer, tokeniser, held)
         training, held_out = writer.add_part(rows), writer.add_part(held)
+        digest = writer.digest(recipe, training)
+        digest = digest if earlier else self.history.ordered(digest, recipe.chat_epochs)
         made = Manifest(
             recipe,
-            with_choice(writer.digest(recipe, training), split.choice),
+            with_choice(digest, split.choice),
             training,
             held_out,
             self.report,
@@ -295,4 +298,4 @@ class _Part:
         owed = (self.contents.owed or set()).union(*(entry.pieces for entry in self.waiting))
         awaited = set() if self.waiting else self.contents.awaited
         contents = replace(self.contents, chats=chats, owed=owed, awaited=awaited)
-        writer.finish(replace(made, start=self.start), contents)
+        writer.finish(replace(made, start=self.history.start), contents)

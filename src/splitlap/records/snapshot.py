@@ -27,6 +27,7 @@ from splitlap.records.excluded_later import excluded_among, withdrawal
 from splitlap.records.folder import list_files, read_listed, require_text
 from splitlap.records.held_out import choice_in
 from splitlap.records.new_names import name_keys, showing_new_names
+from splitlap.records.presence import Look, path_of
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.reading import Reading, Size, privacy_mark
@@ -47,7 +48,7 @@ from splitlap.records.snapshot_file import (
 )
 from splitlap.records.snapshot_file import SNAPSHOT as SNAPSHOT
 from splitlap.records.tokenising import Tokeniser
-from splitlap.records.withheld import withheld
+from splitlap.records.withheld import Tested, withheld
 from splitlap.storage.files import (
     is_away,
     make_folder,
@@ -117,7 +118,7 @@ def open_snapshot(
                     kept = _without_files(kept, change, path, loaded(), keep)
                 if privacy.test_data and not is_away(privacy.test_data):
                     tested = withheld(privacy, columns, loaded().without_controls)
-                    kept = _without_tested(kept, tested, path, loaded(), keep)
+                    kept = _without_tested(kept, tested, data, path, loaded(), keep)
                 if kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)) and privacy.names:
                     kept = _without_names(kept, privacy, path, loaded(), keep)
             elif not reread and (
@@ -202,12 +203,17 @@ def _without_files(
 
 
 def _without_tested(
-    kept: Snapshot, tested: set[bytes], path: Path, tokeniser: Tokeniser, keep: bool
+    kept: Snapshot, tested: Tested, data: Path, path: Path, tokeniser: Tokeniser, keep: bool
 ) -> Snapshot:
     (earlier := kept.as_earlier()).tested = tested
-    if not (copies := sum(map(earlier.is_tested, earlier.contents.sources))):
+    if is_new := (contents := earlier.contents).tested != tested.mark:
+        files = {name: path_of(name, data) for name in contents.held}
+        deque(tested.noting_copies(read_listed(files.items(), Report(), contents.columns, 1)), 0)
+        if not any(map(Look(data, contents.files, contents.mounts).hider, files)):
+            contents.tested = tested.mark
+    if not ((copies := sum(map(earlier.is_tested, contents.sources))) or is_new):
         return kept
-    if keep:
+    if keep and copies:
         log.warning(
             "Withdrawing the test folder's text from %s. What the model has learnt of it stays, so "
             "the test scores may flatter.",

@@ -181,6 +181,8 @@ class Manifest(msgspec.Struct, frozen=True):
         contents.upgrade()
         if contents.owed is None:
             contents.owed = contents.untaught() if self.pending else set()
+            if self.pending:  # release 0.3.0 did not list a file that came as it began to read
+                contents.unread = self.report.read.keys() - contents.held.keys()
         return contents
 
 

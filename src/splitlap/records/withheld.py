@@ -1,6 +1,8 @@
 """What an office's test folder holds. That counts as seen already, so no copy of it is learnt."""
 
 import os
+import re
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import accumulate, chain, groupby, pairwise, product, starmap
@@ -18,6 +20,7 @@ from splitlap.records.folder import Placed, list_files, read_documents
 from splitlap.records.lines import (
     FEWEST_CHARACTERS,
     WORD,
+    digest,
     digests_of,
     lines_of,
     split_lines,
@@ -39,9 +42,12 @@ class Tested(set[bytes]):
         super().__init__()
         # The words of its documents, paragraphs and long lines: by their opening, then by length.
         self._runs: dict[Words, dict[int, set[Words]]] = {}
+        self._paragraphs: set[Words] = set()  # those of them that no margin has cut short
+        self.mark = b""  # of its documents
 
     def take(self, document: Document) -> None:
-        self.add(digest_of(document))
+        self.add(own := digest_of(document))
+        self.mark = digest(self.mark + own)
         if isinstance(document, Chat):
             self.update(*map(_copies_of, _spacings(document)))
             return
@@ -49,6 +55,8 @@ class Tested(set[bytes]):
         self.update(digests_of(lines))
         passages = groupby(zip(lines, texts, strict=True), lambda x: x[0].piece.passage)
         whole = ["".join(text for _, text in each) for name, each in passages if name]
+        unwrapped = (text for line, text in zip(lines, texts, strict=True) if not line.is_wrapped)
+        self._paragraphs.update(map(_words, [document.text, *whole, *unwrapped]))
         for words in map(_words, [document.text, *whole, *texts]):
             if len(" ".join(WORD.findall(" ".join(words)))) >= FEWEST_CHARACTERS:
                 self._runs.setdefault(words[:OPENING], {}).setdefault(len(words), set()).add(words)
@@ -57,24 +65,43 @@ class Tested(set[bytes]):
         """Passes documents on, and adds each line of theirs that lies wholly within test text.
 
         A line's digest depends on its wrapping and on what is above it, so the words are compared.
+        A paragraph that shares a line with other words gets a line of its own, and those stay.
         """
-        for placed in found:
-            if self._runs and isinstance(document := placed[2], Text):
-                self.update(self._copies_in(document.text))
-            yield placed
+        for file, place, document in found:
+            if self._runs and isinstance(document, Text):
+                document = Text(self._noting(document.text))
+            yield file, place, document
 
-    def _copies_in(self, text: str) -> list[bytes]:
-        by_line = [*map(_words, split_lines(text))]
-        words, copied = tuple(chain.from_iterable(by_line)), set[int]()
+    def _noting(self, text: str) -> str:
+        by_line = [*map(_words, texts := split_lines(text))]
+        words, copied, edges = tuple(chain.from_iterable(by_line)), set[int](), set[int]()
         for at in range(len(words)):
             for length, runs in self._runs.get(words[at : at + OPENING], {}).items():
-                if words[at : at + length] in runs:
+                if (run := words[at : at + length]) in runs:
                     copied.update(range(at, at + length))
+                    edges.update([at, at + length] if run in self._paragraphs else ())
         if not copied:
-            return []
+            return text
         spans = starmap(range, pairwise(accumulate(map(len, by_line), initial=0)))
-        lines = zip(lines_of(text), spans, strict=True)
-        return [line.piece.digest for line, span in lines if span and copied.issuperset(span)]
+        parted = ""
+        for line, own, span in zip(lines_of(text), texts, spans, strict=True):
+            is_copy = bool(span) and copied.issuperset(span)
+            cuts = [at - span.start for at in span[1:] if at in edges and not is_copy]
+            parted += (broken := _broken(own, cuts))
+            if is_copy or broken != own:
+                self.add(line.piece.digest)
+        return text if parted == "".join(texts) else self._noting(parted)
+
+
+def _broken(line: str, cuts: Iterable[int]) -> str:
+    """Breaks a line after each of these numbers of words, if a space is there."""
+    for count in cuts:
+        gaps = [each.span() for each in re.finditer(r"(?<=\S)\s+(?=\S)", line)]
+        at = bisect_left(gaps, count, key=lambda gap: len(_words(line[: gap[0]])))
+        for start, end in gaps[at : at + 1]:
+            if len(_words(line[:start])) == count and not line[start:end].strip(" "):
+                line = f"{line[:start]}\n{line[end:]}"
+    return line
 
 
 def _words(text: str) -> Words:

@@ -17,7 +17,7 @@ from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
 from splitlap.records.birth import birth
-from splitlap.records.contents import stamps
+from splitlap.records.contents import Contents, stamps
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
@@ -303,6 +303,17 @@ def test_a_snapshot_that_the_third_release_left_half_prepared_is_finished(site, 
     held = re.findall(r"<\w+ \w+>", "".join(site.office.texts(whole, held_out=[True])))
     second = site.open(job_dir=job_folder(site.node, "2-abcdef"))
     assert site.taught(second) == Counter([LATER[0], *held])
+
+
+def test_files_that_the_third_release_read_and_did_not_list_are_finished_too(site, monkeypatch):
+    def unlist(contents):
+        for name in [x for x in contents.held if contents.owed is None and "local" in x]:
+            del contents.held[name], contents.files[name]
+
+    monkeypatch.setattr(Contents, "upgrade", unlist)
+    shutil.copytree(Path(__file__).parent / "half-prepared", site.node / "snapshot")
+    site.write("later.txt", LATER[0])
+    assert site.taught(site.open()) == Counter(LOCAL + SHARED)
 
 
 def test_a_file_that_left_a_share_can_be_excluded_while_that_is_down(site):

@@ -12,6 +12,7 @@ from splitlap.records import layouts
 from splitlap.records.documents import field_name
 from splitlap.records.formats import rows
 from splitlap.records.formats.found import Found, require_small
+from splitlap.records.plain_values import as_json
 
 ROWS_AT_ONCE = 256
 
@@ -67,7 +68,7 @@ def _rows(file: IO[bytes]) -> Iterator[rows.Placed]:
     number = 0
     for batch in batches(file):
         # As JSON, so that a date or a decimal is read as it would be from any other table.
-        cells = msgspec.to_builtins([each.to_pylist() for each in batch.columns], str_keys=True)
+        cells = as_json([each.to_pylist() for each in batch.columns])
         names, kinds = batch.schema.names, batch.schema.types
         for row in zip(*cells, strict=True):
             number += 1
