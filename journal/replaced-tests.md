@@ -130,7 +130,7 @@ That was reproduced, and it now replaces only the recovery's clock. The new test
 
 ## Since 0.3.0
 
-The independent test of the fixes read these differences. It found `test_a_file_is_not_withdrawn_as_it_is_being_saved` **weaker: it hides a regression**, which the README lists. `test_kills_wipes_and_edits...` is weaker in part. The rest are as strict.
+The independent test of the fixes read these differences. Of the first six rows, it found that a change to `test_a_file_is_not_withdrawn_as_it_is_being_saved` hid a regression, and that `test_kills_wipes_and_edits...` was weaker in part. The first is 0.3.0's again, and the second runs all its seeds without a reread, and asserts the exact set of files.
 
 | test | why it changed | what replaces it |
 |---|---|---|
@@ -147,3 +147,10 @@ The independent test of the fixes read these differences. It found `test_a_file_
 | `test_nothing_is_lent_or_settled_where_moves_can_even_the_load` | 0.3.0 had cut it to 200 trips | Not restored: the whole job lends 7 of its 240 passes, as its last trips are accepted. |
 | The starts of `--deaths` and `--membership` | 0.3.0 had put their faults later | They stay so. What they skip is two expected failures in `test_open_limits.py`. |
 | The expected failures for a second office, `roster.json` and `memfd_create` | They pass | Unmarked. The first has real installations in place of a mock. |
+| Four expected failures in `test_copies_of_tests.py`, `test_rows_as_meant.py` and `test_new_text.py` | They pass | The same, unmarked |
+| `test_shifts.py` | Shifts are gone | `test_crew.py` has its tests of outcomes, with the restarts' twelve seeds again. Their grace stays 14 turns, which is the default at two turns a day. Eight tests of the blend, the rates and who is in which shift went with those rules. |
+| Two tests of the cut rate in `test_absent_offices.py`, and of a crash in the blend in `test_system_shifts.py` | Neither exists | The test of answers now demands a handover with no doubt |
+| `with_known_gradients` | 0.3.0 had switched absences off in it | It runs with them on |
+| `test_salvage.py`, `test_verdicts.py`, `test_anchors.py` | Turns replace shifts in their set-up | The same assertions |
+| `test_only_the_lost_servers_offices_dial_again` | It took a move that evens the load for a redial | It checks a moved office's connection as it moves |
+| The simulator's limit on a drain | It was off during a balance | It is off while an ending waits for the other group's scores |
