@@ -16,7 +16,8 @@ from splitlap.client import parts
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
-from splitlap.records.contents import stamps
+from splitlap.records.birth import birth
+from splitlap.records.contents import Contents, stamps
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
@@ -167,6 +168,53 @@ def test_an_edited_file_is_withdrawn_whatever_its_twins_and_its_clock(site, to):
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
 
 
+@pytest.mark.parametrize("other", ["SEALED/old.txt", "SEALED/0.txt", ".todo.txt", ".app/new.txt"])
+def test_a_note_that_is_written_over_stays_whatever_closed_file_is_saved(site, other):
+    if not birth(str(site.data)):
+        pytest.skip("this file system keeps no times of birth")
+    site.write("SEALED/old.txt", LATER[0])
+    before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/0.txt", LATER[1])
+    site.write(other, *LATER[2:4])
+    assert site.open(privacy).manifest == before.manifest
+
+
+@pytest.mark.parametrize("other", ["SEALED/old.txt", "SEALED/new.pdf", ".app/state.json"])
+def test_a_note_that_is_saved_anew_stays_if_nothing_of_its_format_has_come(site, other):
+    site.write("SEALED/old.txt", LATER[0])
+    (site.data / "SEALED/0.txt").symlink_to("../local/0.txt")
+    before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").unlink()
+    site.write("local/0.txt", LATER[1])
+    site.write(other, *LATER[2:4])
+    assert site.open(privacy).manifest == before.manifest
+
+
+def test_a_moved_form_is_withdrawn_though_its_blank_takes_its_place(site):
+    site.write("local/form.txt", *LATER[:6])
+    site.write("SEALED/old.txt", LATER[7])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/form.txt", *LATER[:7])
+    (site.data / "local/form.txt").rename(site.data / "SEALED/filled.txt")
+    site.write("local/form.txt", *LATER[:5])
+    assert site.taught(after := site.open(privacy)) == Counter(LOCAL + SHARED + LATER[:5])
+
+    (site.data / "local/0.txt").unlink()  # one move does not make every later edit cost a reread
+    site.write("local/0.txt", LATER[8])
+    assert site.open(privacy).manifest == after.manifest
+
+
+@pytest.mark.parametrize("link", [os.link, os.symlink])
+def test_a_moved_file_is_withdrawn_though_a_hidden_folder_has_a_link_to_it(site, link):
+    site.write("SEALED/old.txt", LATER[0])
+    (site.data / ".recent").mkdir()
+    for path in site.share.iterdir():
+        link(path, site.data / ".recent" / path.name)
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.data / "share").rename(site.data / "SEALED/share")
+    assert site.taught(site.open(privacy)) == Counter(LOCAL)
+
+
 def test_text_that_moves_in_the_open_stays_and_can_be_excluded_there(site):
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
     shutil.copytree(site.data / "local", site.data / "moved", copy_function=shutil.copyfile)
@@ -255,6 +303,17 @@ def test_a_snapshot_that_the_third_release_left_half_prepared_is_finished(site, 
     held = re.findall(r"<\w+ \w+>", "".join(site.office.texts(whole, held_out=[True])))
     second = site.open(job_dir=job_folder(site.node, "2-abcdef"))
     assert site.taught(second) == Counter([LATER[0], *held])
+
+
+def test_files_that_the_third_release_read_and_did_not_list_are_finished_too(site, monkeypatch):
+    def unlist(contents):
+        for name in [x for x in contents.held if contents.owed is None and "local" in x]:
+            del contents.held[name], contents.files[name]
+
+    monkeypatch.setattr(Contents, "upgrade", unlist)
+    shutil.copytree(Path(__file__).parent / "half-prepared", site.node / "snapshot")
+    site.write("later.txt", LATER[0])
+    assert site.taught(site.open()) == Counter(LOCAL + SHARED)
 
 
 def test_a_file_that_left_a_share_can_be_excluded_while_that_is_down(site):
