@@ -323,6 +323,11 @@ def test_even_a_groups_first_turn_waits_for_the_others_anchors(versions):
     assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
 
 
+def test_offices_that_wait_for_each_others_anchors_send_their_own():
+    status = simulate_absences(281).status  # three zones, and both servers restart
+    assert (status.ending, status.is_doubted) == ("complete", False)
+
+
 def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():
     faults = [Fault("crash", 8, 150, 0), *(Fault("crash_server", 9, 1, x) for x in (0, 1))]
     assert [x for x in events(run([400] * 4, *faults), "accept") if 12 < x["time"] < 90]

@@ -127,6 +127,7 @@ class Crew:
         awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
         if sum(stakes[x] for x in awaited) > LITTLE * text and all(map(self._can_wait, crew)):
             self.owing_anchors = awaited
+            self.resting |= {x for x in crew if self._steps[x]}  # or each would wait for the other
         is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn)
         self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
 
