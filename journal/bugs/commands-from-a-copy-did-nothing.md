@@ -13,3 +13,5 @@
 **Cost.** None in training.
 
 **Not covered.** A folder that knows of no invite to the live registry: one from before any server was invited, or one that is left behind when the servers are invited from its copy.
+
+**The first fix had a hole,** which the next test of the operator's tools found. It passed a folder if any one server had been invited from it. Now all must have been.

@@ -140,6 +140,7 @@ def copied_cluster():
         "approve copy",
         "invite copy other",
         "upgrade copy --to 9.0.0",
+        "invite copy another --server 127.0.0.1:2",
     ],
 )
 def test_a_copy_whose_registry_no_server_reads_takes_no_command(command, capsys):
@@ -156,6 +157,12 @@ def test_a_copy_can_take_the_first_folders_place(how):
     else:
         assert main(["invite", "copy", "server", "--server", "127.0.0.1:1", "--replace"]) == 0
     assert main(["stop", "copy"]) == 0
+
+
+def test_a_copy_takes_no_command_while_one_server_still_reads_the_first():
+    copied_cluster()
+    assert main(["invite", "copy", "another", "--server", "127.0.0.1:2", "--replace"]) == 0
+    assert main(["stop", "copy"]) == 2
 
 
 def test_a_new_invite_that_the_registry_refuses_leaves_the_working_one(monkeypatch):

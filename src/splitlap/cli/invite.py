@@ -67,7 +67,7 @@ def run(arguments: argparse.Namespace) -> int:
             raise UserError("--etcd-cert and --etcd-key go together, and with --server.")
         pair = read_pem(arguments.etcd_cert), read_pem(arguments.etcd_key)
     cluster = Cluster.open(arguments.cluster)
-    if not arguments.server:  # a server's invite leads it to this folder's registry
+    if not (arguments.server and arguments.replace):  # which moves it to this folder's registry
         cluster.require_obeyed()
     authority = EtcdAuthority.of(cluster) if arguments.server and not pair else None
     if arguments.etcd_member is not None and not authority:
