@@ -30,7 +30,7 @@ TESTS = (
     "system/test_system_mathematics.py",
     "system/test_system_own_cuts.py",
     "system/test_system_rogues.py",
-    "system/test_system_shifts.py",
+    "system/test_system_turns.py",
     "system/test_system_verdicts.py::test_the_reported_loss_is_the_exports_in_stock_transformers",
 )
 OFFICES, NOTES = 6, 120
