@@ -129,17 +129,15 @@ def test_a_comparison_from_start_to_export(tmp_path, capsys, one_fork_server):
     assert held_out_loss(merged, tmp_path) == pytest.approx(early.loss, abs=4 * early.error + 1e-4)
     assert main(["export", run, "--out", str(tmp_path / "none"), "--checkpoint", "999"]) == 2
 
-    def preferring_its_first(run):
-        first = written["curves"][run.name][1]["checkpoint"]
-        return SimpleNamespace(preferred=SimpleNamespace(number=first))
-
-    with patch("splitlap.lab.compare.comparison.last_commit", preferring_its_first):
+    handed_over = SimpleNamespace(number=early.checkpoint)
+    assert main(["export", run, "--out", f"{run}/model", *options[2:4]]) == 0
+    commits = [SimpleNamespace(preferred=each, is_doubted=False) for each in (None, handed_over)]
+    with patch("splitlap.lab.compare.comparison.last_commit", side_effect=commits):
         past_best = compare(tmp_path)
-    for gain, curve in (past_best.sync_gain, "sync"), (past_best.async_gain, "async_"):
-        base, end = getattr(past_best.curves, curve)
-        assert (end.checkpoint, end.error) == (getattr(result.curves, curve)[1].checkpoint, 0)
-        assert gain == base.loss - end.loss
-    assert "The sync run handed over its best" in past_best.notes[0]
+    assert (past_best.curves, past_best.gain_kept) == (result.curves, result.gain_kept)
+    left = result.base_loss - stock_loss(tmp_path, "async")
+    assert left == pytest.approx(result.async_gain, abs=1e-4)
+    assert "The async run trained past its best" in past_best.notes[-1]
 
     went_back = replace(result.sync, ending="diverged", checkpoint=0, tokens_saved=0)
     with patch("splitlap.lab.compare.comparison.finish", return_value=went_back):

@@ -31,11 +31,15 @@ from splitlap.lab.compare.runs import (
 )
 from splitlap.lab.forked_steps import check_model
 from splitlap.lab.outputs import require_apart
-from splitlap.operator.checkpoints import last_commit
+from splitlap.operator.checkpoints import export_checkpoint, last_commit
 from splitlap.operator.pages import require_own_report
 from splitlap.storage.files import write_file
 
 HELD_OUT_TOKENS = 32_768
+PAST_ITS_BEST = (
+    "The {mode} run trained past its best checkpoint. Its figures and its model/ are the last "
+    "one's, at equal tokens. `export --checkpoint {best}` gives the best."
+)
 
 
 @contextmanager
@@ -100,12 +104,13 @@ def compare_modes(
     jobs = {mode: with_choices(each, chosen(runs[mode])) for mode, each in jobs.items()}
 
     histories = {mode: read_history(runs[mode]) for mode in jobs}
-    ends = {mode: _end_of_curve(runs[mode], summaries[mode].checkpoint) for mode in jobs}
+    # A run that diverged ends at the checkpoint that it went back to, as its tokens do.
     commits = {
-        mode: {n: x for n, x in histories[mode].commits.items() if n <= ends[mode]} for mode in jobs
+        mode: {n: x for n, x in histories[mode].commits.items() if n <= summaries[mode].checkpoint}
+        for mode in jobs
     }
     say(f"Scoring {sum(map(len, commits.values()))} checkpoints.")
-    judge = Judge(model, jobs["sync"], sample, runs["sync"], ends["sync"])
+    judge = Judge(model, jobs["sync"], sample, runs["sync"], summaries["sync"].checkpoint)
     sync, async_ = (
         [judge.base, *judge.points(runs[mode], commits[mode], progress=progress)] for mode in jobs
     )
@@ -119,20 +124,25 @@ def compare_modes(
         require_equal_snapshots(runs["sync"], run)
         require_same_model(job, model, run)
         # Earlier checkpoints have had their chance, and sync gets no second one.
-        equal = summaries["async"].tokens_saved
-        later = judge.points(run, read_history(run).commits, equal, progress)
+        later = judge.points(run, read_history(run).commits, async_[-1].tokens, progress)
         curves.extension = _until_reached(later, target)
 
     comparison = measure(jobs, summaries, curves, judge.tokens, len(offices(runs["sync"])))
+    for mode, run in runs.items():
+        if best := _leave_last(run, summaries[mode].checkpoint, model):
+            comparison.notes.append(PAST_ITS_BEST.format(mode=mode, best=best))
     write_file(out / "compare.json", msgspec.json.format(msgspec.json.encode(comparison)) + b"\n")
     write_report(comparison, jobs, histories, out)
     return comparison
 
 
-def _end_of_curve(run: Path, last: int) -> int:
-    """The checkpoint in the run's `model/`, as `hand_over` chose it, or else its last."""
-    handed_over = last_commit(run).preferred
-    return min(handed_over.number, last) if handed_over else last
+def _leave_last(run: Path, last: int, base: Path) -> int | None:
+    """Exports the checkpoint that is compared, if the run chose another. Returns that other."""
+    commit = last_commit(run)
+    if commit.is_doubted or commit.preferred is None or not commit.preferred.number < last:
+        return None
+    export_checkpoint(run, run / "model", last, model=base)
+    return commit.preferred.number
 
 
 def _until_reached(points: Iterable[Point], target: float) -> list[Point]:

@@ -136,14 +136,9 @@ def _ratio(top: float | None, bottom: float | None) -> float | None:
 def _notes(result: Comparison, jobs: Iterable[Job]) -> Iterator[str]:
     curves = result.curves
     sync, equal, last = curves.sync[-1], curves.async_[-1], (curves.async_ + curves.extension)[-1]
-    for run, end in ((result.sync, sync), (result.async_, equal)):
+    for run in (result.sync, result.async_):
         if not run.succeeded:
             yield f"The {run.mode} run ended as {run.ending}. {run.notice}".strip()
-        elif end.tokens < run.tokens_saved:
-            yield (
-                f"The {run.mode} run handed over its best checkpoint, at {end.tokens:,} of its "
-                f"{run.tokens_saved:,} tokens. Its curve ends there, and its gain is that model's."
-            )
     if result.sync_gain is None or result.target_loss is None:
         yield "Sync did not lower the held-out loss, so there is no quality to time."
     elif result.sync_gain < LEAST_GAIN:

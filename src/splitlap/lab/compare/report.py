@@ -134,7 +134,7 @@ def _results(result: Comparison) -> list[tuple[str, ...]]:
     return [
         ("Time to quality", *map(duration, to_quality)),
         ("Time to the first update", *(duration(run.start_up_seconds) for run in runs)),
-        ("Time to the model's checkpoint", *(duration(end.seconds) for end in ends)),
+        ("Time to the last checkpoint", *(duration(end.seconds) for end in ends)),
         ("Saved tokens", *(f"{run.tokens_saved:,}" for run in runs)),
         ("Tokens a second", *(f"{run.tokens_per_second:,.0f}" for run in runs)),
         ("Versions", *(f"{end.version:,}" for end in ends)),
