@@ -18,6 +18,7 @@ from splitlap.learning.base import Base, open_weights
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import fingerprint, has_digest
+from splitlap.learning.start import with_start
 from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer
 from splitlap.records.documents import Chat, Message
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
@@ -195,8 +196,8 @@ def test_a_whole_model_keeps_what_transformers_does_not_load(tmp_path, monkeypat
 
 
 @pytest.fixture
-def pinned_norm(tmp_path, monkeypatch):
-    """Exports an adapter whose base has since been replaced on the hub. Gives its final norm."""
+def pinned_norm(tmp_path, monkeypatch, moved):
+    """Exports an adapter whose base the hub replaces, before or after. Gives its final norm."""
     repository = tmp_path / "cache/models--maker--model"
     old, new = (repository / "snapshots" / (digit * 40) for digit in "ab")
     shutil.copytree(write_model(old, "llama", max_position_embeddings=512), new)
@@ -204,24 +205,35 @@ def pinned_norm(tmp_path, monkeypatch):
     norm = weights["model.norm.weight"]
     save_file(weights | {"model.norm.weight": -norm}, new / "model.safetensors", {"format": "pt"})
     (repository / "refs").mkdir()
-    (repository / "refs/main").write_text(new.name)
+    (repository / "refs/main").write_text(new.name if moved == "before" else old.name)
     monkeypatch.setattr(constants, "HF_HUB_CACHE", str(repository.parent))
     monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
     monkeypatch.chdir(tmp_path)
     job = job_for("maker/model", revision=old.name)
     export(old, job, *initial_weights(old, job), tmp_path / "runs/first/model")
+    (repository / "refs/main").write_text(new.name)
     return norm
 
 
+@pytest.mark.parametrize("moved", ["before", "after"])
 def test_the_documented_code_loads_the_revision_that_was_trained_on(pinned_norm):
     (code,) = re.findall(r"```python\n(.*?)```", DOCS.read_text(), re.DOTALL)
     exec(code, names := {})
     assert torch.equal(names["model"].model.norm.weight, pinned_norm)
 
 
-@pytest.mark.xfail(
+@pytest.mark.parametrize("moved", ["before", "after"])
+def test_a_job_that_starts_from_the_adapter_takes_its_revision(pinned_norm):
+    job = with_start(job_for("maker/model", start_from="runs/first/model"))
+    assert job.model.revision == "a" * 40
+
+
+IGNORED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="transformers ignores an adapter's own revision"
 )
+
+
+@pytest.mark.parametrize("moved", ["before", pytest.param("after", marks=IGNORED)])
 def test_a_program_that_names_no_revision_gets_the_one_that_was_trained_on(pinned_norm):
     model = AutoModelForCausalLM.from_pretrained("runs/first/model")
     assert torch.equal(model.model.norm.weight, pinned_norm)

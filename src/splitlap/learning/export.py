@@ -12,7 +12,7 @@ from transformers import GenerationConfig
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Taught
-from splitlap.learning import older_readers, stock
+from splitlap.learning import hub, older_readers, stock
 from splitlap.learning.base import Base, open_weights
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
@@ -126,10 +126,18 @@ def _write_adapter(base: Base, client: Tensor, server: Tensor, out: str) -> None
     config = stock.lora_config(base)
     config.inference_mode, config.base_model_name_or_path = True, base.job.model.name
     config.revision = base.job.model.revision
+    if _means_another(base.job.model.name, base.folder):
+        config.base_model_name_or_path = str(base.folder.resolve())
     config.save_pretrained(out)
     tensors = stock.named_weights(base, client, server)
     tensors = {stock.PEFT_PREFIX + name: tensor.clone() for name, tensor in tensors.items()}
     save_file(tensors, Path(out, "adapter_model.safetensors"), metadata={"format": "pt"})
+
+
+def _means_another(name: str, folder: Path) -> bool:
+    """Tells whether transformers, which ignores an adapter's revision, would load another base."""
+    is_from_hub = folder.parent.name == "snapshots" and not Path(name).is_absolute()
+    return is_from_hub and hub.has_moved_on(name, folder.name)
 
 
 def _save_whole(base: Base, client: Tensor, server: Tensor, out: Path) -> None:

@@ -36,22 +36,32 @@ _log = logging.getLogger(__name__)
 
 def current_commit(name: str, revision: str | None) -> str:
     """What a branch or tag means now. With the hub down, what it meant when last seen."""
+    if revision and _COMMIT.fullmatch(revision):
+        return revision
+    return _patiently(name, lambda: _commit(name, revision))
 
+
+def has_moved_on(name: str, commit: str) -> bool:
+    """Tells whether the bare name is known to mean another commit. It asks only once."""
+    try:
+        return _commit(name, None) != commit
+    except Exception:  # the hub's client has many ways to fail
+        return False
+
+
+def _commit(name: str, revision: str | None) -> str:
     def resolve(offline: bool) -> str:
         found = hub.HfApi().resolve_revision(name, revision=revision, local_files_only=offline)
         return found.resolved
 
-    def attempt() -> str:
-        try:
-            knock(name, revision)
-        except Exception as error:
-            if _may_pass(error) or constants.is_offline_mode():
-                with suppress(errors.RevisionResolutionError):
-                    return resolve(offline=True)
-            raise
-        return resolve(offline=False)
-
-    return revision if revision and _COMMIT.fullmatch(revision) else _patiently(name, attempt)
+    try:
+        knock(name, revision)
+    except Exception as error:
+        if _may_pass(error) or constants.is_offline_mode():
+            with suppress(errors.RevisionResolutionError):
+                return resolve(offline=True)
+        raise
+    return resolve(offline=False)
 
 
 def cached(

@@ -51,10 +51,11 @@ def with_start(job: Job) -> Job:
         raise _refusal(folder, 'is an adapter, and model.adapter is "full"', "Name a merged export")
     if (model.lora_rank or config.r) < config.r:
         raise _refusal(folder, f"has rank {config.r}", "Raise model.lora_rank, or leave it out")
-    if config.base_model_name_or_path == model.name:
+    facts = read_provenance(folder)
+    if model.name in (config.base_model_name_or_path, facts and facts.base_model):
         model = replace(model, revision=model.revision or config.revision)
     model = replace(model, start_digest=adapter_digest(folder), start_rank=config.r)
-    model = replace(model, start_is_export=(facts := read_provenance(folder)) is not None)
+    model = replace(model, start_is_export=facts is not None)
     if facts and facts.taught is not None:
         model = replace(model, start_taught=facts.taught)
     if job.train.text == "new" and model.start_taught is msgspec.UNSET:
