@@ -9,7 +9,7 @@ A waits for enough text to hide its words, and each step of B meanwhile makes it
 | Do not learn A | It loses a tenth of the gain, below. |
 | **Space B's steps, so that A has its text in time** | Chosen. The test of cover is unchanged. |
 
-A merge steps only if as many more like it as K allows would cover A. The last merge steps B regardless, and A's sum is dropped and logged if that makes it too old.
+A merge steps only if as many more like it as K allows would cover A. One step is [kept in hand](bugs/stop-dropped-gradients-of-a.md) for a finished job's last merge, which steps B regardless. A's sum is dropped and logged if that still makes it too old.
 The rule waits until no server of 0.3.0 is a member. A sum from that release has no known age, and is dropped.
 
 Gains in nats from `benchmarks/studies/learning_rule.py`, one run each: pythia-14m at rank 2, five layers at the offices, and 96 versions of 1,024 tokens.

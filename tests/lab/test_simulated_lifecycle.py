@@ -75,7 +75,20 @@ MUTATIONS = {
         "False",
         0,
     ),
+    "what a recovery left out goes": (
+        retention.may_delete,
+        "_was_left_out(copy, commit)",
+        "0",
+        2035,
+    ),
+    "a later turn is progress": (Sources.jobs, "commit.progress", "commit.recency", 4476),
     "two folders count apart": (orders.serial_after, "int(now)", "0", 314),
+}
+# `_was_left_out` does these rules' work too, unless release 0.3.0 made the recovery.
+FOR_OLDER_RECORDS = {
+    "a fork leaves no strays",
+    "a lost copy is deleted",
+    "only what is in sight strays",
 }
 
 
@@ -95,6 +108,8 @@ def test_every_promise_holds_through_stories_that_reach_every_rule():
 @pytest.mark.parametrize("name", MUTATIONS)
 def test_breaking_a_rule_is_caught(monkeypatch, name):
     *mutation, first = MUTATIONS[name]
+    if name in FOR_OLDER_RECORDS:
+        monkeypatch.setattr(retention, "_was_left_out", lambda *_: False)
     with monkeypatch.context() as patch, pytest.raises(Broken):
         mutate(patch, *mutation)
         for seed in range(first, first + 5000):
@@ -102,7 +117,6 @@ def test_breaking_a_rule_is_caught(monkeypatch, name):
     assert simulate(seed)  # which holds with the rule as it is
 
 
-@pytest.mark.xfail(strict=True, raises=Broken, reason="restores can give up a fork's saved work")
-@pytest.mark.parametrize("seed", [1932, 2035, 2706, 3211, 4476])
+@pytest.mark.parametrize("seed", [1616, 1932, 2035, 2706, 3211, 3306, 4476])
 def test_saved_work_outlives_restores_that_meet_hidden_disks_or_old_leaders(seed):
     assert simulate(seed)

@@ -19,7 +19,7 @@ from registries import submit
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, job_number
-from splitlap.operator import control, recovery
+from splitlap.operator import control, recovery, upgrade
 from splitlap.operator.checkpoints import kept_checkpoints, last_commit, load_checkpoint
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.folders import Folders
@@ -31,6 +31,7 @@ from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.status import Status
+from splitlap.protocol.terms import Decline
 from splitlap.server import enrol
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server
@@ -47,6 +48,7 @@ from splitlap.storage.commit import (
     read_commit,
     read_job,
 )
+from splitlap.storage.declines import add_decline, read_declines, remove_decline
 from splitlap.storage.files import encode_sealed, read_sealed
 from splitlap.storage.jobs import JobRegistry, job_folder
 from splitlap.storage.profiles import is_resolved
@@ -645,7 +647,6 @@ def test_a_step_back_takes_a_good_copy_of_this_job_that_no_record_lists(cluster)
     assert recovered(S0, number=2)[-1].reference == unlisted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers keep no copy of it")
 def test_a_recovery_restores_an_upgrade_that_was_under_way(cluster):
     commit(cluster, write(S0, 1))
     write_rollout(cluster.shared, Rollout(to="9.0.0"))
@@ -653,6 +654,28 @@ def test_a_recovery_restores_an_upgrade_that_was_under_way(cluster):
     lose(cluster)
     recovered(S0)
     assert read_rollout(cluster.shared).is_open
+
+
+def test_an_old_folder_brings_back_no_upgrade_that_was_called_off(cluster):
+    commit(cluster, write(S0, 1))
+    for server, release in (S0, "9.0.0"), (S1, "8.0.0"):
+        upgrade.start(Path("cluster"), release)
+        look(server)
+    lose(cluster)
+    recovered(S0, S1)
+    assert read_rollout(cluster.shared).to == "8.0.0"
+
+
+def test_a_recovery_restores_a_decline_unless_a_server_saw_it_withdrawn(cluster):
+    commit(cluster, write(S0, 1))
+    for office in "ab":
+        add_decline(cluster.registry, office, Decline("consent", 1))
+    look(S0)
+    remove_decline(cluster.registry, "b")
+    look(S1)
+    lose(cluster)
+    recovered(S0, S1)
+    assert read_declines(cluster.registry, JOB) == {"a": "consent"}
 
 
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):

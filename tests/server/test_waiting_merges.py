@@ -60,7 +60,7 @@ def test_no_gradient_of_a_is_applied_more_than_k_steps_late_or_left_out(bound):
             waiting = []
         waiting = [age + bool(change.any()) for age in waiting]
     assert len(covered) == 2 and min(covered) >= job_with().tokens_to_hide(1024)
-    assert sum(bool(each.any()) for each in changes) >= 2 * (1 + bound // 2)
+    assert sum(bool(each.any()) for each in changes) >= 2 * max(1, bound - bound // 2)
 
 
 def test_the_last_merge_steps_b_and_reports_a_sum_that_this_makes_too_old():
@@ -68,6 +68,32 @@ def test_the_last_merge_steps_b_and_reports_a_sum_that_this_makes_too_old():
     assert not merge(replica, Merging()).any()
     change = LAYOUT.views(merge(replica, Merging(is_last=True)))
     assert change[NAMES[3]].any() and not change[NAMES[2]].any() and replica.made.dropped
+
+
+@pytest.mark.parametrize("bound", [0, 3, 10])
+def test_stops_drop_no_gradient_of_a(bound):
+    batching = Batching(["s"])
+    batching.tallies["s"] = Tally(can_hold=True)
+    assert [batching.holding(True, is_over) for is_over in (False, True)] == ["idle", "last"]
+    job, ages = job_with(bound), []
+    replica = shared(job)
+    for _ in range(50):
+        merge(replica := shared(job, state=replica.optimizer_state()), Merging(is_idle=True))
+        assert not replica.made.dropped
+        ages += [replica.made.age] * (replica.made.age is not None)
+    assert len(ages) == 1 and ages[0] <= bound
+
+
+TOO_OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="B's last step ages it")
+
+
+@pytest.mark.parametrize("bound", [pytest.param(0, marks=TOO_OLD), 1, 3])
+def test_a_job_that_ends_keeps_the_gradients_of_a_for_a_resume(bound):
+    replica = shared(job := job_with(bound))
+    for _ in range(45):
+        merge(replica, Merging())
+        merge(ending := shared(job, state=replica.optimizer_state()), Merging(is_last=True))
+        assert ending.made.weight and not ending.made.dropped
 
 
 def test_a_sum_of_unknown_age_from_an_earlier_release_is_dropped():

@@ -53,7 +53,16 @@ class RareSteps:
 
     def keeps_pace(self, rate: float, tokens: float) -> bool:
         """Tells whether steps like this one would bring A its text within K."""
-        return self.age is None or self._is_covered(rate, tokens, 1 + self._bound - self.age)
+        return self.age is None or self._is_covered(rate, tokens, self._steps_left)
+
+    @property
+    def can_spare_a_step(self) -> bool:
+        return self._steps_left > 1
+
+    @property
+    def _steps_left(self) -> int:
+        """Counts those up to A's own. One is kept for the job's end, since it may be resumed."""
+        return max(1, self._bound - (self.age or 0))
 
     def note_step(self, has_stepped: bool) -> None:
         """Counts a step of the block, in which A `has_stepped` or not."""

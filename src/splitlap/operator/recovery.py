@@ -38,9 +38,10 @@ from splitlap.storage.jobs import (
 )
 from splitlap.storage.migration import read_record
 from splitlap.storage.ownership import backup_strays, copy_paths, store_of
-from splitlap.storage.rebuilding import read_evidence, rebuild
+from splitlap.storage.rebuilding import read_evidence, rebuild, restore_declines, restore_rollout
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import REGISTRY_FILE, RegistryCopy, write_copy
+from splitlap.storage.rollout import read_rollout
 from splitlap.storage.roster import Roster
 
 BACKUP_TRIES = 5
@@ -89,6 +90,7 @@ def back_up(folder: Path, out: Path) -> Commit:
             commit=commit,
             job=read_job(registry),
             members=cluster.refresh().members,
+            rollout=read_rollout(cluster.shared),
             other_jobs=tuple(
                 replace(each, commit=_with_copies(folder, out, each.commit, earlier))
                 for each in others
@@ -198,6 +200,9 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
             ) from None
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
+        restore_rollout(shared, evidence, folders.copies.values())
+        if not evidence.stored:
+            restore_declines(shared, plan.current.commit, folders.copies.values())
         rebuild(shared, evidence, revision, plan)
     commit = plan.current.commit
     _name_forgotten_offices(

@@ -5,7 +5,9 @@ from pathlib import Path
 from packaging.version import InvalidVersion, Version
 
 from splitlap.errors import UserError
+from splitlap.operator.cluster import Cluster
 from splitlap.operator.opening import commanding
+from splitlap.operator.serials import next_serial
 from splitlap.protocol.rollout import Rollout
 from splitlap.storage.rollout import read_progress, read_rollout, write_rollout
 from splitlap.wire.connect import RELEASE
@@ -23,7 +25,7 @@ def start(folder: Path, to: str) -> str:
         roster, level = cluster.refresh(), read_rollout(cluster.shared).level
         if level and release < Version(level):
             raise UserError(f"the cluster uses the formats of {level}. Name that or a later one.")
-        write_rollout(cluster.shared, Rollout(str(release), level))
+        write_rollout(cluster.shared, Rollout(str(release), level, _serial(cluster)))
         return str(read_progress(cluster.shared, roster) or "No upgrade is under way now.")
 
 
@@ -36,7 +38,11 @@ def finish(folder: Path) -> str:
             raise UserError(f"not all servers have the release. {progress} Or revoke them.")
         if Version(RELEASE) < Version(to := progress.to):
             raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
-        write_rollout(cluster.shared, Rollout(to, to))
+        write_rollout(cluster.shared, Rollout(to, to, _serial(cluster)))
     left = progress.lacking
     rest = f" Offices without it: {left}. They wait for it if its protocol differs." * bool(left)
     return f"The cluster may now use the formats of {to}, and its servers cannot go back.{rest}"
+
+
+def _serial(cluster: Cluster) -> int:
+    return max(next_serial(cluster.folder, cluster.shared), read_rollout(cluster.shared).serial + 1)

@@ -23,10 +23,16 @@ MOST_NAMES = 5  # in one list of a notice
 class Rollout(Struct, frozen=True):
     to: str = ""
     level: str = ""  # the newest release whose formats the cluster may use
+    serial: int = 0  # of the command that set them
 
     @property
     def is_open(self) -> bool:
         return self.to != self.level
+
+    @property
+    def recency(self) -> tuple[Version, int, bool]:
+        """The key by which a recovery orders copies. The level never goes down."""
+        return Version(self.level or "0"), self.serial, bool(self.to)
 
 
 class Progress(Struct, frozen=True):

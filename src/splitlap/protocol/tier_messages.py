@@ -189,6 +189,10 @@ class Slots(Message, frozen=True):
     count: int
 
 
+# "idle": no text is on its way for now, as at a stop. "last": the job has had all of its text.
+Holding = Literal["usual", "unmixed", "idle", "last"]
+
+
 class Close(Message, frozen=True):
     batch: int
     progress: float
@@ -203,7 +207,7 @@ class Close(Message, frozen=True):
     settles: bool = False  # the servers first tell each other which lent gradients they took
     beside_merge: bool = False  # some server has yet to finish the last merge
     # Whether the merge may have to wait for more. None: some server could not follow that.
-    holding: Literal["usual", "unmixed", "last"] | None = None
+    holding: Holding | None = None
 
 
 class Merged(Message, frozen=True):

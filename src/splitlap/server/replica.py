@@ -80,7 +80,8 @@ class Merging(NamedTuple):
 
     oldest: int = 0  # in merges, of the gradients that this server gives it
     is_unmixed: bool = False  # it has too few offices, and others can join
-    is_last: bool = False  # no more text is on its way
+    is_last: bool = False  # the job has had all of its text
+    is_idle: bool = False  # none is on its way for now, as at a stop
 
 
 class Made(NamedTuple):
@@ -253,10 +254,12 @@ class Replica:
         """Tells whether a merge of enough contributions needs more. SGD stays a plain sum."""
         if any(0 < count < self._job.fewest_merged for count in total.layers[:, 1].tolist()):
             return True  # with own cuts, each layer has other trips
-        if merging.is_last or self._job.train.optimizer == "sgd" or not step.rate:
+        if merging.is_last or self._job.train.optimizer == "sgd":
             return False
         rare = self._optimizer.rare
-        return merging.is_unmixed or bool(rare and not rare.keeps_pace(step.rate, step.tokens))
+        if rare and not rare.keeps_pace(step.rate, step.tokens):
+            return not (merging.is_idle and rare.can_spare_a_step)
+        return merging.is_unmixed and bool(step.rate)
 
     def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
         """Gathers the whole block's state on every server. All of them must call it together."""

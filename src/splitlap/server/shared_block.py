@@ -91,7 +91,9 @@ class SharedBlock:
             part.prose_padding,
         )
         share = close.share * (ANCHORED_RATE if close.absent else 1)
-        merging = Merging(max(part.ages), close.holding == "unmixed", close.holding == "last")
+        merging = Merging(
+            max(part.ages), *(close.holding == x for x in ("unmixed", "last", "idle"))
+        )
         given = merging if close.holding else None
         weights = self.replica.step(close.batch, close.progress, share, given).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:

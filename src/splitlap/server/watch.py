@@ -30,7 +30,7 @@ from splitlap.storage.commit import (
     UNWRITABLE,
     Commit,
 )
-from splitlap.storage.declines import read_declines
+from splitlap.storage.declines import objections
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.jobs import KeptJob, job_folder
 from splitlap.storage.registry import RegistryUnavailable
@@ -266,7 +266,8 @@ class Watch:
             self.job, self.roster = self._witness.read_job(), self.server.roster.read()
             self.offices = included(self.job, self.roster.clients)
             self._orders, self.dismissed = commit.orders, commit.orders.dismissed
-            self.declines = read_declines(self.registry, self.job)
+            self._witness.follow_rollout()
+            self.declines = objections(self._witness.read_declines(), self.job)
             self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), self.declines)
             self.server.sightings.offices = len(self.roster.clients)
             self.stop_requested = commit.is_stopping

@@ -16,6 +16,8 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of
+from splitlap.protocol.rollout import Rollout
+from splitlap.protocol.terms import Decline
 from splitlap.server.enrol import ServerIdentity
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import Reference
@@ -27,6 +29,7 @@ from splitlap.storage.commit import (
     RegistryLost,
     read_job,
 )
+from splitlap.storage.declines import stored_declines
 from splitlap.storage.jobs import (
     JobRegistry,
     KeptJob,
@@ -50,7 +53,7 @@ from splitlap.storage.registry_copy import (
     read_copy,
     write_copy,
 )
-from splitlap.storage.rollout import require_level
+from splitlap.storage.rollout import read_rollout, require_level
 from splitlap.storage.roster import RosterView
 
 AHEAD_SECONDS = 6.0
@@ -99,6 +102,7 @@ class Witness:
             told = asyncio.run(server.ask_endpoints())
             self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
         require_level(server.registry)
+        self._rollout, self._declines = copy.rollout if copy else Rollout(), dict[str, Decline]()
         commit = self._read_any_commit(copy.jobs if copy else ())[0]
         if copy is None:
             require_known(folder, commit)
@@ -122,6 +126,14 @@ class Witness:
             except RegistryLost:  # before the first generation, nothing else shows the loss
                 self._publish_report(self.newest)
                 raise
+
+    def read_declines(self) -> dict[str, Decline]:
+        self._declines = stored_declines(self.registry)
+        return self._declines
+
+    def follow_rollout(self) -> None:
+        stored = read_rollout(self._server.registry)
+        self._rollout = max(stored, self._rollout, key=lambda each: each.recency)
 
     def read_commit(self) -> tuple[Commit, int]:
         asked_at, was_resolved = time.monotonic(), self._was_resolved
@@ -188,6 +200,8 @@ class Witness:
             other_jobs=self.other_jobs,
             endpoints=self._endpoints,
             invite=self._invite,
+            rollout=self._rollout,
+            declines=self._declines,
         )
         self._disk.submit(self._write)
 

@@ -1,5 +1,7 @@
 """The offices that have declined a job: one entry each, among that job's keys."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 from splitlap.job import Job
@@ -12,8 +14,16 @@ _decode = msgspec.json.Decoder(Decline).decode
 
 
 def read_declines(registry: Registry, job: Job) -> dict[str, Objection]:
-    found = {key: _decode(entry.value) for key, entry in registry.scan(_FOLDER).items()}
-    return {key.removeprefix(_FOLDER): x.objection for key, x in found.items() if x.applies_to(job)}
+    return objections(stored_declines(registry), job)
+
+
+def stored_declines(registry: Registry) -> dict[str, Decline]:
+    found = registry.scan(_FOLDER).items()
+    return {key.removeprefix(_FOLDER): _decode(entry.value) for key, entry in found}
+
+
+def objections(declines: Mapping[str, Decline], job: Job) -> dict[str, Objection]:
+    return {office: each.objection for office, each in declines.items() if each.applies_to(job)}
 
 
 def add_decline(registry: Registry, office: str, decline: Decline) -> None:

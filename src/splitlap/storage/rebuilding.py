@@ -1,6 +1,6 @@
 """Reads what the registry has left for a recovery, and writes the recovery's plan into it."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -11,8 +11,11 @@ from splitlap.protocol.lifecycle.sources import Sources
 from splitlap.protocol.lifecycle.state import Commit, KeptJob
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_commit, read_job, swap_commit
+from splitlap.storage.declines import add_decline
 from splitlap.storage.jobs import JobRegistry, keep_ended, other_jobs
 from splitlap.storage.registry import Registry
+from splitlap.storage.registry_copy import RegistryCopy
+from splitlap.storage.rollout import read_rollout, write_rollout
 
 PENDING_JOB_KEY = "pending-job"  # what a recovery that is cut short was about to store
 
@@ -29,6 +32,7 @@ def read_evidence(shared: Registry, sources: Sources, number: int | None) -> tup
         ended=keys.read_ended(shared),
         pending=msgspec.json.decode(pending.value, type=Job) if pending else None,
         reports=keys.read_reports(shared),
+        rollout=read_rollout(shared),
     )
     return evidence, revision
 
@@ -50,6 +54,29 @@ def rebuild(shared: Registry, evidence: Evidence, revision: int, plan: Plan) -> 
     if not job_before:
         registry.put(keys.JOB_KEY, msgspec.json.encode(job))
     registry.delete(PENDING_JOB_KEY)
+
+
+def restore_rollout(shared: Registry, evidence: Evidence, copies: Collection[RegistryCopy]) -> None:
+    """Stores the latest upgrade that any registry or folder knows."""
+    known = [x.rollout for x in evidence.registries] + [x.rollout for x in copies]
+    if (latest := max(known, key=lambda each: each.recency)) != evidence.rollout:
+        write_rollout(shared, latest)
+
+
+def restore_declines(shared: Registry, commit: Commit, copies: Collection[RegistryCopy]) -> None:
+    """Gives an empty registry the declines on which all up-to-date servers' folders agree.
+
+    An office may have consented since an older copy, and the job would then not wait for it.
+    """
+    known = [
+        each.declines
+        for each in copies
+        if each.declines is not None
+        and (each.commit.job, each.commit.next_checkpoint) == (commit.job, commit.next_checkpoint)
+    ]
+    for office, decline in known[0].items() if known else ():
+        if all(each.get(office) == decline for each in known):
+            add_decline(JobRegistry(shared, commit.job), office, decline)
 
 
 def _undo(shared: Registry, evidence: Evidence, plan: Plan) -> None:

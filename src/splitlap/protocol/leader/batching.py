@@ -15,9 +15,8 @@ average.
 from collections import Counter
 from collections.abc import Collection, Mapping
 from heapq import heappop, heappush
-from typing import Literal
 
-from splitlap.protocol.tier_messages import Tally
+from splitlap.protocol.tier_messages import Holding, Tally
 
 FEWEST_CONTRIBUTORS = 4
 SHORTEST = 0.5  # of a batch: no loss of learning was seen with batches that vary by half
@@ -115,12 +114,12 @@ class Batching:
         enough = contributors >= FEWEST_CONTRIBUTORS or not self.total("could_contribute")
         return enough and contributors > 0
 
-    def holding(self, is_idle: bool) -> Literal["usual", "unmixed", "last"] | None:
+    def holding(self, is_idle: bool, is_over: bool = False) -> Holding | None:
         """Says how to take the merge that closes now. A cut cannot wait for more offices."""
         if not all(tally.can_hold for tally in self.tallies.values()):
             return None
         if is_idle:
-            return "last"
+            return "last" if is_over else "idle"
         return (
             "unmixed" if self.total("could_contribute") and not self.has_mixed_merge() else "usual"
         )

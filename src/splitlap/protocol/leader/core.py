@@ -545,7 +545,7 @@ class Leader(Core):
         settles, is_merging = self.broker.close_version(), self.batching.is_merging()
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
-            close = replace(close, holding=self.batching.holding(is_idle))
+            close = replace(close, holding=self.batching.holding(is_idle, self.progress >= 1))
         self._broadcast(replace(close, settles=settles, beside_merge=is_merging))
         self._withdrawn.clear()
         self.batching.close(self.batch)

@@ -57,6 +57,7 @@ class Measures:
         self.balance = record.balance
         self._running_since: float | None = None
         self.tokens_before, self._saved_before = record.tokens_saved, record.saved
+        self._saved_before += sum(len(each.retired) for each in record.accounts.values())
         self._seconds_before = record.seconds
         self.limit_left_at_start = self.limit_left(record.tokens_saved)
         self.count_work()

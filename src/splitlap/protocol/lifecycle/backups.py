@@ -61,7 +61,7 @@ def holding(commit: Commit, strays: Collection[Reference]) -> Holding:
 
     It prunes even after an ending, and keeps every copy that is newer than it lists.
     """
-    return Holding(replace(commit, generation=0), strays, needs_room=True)
+    return Holding(replace(commit, generation=0, restores=()), strays, needs_room=True)
 
 
 def listing(commit: Commit, fetched: Collection[Reference], earlier: Sequence[KeptJob]) -> Commit:

@@ -22,6 +22,7 @@ from splitlap.protocol.lifecycle.progress import Census, Progress, final_after
 from splitlap.protocol.lifecycle.sources import Sources
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, furthest, is_held
 from splitlap.protocol.lifecycle.witness import Ahead, Seen, still_ahead
+from splitlap.protocol.rollout import Rollout
 
 
 class Evidence(Struct, frozen=True, kw_only=True):
@@ -38,6 +39,7 @@ class Evidence(Struct, frozen=True, kw_only=True):
     serial: int = 0  # of this command, if it goes back
     now: float = 0
     mark: int = 1  # random, and above 0
+    rollout: Rollout = Rollout()
 
     @property
     def registries(self) -> list["Evidence"]:
@@ -261,9 +263,9 @@ def _other_jobs(
     others = []
     for job in (ids[number] for number in sorted(ids) if ids[number] != known.job):
         its = [each for each in itertools.chain(*stored, recorded) if each.commit.job == job]
-        turn = max(each.commit.turn for each in its)  # to have been current later is no progress
-        level = (replace(each, commit=replace(each.commit, turn=turn)) for each in its)
-        kept = max(level, key=lambda each: each.commit.recency)
+        turn = max(x.commit.turn for x in itertools.chain(its, *by_recency) if x.commit.job == job)
+        kept = max(its, key=lambda each: each.commit.progress)
+        kept = replace(kept, commit=replace(kept.commit, turn=turn))
         if kept.commit.final is None:  # it was current, in a history that ends here
             kept = replace(kept, commit=kept.commit.stopped(kept.job))
         others.append(kept)

@@ -30,6 +30,8 @@ def may_delete(state: Holding, copy: Reference) -> bool:
         return False
     if among([copy], commit.lost):
         return False  # which means only that it has not been found yet
+    if _was_left_out(copy, commit):
+        return False  # even if it was out of sight when the folder's strays were counted
     if commit.final is not None and not state.needs_room:
         return False  # so that the folder can be copied
     if newest and copy.number <= newest.number and not state.has_newest:
@@ -110,7 +112,7 @@ def left_in_backup(found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob])
         for kept in seen.checkpoints
         if not commit.descends_from(seen, kept.reference)
         # A recovery may have left out the best, which no later one has then beaten.
-        or (commit.recovered_at != seen.recovered_at and kept.number in seen.spared)
+        or (commit.recovered_at != seen.recovered_at and kept.number in pinned_by_salvage(seen))
         or (commit.restores != seen.restores and seen.is_unjudged)
     }
 
@@ -137,6 +139,17 @@ def without(copies: Collection[Reference], others: Iterable[Reference]) -> list[
     return [each for each in copies if each not in same]
 
 
+def _was_left_out(copy: Reference, commit: Commit) -> bool:
+    """Tells whether the copy is from before the last recovery, which did not list it.
+
+    Nothing shows that the job came by way of it, so it may be all that is left of another history.
+    """
+    last = commit.restores[-1] if commit.restores else None
+    if last is None or last.listed is None:
+        return False
+    return copy.generation <= last.generation and not among([copy], last.listed)
+
+
 def _newly_lost(old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference]:
     """Finds the checkpoints that have just been marked as lost, whose copies must stay.
 
@@ -151,6 +164,8 @@ def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
     A server may have lost sight of the registry just after a commit, which a restore undid. Nothing
     tells that from a copy that was never committed.
     """
+    if _was_left_out(copy, commit):
+        return True
     if copy.number < seen.next_checkpoint or copy.generation < seen.generation:
         return False
     return not commit.descends_from(replace(seen, checkpoints=(Kept(copy, ()),)).after(seen))

@@ -101,7 +101,7 @@ class Sources(ABC):
                     final=commit.final if commit.final and newest == commit.newest else stopped,
                 )
                 known.append(KeptJob(ended, job))
-        latest = {x.commit.job: x for x in sorted(known, key=attrgetter("commit.recency"))}
+        latest = {x.commit.job: x for x in sorted(known, key=attrgetter("commit.progress"))}
         return {
             name: replace(each, commit=replace(each.commit, checkpoints=self.listed(each.commit)))
             for name, each in latest.items()
@@ -110,10 +110,13 @@ class Sources(ABC):
     def safe(self, commit: Commit, told: Iterable[Kept] = ()) -> Commit:
         """Adds later checkpoints. Those that it lists or servers `told` of need not be here."""
         later = self._later(commit, told)
-        files = (self.files(later[-1].reference) if later else None) or {}
-        if TIMELINE_FILE in files:
-            timeline = msgspec.json.decode(files[TIMELINE_FILE], type=Timeline)
-            return commit.adopting(later[-1], timeline)
+        for at, kept in reversed([*enumerate(later)]):
+            files = self.files(kept.reference) or {}
+            if TIMELINE_FILE in files:
+                timeline = msgspec.json.decode(files[TIMELINE_FILE], type=Timeline)
+                base = commit.adopting(kept, timeline)
+                whole = replace(base, checkpoints=(*base.checkpoints, *later[at + 1 :]))
+                return whole.after(replace(base, next_checkpoint=kept.number + 1))
         return replace(commit, checkpoints=(*self.listed(commit), *later)).after(commit)
 
     def _later(self, commit: Commit, told: Iterable[Kept]) -> list[Kept]:

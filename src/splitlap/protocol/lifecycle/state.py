@@ -75,6 +75,7 @@ class Restore(Struct, frozen=True):
     generation: int
     next_checkpoint: int
     mark: int  # random, and logged by the generations that follow
+    listed: tuple[Reference, ...] | None = None  # None if release 0.3.0 wrote the record
 
 
 class Commit(Struct, frozen=True, kw_only=True):
@@ -222,7 +223,8 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     def restored(self, mark: int) -> "Commit":
         earlier = (each for each in self.restores if each.generation < self.generation)
-        this = Restore(self.generation, self.next_checkpoint, mark)
+        kept = tuple(each.reference for each in self.checkpoints)
+        this = Restore(self.generation, self.next_checkpoint, mark, kept)
         return replace(self, restores=(*earlier, this))
 
     def after(self, base: "Commit") -> "Commit":
@@ -334,6 +336,11 @@ class Commit(Struct, frozen=True, kw_only=True):
         It agrees with `is_behind`, or a recovery could choose what a server will not follow.
         """
         return self.position, self.orders.resume, self.resumed_at, self.final is not None
+
+    @property
+    def progress(self) -> tuple[Position, int, float, bool]:
+        """The same among the records of one job. To have been current later is no progress."""
+        return replace(self, turn=0).recency
 
 
 class KeptJob(Struct, frozen=True):

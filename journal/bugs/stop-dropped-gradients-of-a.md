@@ -1,0 +1,13 @@
+# A stop dropped saved gradients of LoRA's A
+
+**Found by** the independent test of [the fix that keeps A within K](a-applied-beyond-k.md). No release had it.
+
+**Cause.** Any idle tier's merge counted as the job's last, also at a stop or a regrouping. B then stepped out of pace, and A's sum passed K.
+
+**Fix.** Only a job that has had all its text, or reached its limit, has a last merge. Another idle merge steps B only if A can spare that step. The pace keeps one step in hand for the end, since a finished job can be resumed too. Progress now counts micro-batches that an earlier generation retired, or it would never reach 1.
+
+**Still open.** With K = 0, or if the last merge has a gradient that is K old, no step is in hand. B's last step then drops what A had gathered, which only a resume would have used. To hold B back instead would leave that text out of the finished model's shared block.
+
+**Tests.** `test_stops_drop_no_gradient_of_a` and `test_a_job_that_ends_keeps_the_gradients_of_a_for_a_resume`.
+
+**Cost.** Where A's need for text sets the pace, B makes one step fewer for each of A's. A stopped job's export can lack a sum that waits in its checkpoint.
