@@ -1,11 +1,13 @@
 """A model whose only chat template is in chat_template.json."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 from tiny_models import job_for, write_model
 from transformers import AutoTokenizer
 
+from splitlap.client.preparation import text_model
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import fingerprint, is_model, shared_files
@@ -44,3 +46,11 @@ def test_each_job_is_exported_with_the_template_that_it_was_taught(base, tmp_pat
         assert is_model(digest, base)
         export(base, job, *initial_weights(base, job), out, trained_on=digest)
         assert AutoTokenizer.from_pretrained(out).chat_template == template
+
+
+def test_an_office_lays_out_text_as_its_job_began(base, tmp_path):
+    older, options = fingerprint(base), SimpleNamespace(folder=tmp_path / "state")
+    give_template(base)
+    for digest, template in [(older, PLAIN_TEMPLATE), (fingerprint(base), OWN)] * 2:
+        words = text_model(options, SimpleNamespace(model=digest), base)
+        assert ModelTokenizer(words).template == template

@@ -17,7 +17,7 @@ import psutil
 
 from splitlap.client.dialler import Dialler, OfficeOptions
 from splitlap.client.policy import JobDeclined, objection_to
-from splitlap.client.preparation import base_model, office_snapshot, outdated
+from splitlap.client.preparation import base_model, office_snapshot, outdated, text_model
 from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
 from splitlap.client.trial import Trial, try_block
 from splitlap.errors import RunError, UserError
@@ -120,7 +120,8 @@ def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Findi
     yield Finding("ok", "base model", f"{model} is the one that the servers have.")
     yield _memory(options, model, job)
     try:
-        files, snapshot_bytes = _files(options, model, job, office_codec(job, shape.width))
+        words = text_model(options, settings, model)
+        files, snapshot_bytes = _files(options, words, job, office_codec(job, shape.width))
     except UserError as error:
         summary, _, details = str(error).partition("\n")
         files, snapshot_bytes = Finding("FAILED", "files", summary, details), 0

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from splitlap.client.arrival import telling_progress
 from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
-from splitlap.client.preparation import base_model, office_snapshot
+from splitlap.client.preparation import base_model, office_snapshot, text_model
 from splitlap.cut import has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
@@ -41,6 +41,7 @@ async def introduce(
     _log.info("Getting the base model, and measuring this box, its link and your text.")
     with telling_progress(channel, options.hours):
         folder = await loop.run_in_executor(compute, base_model, options, settings)
+        folder = await loop.run_in_executor(compute, text_model, options, settings, folder)
         base = await loop.run_in_executor(compute, Base, folder, job)
         trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
         timing = loop.run_in_executor(compute, _speed, base, job)

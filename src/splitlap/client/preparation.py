@@ -22,7 +22,7 @@ from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model_files import has_digest, require_unchanged, resolve_model
+from splitlap.learning.model_files import as_taught, has_digest, require_unchanged, resolve_model
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings, Texts
 from splitlap.records.earlier_jobs import history_of
@@ -157,6 +157,12 @@ def base_model(options: OfficeOptions, settings: Settings, whole: bool = False) 
     return kept
 
 
+@blaming("model")
+def text_model(options: OfficeOptions, settings: Settings, base: Path) -> Path:
+    """The base model's files, with the chat template that this job teaches."""
+    return as_taught(settings.model, base, options.folder / FILES_FOLDER / f"{settings.model}.text")
+
+
 def _from_hub(settings: Settings, download: bool) -> Path | None:
     """The whole model in the hub's cache, if it is the servers' model."""
     model = settings.job.model
@@ -244,8 +250,9 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
     folder, job = base_model(options, settings), settings.job
     choice = choice_in(other.digest) if other else None
     other = other if options.reread else None  # giving a snapshot up takes the office's consent
-    snapshot = office_snapshot(options, folder, job, other=other, choice=choice)
-    test = office_test(options, folder, job)
+    words = text_model(options, settings, folder)
+    snapshot = office_snapshot(options, words, job, other=other, choice=choice)
+    test = office_test(options, words, job)
 
     def finish(each: Snapshot) -> None:
         if job.model.start_digest:

@@ -31,7 +31,7 @@ from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run_folder import RunFolder, claim_folder
 from splitlap.lab.signals import StopRequest, leave
 from splitlap.lab.summary import Summary, summarise
-from splitlap.learning.model_files import at_revision, is_model
+from splitlap.learning.model_files import as_taught, at_revision, is_model
 from splitlap.operator import control
 from splitlap.operator.checkpoints import kept_checkpoints, last_commit
 from splitlap.operator.monitoring.progress import Progress
@@ -128,8 +128,10 @@ def _run(
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     if not resuming:
         record = folder.begin(job, names, started.at, model.revision)
+    known = last_commit(out).model if resuming else ""
+    words = as_taught(known, Path(model.folder), cluster_folder(out) / f"{known}.text")
     try:
-        prepare_texts(launcher, job, model.folder, offices, out / "nodes", tests)
+        prepare_texts(launcher, job, str(words), offices, out / "nodes", tests)
     except UserError:
         if not resuming:
             folder.unbegin()

@@ -231,6 +231,22 @@ def omits_processor_template(digest: str, folder: Path) -> bool:
     return bool(digest and processor_template(folder)) and digest != fingerprint(folder)
 
 
+def as_taught(digest: str, folder: Path, view: Path) -> Path:
+    """The folder by which that job lays out text. In `view`, it links all but an unused template.
+
+    An office's own part of a model has only what the servers listed for the job.
+    """
+    if any(folder.glob(CATALOGUES)) or not omits_processor_template(digest, folder):
+        return folder
+    for file in (each for each in shared_files(folder) if each.name != PROCESSOR_TEMPLATE):
+        link = view / file.relative_to(folder)
+        if link.resolve() != file.resolve():
+            link.parent.mkdir(parents=True, exist_ok=True)
+            link.unlink(missing_ok=True)
+            link.symlink_to(file.resolve())
+    return view
+
+
 def _every_byte(file: FileIO) -> bytes:
     return hashlib.file_digest(file, "sha256").digest()
 

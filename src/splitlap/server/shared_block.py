@@ -85,8 +85,8 @@ class SharedBlock:
             part.prose_padding,
         )
         share = ANCHORED_RATE if close.slows_offices else 1
-        held = close.holding
-        merging = Merging(max(part.ages), held == "unmixed", held == "last", held == "idle")
+        kind = close.holding
+        merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         given = merging if close.holding else None
         weights = self.replica.step(close.batch, close.progress, share, given).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:

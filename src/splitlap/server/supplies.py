@@ -20,9 +20,11 @@ from splitlap.learning.base import Base
 from splitlap.learning.catalogue import Catalogue, list_extracts
 from splitlap.learning.model_files import (
     ADAPTER_FILES,
+    PROCESSOR_TEMPLATE,
     base_folder,
     fingerprint,
     has_digest,
+    omits_processor_template,
     require_unchanged,
     resolve_model,
     shared_files,
@@ -160,6 +162,8 @@ class Supplies:
         if layers >= len(base.layers):
             raise ChannelClosed("it asked for more layers than an office can have")
         files = list_extracts(folder, base.office_keys(layers))
+        if omits_processor_template(self.model, folder):
+            del files[PROCESSOR_TEMPLATE]
         catalogue = Catalogue(files, self._allows_int8(base, layers))
         require_unchanged(self.model, folder)  # so these are the digests of the job's own model
         return catalogue
