@@ -59,7 +59,7 @@ MUTATIONS = {
         retention.left_in_backup,
         "not commit.descends_from(seen, kept.reference)",
         "False",
-        491,
+        2427,
     ),
     "a backup guesses the best": (backups.wanted, "commit.is_unjudged", "False", 819),
     "a backup lacks its start": (backups.require_start, "in missing or unreached", "in ()", 0),

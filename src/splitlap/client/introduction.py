@@ -41,11 +41,11 @@ async def introduce(
     _log.info("Getting the base model, and measuring this box, its link and your text.")
     with telling_progress(channel, options.hours):
         folder = await loop.run_in_executor(compute, base_model, options, settings)
-        folder = await loop.run_in_executor(compute, text_model, options, settings, folder)
+        words = await loop.run_in_executor(compute, text_model, options, settings, folder)
         base = await loop.run_in_executor(compute, Base, folder, job)
         trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
         timing = loop.run_in_executor(compute, _speed, base, job)
-        size = asyncio.create_task(_size(options, folder, job, compute))
+        size = asyncio.create_task(_size(options, words, job, compute))
         speed, (per_epoch, tokens, long_chats), rate = await asyncio.gather(
             timing, size, _upload_rate(channel, trip_bytes, size)
         )
