@@ -193,6 +193,10 @@ class Slots(Message, frozen=True):
     count: int
 
 
+# "idle": no text is on its way for now, as at a stop. "last": the job has had all of its text.
+Holding = Literal["usual", "unmixed", "idle", "last"]
+
+
 class Close(Message, frozen=True):
     batch: int
     progress: float
@@ -207,7 +211,7 @@ class Close(Message, frozen=True):
     settles: bool = False  # the servers first tell each other which lent gradients they took
     beside_merge: bool = False  # some server has yet to finish the last merge
     # Whether the merge may have to wait for more. None: some server could not follow that.
-    holding: Literal["usual", "unmixed", "last"] | None = None
+    holding: Holding | None = None
     anchored: dict[str, float] = field(default_factory=dict)  # this server's part of the crew's
     anchors: int = 0  # that this server may run
     probes: bool = False  # the crew is small, so the drift of every idle office is looked at

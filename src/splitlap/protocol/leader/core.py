@@ -592,7 +592,7 @@ class Leader(Core):
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
-            close = replace(close, holding=self.batching.holding(is_idle))
+            close = replace(close, holding=self.batching.holding(is_idle, self.progress >= 1))
         total = sum(crew.anchored.values())
         for server in self.servers:
             anchored, withdrawn = self.anchoring.orders_for(server)
