@@ -32,6 +32,7 @@ from splitlap.records.layouts import (
 from splitlap.records.lines import KEY_BYTES, Piece, settings
 from splitlap.records.presence import Look, Stamp, folders_of, is_within
 from splitlap.records.report import Report, some
+from splitlap.records.tree import Marks
 from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
@@ -54,7 +55,7 @@ class Listed(NamedTuple):
     """One reading's files."""
 
     files: dict[str, Stamp]
-    marks: set[bytes]  # see `marks_of`
+    marks: Marks
     missed: set[str]  # those that were listed, and then out of reach
 
 
@@ -130,7 +131,7 @@ class Contents(msgspec.Struct):
     common: set[bytes] = field(default_factory=set)
     # By document of release 0.2.0 that has no wrapping yet: each line's key, and if it is short.
     unrecorded: dict[bytes, list[tuple[bytes, bool]]] = field(default_factory=dict)
-    marks: set[bytes] | None = None  # as in `Listed`; release 0.3.0 kept none
+    marks: set[bytes] | None = None  # all its `Marks`; release 0.3.0 kept none
     excluded: set[tuple[int, int]] = field(default_factory=set)  # withdrawn files' sizes and times
     owed: set[bytes] | None = None  # pieces that were read, and are in no sealed part; likewise
     unread: set[str] = field(default_factory=set)  # files and folders that are `Listed.missed`
@@ -240,8 +241,11 @@ class Contents(msgspec.Struct):
                     report.skip(name, LEFT_EARLY)
             self.unread = unread | {x for x in listed.missed if is_within(x, self.unread)}
         else:
-            self.files, self.held, self.faults, self.marks = files, held, faults, listed.marks
-            self.columns, self.excluded = tuple(columns), set()
+            self.files, self.held, self.faults, self.columns = files, held, faults, tuple(columns)
+            if not unknown:
+                self.marks, self.excluded = listed.marks.closed | listed.marks.kept, set()
+            elif self.marks is not None:  # a file that could not be read may be a newly closed one
+                self.marks = self.marks & listed.marks.closed | listed.marks.kept
             self.unread = unread | listed.missed
             still = {folder for name in unknown | unread for folder in (name, *folders_of(name))}
             folders = {x for name in (*held, *self.unread) for x in (name, *folders_of(name))}

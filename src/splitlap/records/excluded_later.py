@@ -50,10 +50,10 @@ def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str
 def withdrawal(
     manifest: Manifest, data: Path, patterns: Sequence[str], before_reread: bool
 ) -> Withdrawal | None:
-    """A reread settles every doubt itself, so before one only the patterns count."""
+    """A reread settles each doubt itself, except those of files that are out of its sight."""
     search = _search_of(manifest, data, patterns)
     search.follow(dict(search.seen))
-    return search.judge(set(search.named)) if before_reread else search.settle()
+    return search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
 
 
 class ExclusionWatch:
@@ -166,10 +166,20 @@ class _Search:
         """Finds the absent files that a new closed one is like, in size and time or in name."""
         new = {(path.name, x.stamp) for path, x in self._newly_closed().items()}
         stamps, names = {x for _, x in new}, {name for name, x in new if x not in self._known}
-        absent = (self._gone | self._unseen) & self._stamps.keys()
-        own = {x: (self._paths[x].name, self._stamps[x]) for x in absent}
-        same = {x for x in absent if own[x] in new}  # its leaving may have emptied a share
-        return same | {x for x in absent & self._gone if own[x][0] in names or own[x][1] in stamps}
+        gone = self._gone & self._stamps.keys()
+        like = {x for x in gone if self._paths[x].name in names or self._stamps[x] in stamps}
+        return like | self.left_unseen()
+
+    def left_unseen(self) -> set[str]:
+        """Finds the files out of sight that are closed now, as when their leaving emptied a share.
+
+        A size and time show that, with the name too if some file in sight had the same.
+        """
+        new = {(path.name, x.stamp) for path, x in self._newly_closed().items()}
+        others = {x for name, x in self._stamps.items() if name not in self._unseen}
+        stamps = {x for _, x in new} - others - self._listing.excluded
+        own = {x: self._stamps[x] for x in self._unseen & self._stamps.keys()}
+        return {x for x in own if (self._paths[x].name, own[x]) in new or own[x] in stamps}
 
     def doubted(self) -> set[str]:
         may_be_any = any(x.stamp not in self._known for x in self._newly_closed().values())

@@ -26,6 +26,11 @@ class Seen(NamedTuple):
     is_closed: bool
 
 
+class Marks(NamedTuple):
+    closed: set[bytes]  # the place and the version of each closed file
+    kept: set[bytes]  # the identity of each other one
+
+
 class Tree:
     def __init__(
         self, data: Path, is_wanted: Callable[[str, tuple[int, int], bytes], bool] = lambda *_: True
@@ -93,11 +98,11 @@ class Tree:
         return (_is_hidden(folder.name) or not is_clutter(folder)) and not (folder / STATE).exists()
 
 
-def marks_of(data: Path, patterns: Sequence[str]) -> set[bytes]:
-    """Returns the place and version of each closed file, and the identity of each other one."""
+def marks_of(data: Path, patterns: Sequence[str]) -> Marks:
     (tree := Tree(data)).update([tree.top], Exclusions(data, patterns, to_read=False))
     closed = {x for path, seen in tree.files(closed=True) for x in (tree.mark(path), seen.version)}
-    return closed | {x for path, _ in tree.files(closed=False) if (x := tree.identity(path))}
+    kept = {x for path, _ in tree.files(closed=False) if (x := tree.identity(path))}
+    return Marks(closed, kept)
 
 
 def _is_hidden(name: str) -> bool:

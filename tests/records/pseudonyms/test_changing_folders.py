@@ -215,6 +215,35 @@ def test_a_moved_file_is_withdrawn_though_a_hidden_folder_has_a_link_to_it(site,
     assert site.taught(site.open(privacy)) == Counter(LOCAL)
 
 
+def test_a_hidden_link_to_a_share_does_not_make_its_files_closed(site):
+    (site.data / "share").rename(site.data / "local/share")
+    (site.data / ".short").symlink_to(site.share)
+    before = site.open(KEEP_NAMES)
+    (site.share / "10.txt").rename(site.share / "renamed.txt")
+    assert site.open(KEEP_NAMES).manifest == before.manifest
+
+
+@pytest.mark.parametrize("prefix", ["", "renamed "])
+def test_a_reread_withdraws_files_whose_move_emptied_their_share(site, prefix):
+    site.write("SEALED/old.txt", LATER[0])
+    for at, path in enumerate(site.share.iterdir()):
+        os.utime(path, (at, at))
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    for path in [*site.share.iterdir()]:
+        path.rename(site.data / "SEALED" / f"{prefix}{path.name}")
+    assert site.taught(site.open(privacy, reread="changes")) == Counter(LOCAL)
+
+
+def test_a_reread_in_an_outage_does_not_forget_that_a_closed_file_has_come(site):
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.share / "10.txt").unlink()
+    site.write("SEALED/edited.txt", SHARED[0], LATER[0])
+    site.toggle_share()
+    site.open(privacy, reread="changes")
+    site.toggle_share()
+    assert site.taught(site.open(privacy)) == Counter(LOCAL + SHARED[1:])
+
+
 def test_text_that_moves_in_the_open_stays_and_can_be_excluded_there(site):
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
     shutil.copytree(site.data / "local", site.data / "moved", copy_function=shutil.copyfile)
