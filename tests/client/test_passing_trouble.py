@@ -6,6 +6,7 @@ import os
 import threading
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -13,7 +14,7 @@ from test_office_client import in_turn, welcome, with_servers
 
 from splitlap.cli import client as command
 from splitlap.cli.main import main
-from splitlap.client import dialler, lookout, node, patience, policy, preparation, requests
+from splitlap.client import dialler, node, patience, policy, preparation, requests
 from splitlap.client.own_tensors import own_tensors
 from splitlap.errors import UserError
 from splitlap.job import with_settings
@@ -21,6 +22,7 @@ from splitlap.learning.catalogue import Catalogue, catalogue_path
 from splitlap.learning.model_files import fingerprint
 from splitlap.protocol import messages as m
 from splitlap.records.snapshot_file import ACCEPTED
+from splitlap.storage import lookout
 from splitlap.storage.events import LOG_NAME
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.wire.transfer import FILES_FOLDER
@@ -134,6 +136,30 @@ def test_a_test_folder_that_is_away_is_a_mistake_only_if_it_was_never_there(star
     assert start(f"--test-data={share}/test") == 0
     assert start(f"--test-data={share}/tset") == 2
     assert start(f"--test-data={share}/test", "--exclude='quoted'") == 2
+
+
+def test_an_office_with_a_snapshot_joins_though_its_share_hangs_as_it_starts(
+    site, start, share, monkeypatch
+):
+    more = f"--test-data={share}/test", "--stay", f"--fetch-to={share}/models"
+    assert start(*more) == 0
+    preparation.office_snapshot(site.options, site.options.model, site.job)
+    back = threading.Event()
+
+    def hanging(real, path, *given, **named):
+        if str(path).startswith(str(site.options.data)) and not back.is_set():
+            assert threading.current_thread().name == "lookout"
+            back.wait()
+        return real(path, *given, **named)
+
+    monkeypatch.setattr(lookout, "DOUBT_SECONDS", 0.01)
+    monkeypatch.setattr(lookout, "HUNG_SECONDS", 0.3)
+    for name in "stat", "lstat", "statvfs", "scandir", "listdir":
+        monkeypatch.setattr(os, name, partial(hanging, getattr(os, name)))
+    try:
+        assert start(*more) == 0 and run_job(site) == "complete"
+    finally:
+        back.set()
 
 
 def test_a_policy_that_is_away_is_waited_for(start, share, monkeypatch):

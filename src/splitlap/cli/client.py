@@ -21,6 +21,7 @@ from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 from splitlap.errors import UserError
 from splitlap.records.withheld import require_apart
+from splitlap.storage.lookout import real_path
 
 PATHS = "data", "test_data", "names", "detector", "model", "policy", "fetch_to"
 HOW_IT_ENDED = {
@@ -85,7 +86,7 @@ def _fetcher(arguments: argparse.Namespace) -> Fetcher:
     to: Path = arguments.fetch_to
     if not arguments.stay:
         raise UserError("--fetch-to goes with --stay. Add that, or use `splitlap fetch`.")
-    if Path(os.path.realpath(to)).is_relative_to(os.path.realpath(arguments.data)):
+    if real_path(to).is_relative_to(real_path(arguments.data)):
         raise UserError(f"--fetch-to {to} is within --data, and would be learnt. Choose another.")
     try:
         to.mkdir(parents=True, exist_ok=True)

@@ -9,6 +9,7 @@ from splitlap.errors import UserError
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.withheld import require_apart, require_none_excluded, withheld
+from splitlap.storage.lookout import hangs
 
 
 def add_text_arguments(parser: argparse.ArgumentParser) -> None:
@@ -50,10 +51,12 @@ def chosen_privacy(arguments: argparse.Namespace, away: Collection[Path] = ()) -
     privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude, test_data)
     if privacy.names not in (None, *away) and not listed_names(privacy):  # before any slow work
         raise UserError(f"--names {privacy.names} lists nobody. Fill it, or leave the option out.")
-    Exclusions(arguments.data, exclude, to_read=False)  # refuses bad patterns
+    if answers := not (arguments.data in away and hangs(arguments.data)):
+        Exclusions(arguments.data, exclude, to_read=False)  # refuses bad patterns
     if test_data:
         require_apart(test_data, arguments.data)
     if test_data and test_data not in away:
-        require_none_excluded(test_data, arguments.data, exclude)
+        if answers or exclude:
+            require_none_excluded(test_data, arguments.data, exclude)
         withheld(privacy, arguments.column)
     return privacy

@@ -84,7 +84,7 @@ def start_patiently(start: Callable[[list[Path]], T], node: Path, given: Sequenc
                 raise
             _log.warning(WILL_RETRY, error)
             time.sleep(next(waits))
-    if new := {_key(each) for each in given if os.path.exists(each)} - known:
+    if new := {_key(each) for each in given if each not in reached and os.path.exists(each)}:
         with suppress(OSError):  # the next start notes them
             write_file(node / REACHED, encode_sealed(_Reached(sorted(known | new))))
     return started

@@ -21,7 +21,6 @@ from splitlap.client.dialler import (
     TurnedAway,
 )
 from splitlap.client.learner import Learner
-from splitlap.client.lookout import Lookout
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
 from splitlap.client.policy import note_joined
@@ -45,6 +44,7 @@ from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import Snapshot
 from splitlap.records.snapshot_file import read_accepted
 from splitlap.storage.events import EventLog
+from splitlap.storage.lookout import Lookout
 from splitlap.text import printable
 from splitlap.wire.channel import Channel, ChannelClosed
 

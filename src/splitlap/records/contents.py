@@ -3,7 +3,9 @@
 It stays at the office, since whoever has it can test a guess at a passage.
 """
 
+import errno
 import hashlib
+import os
 import time
 from collections.abc import Collection, Sequence, Set
 from contextlib import suppress
@@ -30,7 +32,15 @@ from splitlap.records.layouts import (
     ODD_WEIGHT,
 )
 from splitlap.records.lines import KEY_BYTES, Piece, settings
-from splitlap.records.presence import Look, Stamp, folders_of, is_within
+from splitlap.records.presence import (
+    Look,
+    Stamp,
+    folders_of,
+    is_shut,
+    is_within,
+    path_of,
+    size_and_time,
+)
 from splitlap.records.report import Report, some
 from splitlap.records.tree import Marks
 from splitlap.text import counted
@@ -47,6 +57,7 @@ FAULTS = (
     *(found.DAMAGED, found.TORN, found.UNCOMPUTED, found.UNREADABLE, found.NESTED, found.TOO_HEAVY),
     *(found.MISCODED, found.UNDECLARED, found.UNMAPPED, found.SCANNED),
 )
+BAD_OFFSET = f"{found.UNREADABLE} ({os.strerror(errno.EINVAL)})"  # as a damaged archive gives
 IN_PART = "can no longer be read whole, so its deleted text is not withdrawn; mend it and reread"
 LEFT_EARLY = "was changed or removed before all of it was prepared; give --reread"
 
@@ -105,6 +116,7 @@ class Listing(msgspec.Struct):
     unread: set[str] = set()
     awaited: set[str] = set()
     recalled: set[bytes] = set()
+    patterns: tuple[str, ...] = ()
 
     def held_by(self, name: str) -> set[bytes]:
         own = self.held.get(name)
@@ -141,6 +153,7 @@ class Contents(msgspec.Struct):
     names: set[bytes] = field(default_factory=set)  # keys of listed ones that no document shows
     recalled: set[bytes] = field(default_factory=set)  # pieces to prepare again, if never learnt
     tested: bytes = b""  # the mark of the test folder whose copies the files were searched for
+    patterns: tuple[str, ...] = ()  # of `--exclude`, as the files were last listed
 
     @property
     def present(self) -> set[bytes]:
@@ -252,6 +265,21 @@ class Contents(msgspec.Struct):
             self.mounts = self.mounts & still | folders.intersection(report.mounts)
         self.awaited = self.unread | owing & unknown
 
+    def await_shares(self, last: Listing, data: Path, report: Report) -> None:
+        """Notes the places that gave the `last` job its files, and are now out of sight."""
+        places = {x for name in (*last.held, *last.unread) for x in (name, *folders_of(name))}
+        read_at = max((each.read for each in last.files.values()), default=0)
+        failed = (name for name in places.difference(last.held) if has_failed(name, report))
+        away = {name for name in failed if not is_shut(path_of(name, data))}
+        for name in sorted(places.intersection(report.bare_folders)):
+            now = size_and_time(path_of(name, data))
+            was_emptied = now and now[1] > read_at
+            if not was_emptied or (name in last.mounts and name not in report.mounts):
+                report.skip(name, UNMOUNTED)
+                self.mounts.add(name)
+                away.add(name)
+        self.unread, self.awaited = self.unread | away, self.awaited | away
+
     def _away(self, data: Path, listed: Listed, report: Report) -> set[str]:
         """Reports the places that hid files from the walk, or that hide them now."""
         look = Look(data, dict.fromkeys(self.unread) | self.files, self.mounts)
@@ -300,6 +328,12 @@ class Contents(msgspec.Struct):
                 held[name] = held.get(name, set()) | in_skipped_rows[name]
         files |= dict.fromkeys(held.keys() - files.keys(), Stamp(0, 0, b""))
         return unknown, {name: count for name, count in faults.items() if count}
+
+
+def has_failed(name: str, report: Report) -> bool:
+    """Tells whether its disk or its share, and not what is in it, kept it from being read."""
+    reasons = (x for x in report.skipped.get(name, ()) if not x.startswith(BAD_OFFSET))
+    return any(why.startswith((found.UNREADABLE, "is a broken link")) for why in reasons)
 
 
 def _is_taken_out(reasons: Collection[str]) -> bool:

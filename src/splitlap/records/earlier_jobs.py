@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from splitlap.job import SHORT_DIGEST, Job, Model, Taught
 from splitlap.learning.card import earlier_run
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.contents import Contents, Source
+from splitlap.records.contents import Contents, Listing, Source
 from splitlap.records.families import OWN_A_SHARED, Families, Family
 from splitlap.records.learnt import learnt_by
 from splitlap.records.lines import KEY_BYTES
@@ -39,6 +39,7 @@ class History:
     start: str = ""  # as in `Taught`
     learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
     accepted: str = ""  # the digest with which the office joined this job
+    last: Listing = field(default_factory=Listing)  # of its job before this one
 
     def ordered(self, digest: str, chat_epochs: int) -> str:
         """Tells apart jobs with the same tokens in another order. Release 0.3.0 did not."""
@@ -102,9 +103,17 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     history = history_of(node, job_dir) if model.start_from or model.start_digest else History()
     history.start = (model.start_digest or "")[:SHORT_DIGEST]
     history.accepted = own.digest if (own := read_accepted(job_dir)) else ""
+    history.last = _listing_before(node, job_dir)
     for taught in model.start_taught or ():
         history.learnt = _learnt(taught, _manifests(x for x in _jobs(node) if x != job_dir))
     return history
+
+
+def _listing_before(node: Path, job_dir: Path) -> Listing:
+    by_id = job_folders(node)
+    jobs = [by_id[x] for x in sorted(by_id, key=lambda x: x.partition("-")[0].zfill(9))]
+    before = jobs[: jobs.index(job_dir)] if job_dir in jobs else []  # a test folder has none
+    return next((each.read_listing() for each in _manifests(reversed(before))), Listing())
 
 
 def _learnt(taught: Taught, manifests: Iterable[Manifest]) -> set[bytes] | None:

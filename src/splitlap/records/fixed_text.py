@@ -9,6 +9,7 @@ import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -58,9 +59,10 @@ class FixedText:
     """Both sides of a snapshot as one list of micro-batches. Without a snapshot it is empty."""
 
     def __init__(
-        self, snapshot: Snapshot | None = None, watch: ExclusionWatch | None = None
+        self, snapshot: Snapshot | None = None, watch: Callable[[], ExclusionWatch] | None = None
     ) -> None:
-        self.snapshot, self._watch = snapshot, watch
+        """The `watch` is made at the first look, since its share may hang."""
+        self.snapshot, self._watch = snapshot, cache(watch) if watch else None
         if snapshot:  # it is scored whole, so what it holds out is no news
             snapshot.report.held_families = snapshot.report.main_family = []
         self.batches = snapshot.held_out + snapshot.per_epoch if snapshot else 0
@@ -73,7 +75,7 @@ class FixedText:
         return other_batch(self.snapshot, index - self.snapshot.held_out)
 
     def has_excluded_file(self) -> bool:
-        return bool(self._watch and self._watch.finds_any())
+        return bool(self._watch and self._watch().finds_any())
 
     def copies_in(self, data: Snapshot) -> str:
         """Names the files to learn that hold whole test documents, or teach a test's exchange."""
@@ -136,4 +138,5 @@ def open_fixed_text(
     )
     report, of_data = snapshot.report, [*map(printable, privacy.exclude)]
     report.idle_patterns = [each for each in report.idle_patterns if each not in of_data]
-    return FixedText(snapshot, ExclusionWatch(snapshot.manifest, folder, privacy.exclude, of_data))
+    watch = partial(ExclusionWatch, snapshot.manifest, folder, privacy.exclude, of_data)
+    return FixedText(snapshot, watch)

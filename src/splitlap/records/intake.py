@@ -1,6 +1,5 @@
 """Lists a folder once, and reads just those files, each under a stamp of the bytes that it had."""
 
-import errno
 import os
 import pickle
 from collections.abc import Callable, Iterator, Sequence
@@ -9,14 +8,11 @@ from itertools import takewhile
 from pathlib import Path
 from typing import IO, NamedTuple
 
-from splitlap.records.contents import Listed, stamp_of
+from splitlap.records.contents import Listed, has_failed, stamp_of
 from splitlap.records.folder import Placed, list_files, read_listed
-from splitlap.records.formats.found import UNREADABLE
 from splitlap.records.presence import Look, Stamp, size_and_time
 from splitlap.records.report import Report
 from splitlap.records.tree import marks_of
-
-BAD_OFFSET = f"{UNREADABLE} ({os.strerror(errno.EINVAL)})"  # as a damaged archive gives
 
 
 class Intake(NamedTuple):
@@ -54,21 +50,15 @@ def read_now(
         look = Look(data, dict.fromkeys(paths) | listed.files, report.mounts)
         for name, path in paths.items():
             stamp = listed.files.get(name)
-            has_failed = _has_failed(name, report)
-            if has_failed and name not in broken and (look.hider(name) or _can_be_read(path)):
+            is_unread = has_failed(name, report)
+            if is_unread and name not in broken and (look.hider(name) or _can_be_read(path)):
                 listed.missed.add(name)
-            if has_failed or not stamp or size_and_time(path) not in (stamp[:2], None):
+            if is_unread or not stamp or size_and_time(path) not in (stamp[:2], None):
                 listed.files.pop(name, None)
                 if name in report.read:
                     listed.files[name] = (stamp or Stamp(0, 0, b""))._replace(digest=b"")
 
     return Intake(listed, report, documents())
-
-
-def _has_failed(name: str, report: Report) -> bool:
-    """Tells whether its disk or its share, and not what is in it, kept it from being read."""
-    reasons = (x for x in report.skipped.get(name, ()) if not x.startswith(BAD_OFFSET))
-    return any(why.startswith((UNREADABLE, "is a broken link")) for why in reasons)
 
 
 def _can_be_read(path: Path) -> bool:

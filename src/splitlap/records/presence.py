@@ -93,6 +93,11 @@ def size_and_time(path: Path) -> tuple[int, int] | None:
     return seen.st_size, seen.st_mtime_ns
 
 
+def is_shut(folder: Path) -> bool:
+    """Tells whether it is there, and this user may not read it."""
+    return os.path.isdir(folder) and not os.access(folder, os.R_OK | os.X_OK)
+
+
 def _is_bare(folder: Path) -> bool:
     try:
         return all(map(is_clutter, folder.iterdir()))

@@ -130,7 +130,8 @@ class Reading:
         elif not is_rest:
             found = self._required(found, report)
         had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
-        contents.tested = contents.tested if is_rest else tested.mark
+        if not is_rest:
+            contents.tested, contents.patterns = tested.mark, self.privacy.exclude
         names = set(name_keys(listed_names(self.privacy)))
         contents.names = names & contents.names if had else names
         tags = self.node_dir / TAGS
@@ -146,6 +147,8 @@ class Reading:
             )
             unread, finds = contents.unread, (segment.held, segment.unread)
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
+            if is_first:
+                contents.await_shares(history.last, self.data, report)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt if had else history.learnt or set()
             contents.learnt = {name for own in contents.held.values() for name in own & learnt}

@@ -126,6 +126,7 @@ class Earlier:
                 {*old.report.held_families, *new.report.held_families}
             )
             new.report.main_family = [] if copied.held_out.tokens else old.report.main_family
+        has_real_names = old.privacy in ("", NAMES_KEPT) and not is_lost
         return replace(
             copied,
             held_out=new.held_out if is_lost else copied.held_out,
@@ -133,7 +134,7 @@ class Earlier:
             stops=new.stops,
             pending=new.pending,
             lacks_history=(new if is_lost else old).lacks_history,
-            privacy=new.privacy if is_lost or new.privacy == NAMES_KEPT else old.privacy,
+            privacy=old.privacy if has_real_names and new.privacy != NAMES_KEPT else new.privacy,
             later=(*copied.later, new.training) if new.training.sequences else copied.later,
             rereads=(*old.rereads, new.digest[:16]) if changed else old.rereads,
         )

@@ -17,10 +17,11 @@ from splitlap.records.contents import differences
 from splitlap.records.earlier_jobs import History
 from splitlap.records.held_out import choice_in
 from splitlap.records.intake import Spooled
-from splitlap.records.presence import Look
+from splitlap.records.presence import Look, path_of
 from splitlap.records.reading import Reading
 from splitlap.records.returns import lacks_ledger
 from splitlap.records.snapshot_file import NAMES_KEPT, SNAPSHOT, Recipe, Writer, writing_in
+from splitlap.storage.files import is_away
 
 Snapshots = Generator[Snapshot, None, None]
 
@@ -45,7 +46,9 @@ class Unfinished:
     def is_out_of_reach(self) -> bool:
         listing, names = self.last.manifest.read_listing(), self.awaited()
         files = dict.fromkeys(listing.unread) | listing.files
-        return bool(names) and all(map(Look(self.reading.data, files, listing.mounts).hider, names))
+        look = Look(data := self.reading.data, files, listing.mounts)
+        bare = {x for x in listing.mounts.intersection(names) if is_away(path_of(x, data))}
+        return bool(names) and all(x in bare or look.hider(x) for x in names)
 
     def parts(self) -> Snapshots:
         """Reads the files again, on the reading's own terms."""

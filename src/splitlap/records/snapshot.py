@@ -54,6 +54,7 @@ from splitlap.storage.files import (
     make_folder,
     sync_folder,
 )
+from splitlap.storage.lookout import hangs
 from splitlap.text import counted
 
 Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt under this name
@@ -114,7 +115,11 @@ def open_snapshot(
         if kept:
             _require_privacy(kept, privacy, path)
             if kept.manifest.contents:
-                while change := withdrawal(kept.manifest, data, privacy.exclude, bool(reread)):
+                # A share that hangs is as one that is down. Only new patterns must wait for it.
+                are_new = privacy.exclude != kept.manifest.read_listing().patterns
+                can_look = are_new or not hangs(data)
+                look = partial(withdrawal, data=data, patterns=privacy.exclude)
+                while can_look and (change := look(kept.manifest, before_reread=bool(reread))):
                     kept = _without_files(kept, change, path, loaded(), keep)
                 if privacy.test_data and not is_away(privacy.test_data):
                     tested = withheld(privacy, columns, loaded().without_controls)

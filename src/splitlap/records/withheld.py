@@ -1,6 +1,5 @@
 """What an office's test folder holds. That counts as seen already, so no copy of it is learnt."""
 
-import os
 import re
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -28,6 +27,7 @@ from splitlap.records.lines import (
 )
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import NoUsableText, Report
+from splitlap.storage.lookout import real_path
 
 MOST_BYTES = 2**19  # of text. All of it crosses the link at every evaluation
 OPENING = 3  # words by which a run is looked up
@@ -164,7 +164,7 @@ def _copies_of(chat: Chat) -> Iterator[bytes]:
 def require_apart(test_data: Path, *others: Path) -> None:
     """Refuses a test folder that would take in the data, or what the office writes."""
     for other in others:
-        if Path(os.path.realpath(other)).is_relative_to(os.path.realpath(test_data)):
+        if real_path(other).is_relative_to(real_path(test_data)):
             raise UserError(
                 f"the test folder {test_data} holds {other}. Give a folder of test text alone."
             )

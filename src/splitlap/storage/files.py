@@ -12,6 +12,8 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
+from splitlap.storage.lookout import hangs
+
 T = TypeVar("T")
 
 _OPENING = b'{"checksum":"'
@@ -55,6 +57,8 @@ def locked(folder: Path) -> Iterator[None]:
 
 def is_away(path: Path) -> bool:
     """Tells whether it is as on a share that is down: out of reach, or an empty mount point."""
+    if hangs(path):
+        return True
     try:
         with os.scandir(path) as entries:
             return next(entries, None) is None

@@ -373,3 +373,27 @@ def test_a_dealt_run_sees_a_file_that_is_edited_renamed_and_excluded(site):
     (site.data / "local/0.txt").unlink()
     site.write("SEALED/other.txt", LOCAL[0], LATER[0])
     assert excluded_later.excluded_among(dealt, site.data, ["SEALED"])
+
+
+def test_a_list_of_names_counts_again_after_a_reread_that_lacked_it(site):
+    (names := site.data.with_name("names.txt")).write_text("Ada Zqpember")
+    site.open(Privacy(names=names))
+    site.write("later.txt", LATER[0], who="zqpember")
+    assert "zqpember" in site.read(site.open(reread="changes"))
+    assert "zqpember" not in site.read(site.open(Privacy(names=names)))
+
+
+@pytest.mark.parametrize("left", ["broken link", "mount point", "emptied"])
+def test_a_later_job_awaits_a_share_that_the_last_one_read(site, left):
+    site.open().note_accepted(site.node)
+    site.write("share/later.txt", LATER[0])
+    down, second = site.share.rename(site.data.with_name("down")), job_folder(site.node, "2-abcdef")
+    if left != "broken link":
+        site.share.mkdir()
+        os.utime(site.share, (1, 1) if left == "mount point" else (2**32, 2**32))
+    for _ in range(2):
+        assert bool(site.open(job_dir=second).manifest.pending) == (left != "emptied")
+    down.replace(site.share)
+    whole = site.open(job_dir=second)
+    assert site.taught(whole) == Counter(LOCAL + (SHARED + LATER[:1]) * (left != "emptied"))
+    assert not (whole.manifest.pending or whole.report.skipped)

@@ -51,3 +51,13 @@ def _begin(work: Callable[[], T]) -> Future[T]:
 
     threading.Thread(target=run, name="lookout", daemon=True).start()
     return future
+
+
+def hangs(path: Path) -> bool:
+    """Tells whether it is on a share that does not answer. That takes some seconds."""
+    return not wait([_begin(partial(os.statvfs, path))], HUNG_SECONDS).done
+
+
+def real_path(path: Path) -> Path:
+    """Follows its links, unless its share hangs."""
+    return Path(os.path.abspath(path) if hangs(path) else os.path.realpath(path))
