@@ -146,6 +146,7 @@ class Reading:
                 texts, found, report, contents, *options, indents, tested, is_asked, back
             )
             unread, finds = contents.unread, (segment.held, segment.unread)
+            owed = contents.owed or set()
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
             if is_first:
                 contents.await_shares(history.last, self.data, report)
@@ -155,9 +156,14 @@ class Reading:
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)
             entries, taught, split, has_given = segment.entries, segment.entries, None, False
-            if earlier and is_rest:  # only files that were never read have yet to give their share
-                split = choose(first := [x for x in entries if is_within(x.file, unread)])
+            if earlier and is_rest:
                 report.go_on_from(earlier.manifest.report, contents.held)
+            if is_rest or (had and owed):  # text that was read before has given its share
+                if is_rest:
+                    first = [x for x in entries if is_within(x.file, unread)]
+                else:
+                    first = [x for x in entries if owed.isdisjoint(x.pieces)]
+                split = choose(first)
                 was_held = {name for name in back if not contents.erased[name][1]}
                 split.hold_out(x for x in entries if was_held and x.pieces <= was_held)
                 has_given = len(first) < len(entries)

@@ -71,9 +71,9 @@ class World:
     def kept(self):
         return self.lines(filter(self.is_kept, self.files))
 
-    def ask(self):
+    def ask(self, folder=""):
         """`steady` has the lines that some file has held ever since they were asked for."""
-        names = ["first.txt", *self.reachable()]
+        names = [x for x in ("first.txt", *self.reachable()) if x.startswith(folder)]
         self.asked |= self.lines(names)
         waiting = self.touched
         self.steady |= {
@@ -83,6 +83,7 @@ class World:
     def begin(self):
         self.asked, self.steady, self.touched = set(), {}, set()
         self.sent, self.learnt, self.told, self.shown = Ranges(), Counter(), None, set()
+        self.awaits_share = not self.is_up  # the job then takes it as it is once it is read
         self.rest.close()
         self.ask()
         self.set_up()
@@ -173,6 +174,10 @@ class World:
         assert not self.told or self.told.leads_to(own.digest, own.per_epoch, own.rereads)
         self.text, self.told, self.places = text, own, self.find_lines(text)
         self.shown = set(MARK.findall(self.read_whole(text)))
+        if self.awaits_share and not text.manifest.read_listing().unread:
+            assert self.is_up
+            self.awaits_share = False
+            self.ask("share")
         assert self.shown <= self.asked
         assert all(len(each) == 1 for each in self.places.values())
         for lines in () if self.is_up else self.steady.values():

@@ -135,6 +135,14 @@ def test_a_large_reread_is_in_parts_too_and_is_finished_after_a_kill(office):
     assert taught(office, start(office, map(document, MATTERS[5:]))) == Counter(MATTERS[5:])
 
 
+def test_a_reread_in_mid_preparation_holds_out_no_second_share(office):
+    with closing(rest := Rest()):
+        first = start(office, map(document, MATTERS[1:]), rest=rest)
+    whole = start(office, map(document, MATTERS), reread="changes")
+    assert taught(office, whole) == Counter(MATTERS)
+    assert whole.held_out_digest == first.held_out_digest
+
+
 def test_a_label_is_replaced_in_the_first_part_if_any_part_has_it_as_a_name(office, monkeypatch):
     alone = [detector.Tag(0, 0, 99, 0, 0, False)]
     monkeypatch.setattr(detector, "load_tagger", lambda _: lambda text: alone * (text == "Hill"))
