@@ -6,22 +6,26 @@ from functools import partial
 from random import Random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
 from splitlap.lab.simulator.absences import simulate_absences
 from splitlap.lab.simulator.connection import Connection
+from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.client import Client
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.effects import Finish, ToShard
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
-from splitlap.protocol.tier_messages import Closed, Tally
+from splitlap.protocol.tier_messages import Close, Closed, StartEvaluation, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
 WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
@@ -30,7 +34,7 @@ WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
 @pytest.fixture
 def versions(monkeypatch):
     """Lists each closed version's `Close`, who trained in it, and whose anchors it drew from."""
-    seen = defaultdict(lambda: SimpleNamespace(close=None, trained=set(), held=set()))
+    seen = defaultdict(lambda: SimpleNamespace(close=None, trained=set(), held=set(), weights={}))
     note, close_version = Anchors.note, Anchors.close_version
 
     def version(anchors):
@@ -43,12 +47,74 @@ def versions(monkeypatch):
     def closing(anchors, close):
         idle, version(anchors).close = close_version(anchors, close), close
         version(anchors).held |= {each.office for each in idle}
+        version(anchors).weights |= {each.office: each.weight for each in idle}
         return idle
 
-    monkeypatch.setattr(Connection.sever, "__defaults__", (0,))  # else noticed up to 10 s late
     monkeypatch.setattr(Anchors, "note", noting)
     monkeypatch.setattr(Anchors, "close_version", closing)
     return lambda: [each for each in seen.values() if each.close and each.trained]
+
+
+@pytest.fixture
+def absences_seen_at_once(monkeypatch):
+    monkeypatch.setattr(Connection.sever, "__defaults__", (0,))
+
+
+class Bowls:
+    """Each office's loss is the squared distance to its own point, and a step moves toward those.
+
+    It follows the leader's orders as a server's block does, through checkpoints and rollbacks.
+    Each group has an axis of its own, which the other's steps wipe out unless anchors hold it.
+    """
+
+    def __init__(self, monkeypatch, day, anchors_hold):
+        self.day, self.anchors_hold = day, anchors_hold
+        self.saved, self.leader = {0: np.zeros(3)}, None
+        carry_out, emit = Learner.carry_out, Leader.emit
+
+        def score(learner, work):
+            if isinstance(answer := carry_out(learner, work), Score):
+                loss = float(np.square(self.scored - self.point(learner.spec.name)).sum())
+                return replace(answer, loss=loss * 500 * TOKENS, tokens=500 * TOKENS)
+            return answer
+
+        def follow(leader, effect):
+            self.follow(leader, effect)
+            emit(leader, effect)
+
+        monkeypatch.setattr(Learner, "carry_out", score)
+        monkeypatch.setattr(Leader, "emit", follow)
+
+    def excess(self):
+        """Returns how much both groups' mean loss would fall if the model favoured neither."""
+        return float(self.handed_over[1] - self.handed_over[2]) ** 2 / 2
+
+    def point(self, name):
+        return np.array([3, name in self.day, name not in self.day]) * 0.6
+
+    def follow(self, leader, effect):
+        if self.leader is None or leader.generation > self.leader.generation:
+            self.leader, self.weights = leader, self.saved[leader.measures.record.number]
+        match effect:
+            case Finish():
+                self.handed_over = self.saved[effect.preferred]
+            case ToShard(server, _) if server != leader.servers[0] or leader is not self.leader:
+                pass
+            case ToShard(_, Close() as close):
+                held = leader.measures.crew.anchored.keys() & leader.anchoring.holders.keys()
+                self.step(close, leader.directory.owners, held if self.anchors_hold else ())
+            case ToShard(_, StartEvaluation() as order):
+                number = order.kept if order.latecomers else leader.measures.record.number
+                self.scored = self.saved[number]
+
+    def step(self, close, present, held):
+        if present:
+            change = sum(map(self.point, present)) / len(present) - self.weights
+            for name in held:
+                change[axis] = max(0, change[axis := 1 if name in self.day else 2])
+            self.weights = self.weights + 0.1 * close.trips * change
+        if close.cut:
+            self.saved[close.cut] = self.weights
 
 
 def named(*numbers):
@@ -88,6 +154,7 @@ def unheld_turns(versions, group):
 @pytest.mark.parametrize("mode", ["async", "sync"])
 @pytest.mark.parametrize("late", [[4], [4, 5, 6]])
 @pytest.mark.parametrize("restarted", [[], [0, 1]])
+@pytest.mark.usefixtures("absences_seen_at_once")
 def test_small_laggards_get_a_whole_schedule_while_all_others_are_held(
     versions, mode, late, restarted
 ):
@@ -108,6 +175,7 @@ def test_a_small_office_that_opens_first_waits_for_the_others():
     assert not [each for each in events(result, "accept") if 20 < each["time"] < 60]
 
 
+@pytest.mark.usefixtures("absences_seen_at_once")
 def test_every_zone_round_the_clock_is_held_while_it_is_closed(versions):
     turns = [([(hour + each) % 6 for each in range(3)], 30) for hour in range(40)]
     status = by_turns([80] * 6, turns).status
@@ -129,6 +197,14 @@ def test_the_offices_layers_learn_while_a_few_are_away(versions):
     assert held and not any(each.close.slows_offices for each in held)
 
 
+@pytest.mark.usefixtures("absences_seen_at_once")
+def test_anchors_weigh_what_the_absent_would_have_sent(versions):
+    run([400, 200, 100], Fault("crash", 5, 60, 1), Fault("crash", 5, 60, 2))
+    first = next(each for each in versions() if each.held == named(1, 2))
+    shares = {name: weight / first.close.trips for name, weight in first.weights.items()}
+    assert shares == pytest.approx({"client-1": 1 / 2, "client-2": 1 / 4})
+
+
 def test_an_office_with_nothing_to_teach_is_not_waited_for():
     result = by_turns([0, 200], [([0], 1), ([1], 999), ([1], 999)])
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
@@ -140,9 +216,10 @@ def test_a_rolling_restart_puts_no_model_in_doubt():
     assert (status.ending, status.is_doubted) == ("complete", False)
 
 
+@pytest.mark.parametrize("anchors_hold", [True, False])
 @pytest.mark.parametrize("seed", range(12))
-def test_a_complete_job_of_two_groups_holds_each_in_the_others_turn_and_is_handed_over(
-    versions, seed
+def test_a_complete_job_of_two_groups_is_handed_over_unless_it_forgot_one(
+    monkeypatch, versions, seed, anchors_hold
 ):
     draws = Random(seed)
     sizes = [draws.randint(30, 60) for _ in range(draws.randint(2, 5))]
@@ -151,10 +228,12 @@ def test_a_complete_job_of_two_groups_holds_each_in_the_others_turn_and_is_hande
         Fault(kind, TURN_SECONDS * draws.randint(1, 5) + draws.uniform(0, 30), 3, seed)
         for kind in draws.sample(["crash_server", "regroup", "stop"], seed % 4)
     ]
-    result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed)
+    bowls = Bowls(monkeypatch, named(*day), anchors_hold)
+    result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed, grace_seconds=WEEK)
+    has_forgotten = bowls.excess() > 0.06
     unheld = unheld_turns(versions(), named(*day))
-    assert result.status.ending == "complete" and result.status.is_doubted == bool(unheld)
-    assert not unheld or "crash_server" in {fault.kind for fault in faults}
+    assert result.status.ending == "complete" and result.status.is_doubted == has_forgotten
+    assert not unheld and not (anchors_hold and has_forgotten)
 
 
 def test_a_group_that_has_finished_is_not_waited_for(versions):
@@ -213,12 +292,13 @@ def test_however_little_two_groups_have_done_no_unchecked_model_is_handed_over(s
     trips = sum(count for _, count in turns)
     limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
     status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status
-    assert status.is_doubted and "offices took turns" in status.notice
+    assert status.is_doubted and f"forgotten what client-{order[-2][0]}" in status.notice
 
 
 def test_offices_that_first_come_as_their_hours_end_still_take_turns():
     turns = [([0], 40), ([1, 2], 12), ([0], 40), ([1, 2], 80)]
-    assert by_turns([3000] * 3, turns).status.is_doubted
+    status = by_turns([3000] * 3, turns).status
+    assert status.is_doubted and "forgotten what client-0 taught" in status.notice
 
 
 @pytest.mark.parametrize("sizes", [[60] * 3, [3000] * 3, [20, 3000, 3000]])
@@ -239,6 +319,7 @@ def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
     assert status.saved and not status.is_doubted
 
 
+@pytest.mark.usefixtures("absences_seen_at_once")
 def test_a_third_group_is_held_like_any_other(versions):
     result = by_turns([100] * 3, [([number % 3], 50) for number in range(15)])
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)

@@ -6,6 +6,7 @@ offices find worse than the starting one is in doubt, and waits for the operator
 """
 
 from collections.abc import Callable, Iterable
+from math import sqrt
 from statistics import median_high
 
 from msgspec import Struct, field
@@ -15,6 +16,7 @@ from splitlap.protocol.marks import MarkBook
 from splitlap.protocol.ranking import Ranking
 from splitlap.protocol.scores import CLEAR_NATS as CLEAR_NATS
 from splitlap.protocol.scores import (
+    CHANCE_NATS,
     DIVERGED_NATS,
     but,
     chance_between,
@@ -27,6 +29,7 @@ from splitlap.protocol.scores import Candidate as Candidate
 from splitlap.protocol.scores import Scores as Scores
 from splitlap.protocol.scores import Sums as Sums
 from splitlap.protocol.status import LossPoint
+from splitlap.protocol.turns import LITTLE
 
 LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
@@ -51,6 +54,7 @@ class History(Ranking, frozen=True):
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
+    lows: Scores = {}  # each one's best score of any checkpoint
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
@@ -107,6 +111,7 @@ class History(Ranking, frozen=True):
             self._outdated(lambda _: gone),
             texts=but(self.texts, gone),
             ratios=but(self.ratios, gone),
+            lows=but(self.lows, gone),
             gathered=replace(self.gathered, scores=but(self.gathered.scores, gone)),
         )
 
@@ -114,7 +119,8 @@ class History(Ranking, frozen=True):
         """Drops scores of another number of tokens, as after a change of `held_out_batches`."""
         gone = set().union(*(differing(row.scores, scores) for row in self.table.values()))
         history = self._outdated(lambda row: differing(row.scores, scores))
-        return replace(history, ratios=but(self.ratios, gone))
+        lows = but(self.lows, differing(self.lows, scores))
+        return replace(history, ratios=but(self.ratios, gone), lows=lows)
 
     def _outdated(self, offices: Callable[[Candidate], set[str]]) -> "History":
         return replace(self, table={n: x.outdated_for(offices(x)) for n, x in self.table.items()})
@@ -193,7 +199,9 @@ class History(Ranking, frozen=True):
             return history._pruned()
         row, scores = replace(scored, scores=sane(scored.scores), left={}), _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
-        history = history.with_row(row).ranked(scored, voters)
+        lows = history.lows
+        lower = {x: new for x, new in row.scores.items() if new.loss <= lows.get(x, new).loss}
+        history = replace(history, lows=lows | lower).with_row(row).ranked(scored, voters)
         if loss is not None:
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
@@ -273,6 +281,16 @@ class History(Ranking, frozen=True):
             allowed = 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
             worse |= scored.worse_for(start, allowed)
         return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()
+
+    def forgotten(self, checkpoint: int) -> set[str]:
+        """Names the offices for which it has clearly lost more than a little of their best gain."""
+        return {
+            name
+            for name, now in self.row(checkpoint).scores.items()
+            if (low := self.lows.get(name))
+            and (rise := now.mean - low.mean) > max(FINAL_NATS, CHANCE_NATS / sqrt(now.tokens))
+            and rise > LITTLE * (self.first.get(name, low).mean - low.mean)
+        }
 
     def is_in_doubt(self, checkpoint: int) -> bool:
         """Tells whether that model must wait for the operator's approval."""

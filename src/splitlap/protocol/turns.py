@@ -7,9 +7,10 @@ Anchors have no labels, so only an office that teaches again shows that its answ
    always due after an absence without anchors. A job that is cut off also needs it after the last
    absence, and one that has slowed down toward its limit only after the first.
 3. A model is in doubt if an office is apart, and more than a little of the text is not mended.
+   Anchors can fail, so no office counts as mended if its held-out score says that it is forgotten.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from math import ceil
 from typing import Literal
 
@@ -50,10 +51,11 @@ def in_doubt(
     steps: Mapping[str, int],
     sizes: Mapping[str, int],
     reach: Reach = "cut off",
+    forgotten: Collection[str] = (),
 ) -> tuple[tuple[str, ...], ...]:
     """Applies rule 3. If so, returns the offices that may be forgotten, and the other teachers."""
     own = {office: turns.get(office, Turns()) for office in sorted(steps) if steps[office]}
-    unmended = [office for office, each in own.items() if steps[office] < each.mended_at(reach)]
+    unmended = [x for x, each in own.items() if steps[x] < each.mended_at(reach) or x in forgotten]
     took_turns = any(each.is_apart(steps[office]) for office, each in own.items())
     is_much = sum(sizes[x] for x in unmended) > LITTLE * sum(sizes[x] for x in own)
     if not (took_turns and is_much and len(own) > 1):

@@ -348,8 +348,8 @@ class Leader(Core):
         if self.plan.admitting:
             anchoring.recall()
 
-    def _note_doubt(self, accounts: dict[str, Account]) -> None:
-        self.evaluator.history = self.measures.with_doubt(self.history, accounts)
+    def _note_doubt(self, accounts: dict[str, Account], scored: int = -1) -> None:
+        self.evaluator.history = self.measures.with_doubt(self.history, accounts, scored)
 
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
@@ -430,8 +430,10 @@ class Leader(Core):
         if collecting and batching.total("uncollected"):
             return
         is_unsure = self.directory.suspects or self.history.may_have_diverged
-        if idle and can_cut and not has_work and is_unsure:
+        has_ended_turn = idle and not ending and self.measures.crew.takes_turns
+        if idle and can_cut and not has_work and (is_unsure or has_ended_turn):
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
+            # And only a score from the end of an office's turn can show what it later loses.
             self.evaluator.score(self.measures.record, now)
         oldest = batching.oldest_unmerged()
         # A trip that has outlasted the merges kept for cuts is on a poor link, and pays for that.
@@ -634,8 +636,10 @@ class Leader(Core):
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
-        self._note_doubt(self.measures.record.accounts)
-        last, history = self.measures.record, self.history
+        last, number = self.measures.record, self.handover.number
+        scored = last.trained if number == last.number else number
+        self._note_doubt(last.accounts, scored)
+        history = self.history
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
             history = history.handing_over(model.number, last.candidate)

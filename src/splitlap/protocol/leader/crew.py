@@ -56,6 +56,9 @@ class Crew:
     def takes_turns(self) -> bool:
         return any(map(self._is_apart, self.turns))
 
+    def has_missed_a_turn(self, office: str) -> bool:
+        return self._turns_of(office).last_mended_at > 0
+
     def take(self, work: Mapping[str, tuple[int, bool]]) -> None:
         """Takes a tally's news of its offices."""
         for office, (left, is_ready) in work.items():

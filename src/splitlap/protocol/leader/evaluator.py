@@ -15,6 +15,7 @@ from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.scorecard import Scorecards, scorecards
+from splitlap.protocol.turns import LITTLE
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -174,12 +175,12 @@ class Evaluator:
     def awaits_turn(self, newest: Record, now: float) -> bool:
         """Tells whether the verdict on the last checkpoint waits for offices with other hours.
 
-        Where offices take turns, those who end the job may be too few to judge it.
+        Where offices take turns, those who end the job cannot tell whether it forgot the rest.
         """
         measures, history = self.measures, self.history
         scored = history.row(newest.trained).scores.keys()
         measures.owing_scores = set()
-        if not (measures.crew.takes_turns and scored) or 2 * len(scored) > self._voters():
+        if not (measures.crew.takes_turns and history.points and history.batches):
             return False
         taught = {x for x in measures.roster & newest.steps.keys() if newest.steps[x]}
         owing = {
@@ -187,10 +188,15 @@ class Evaluator:
             for client in taught - scored - self._mute()
             if self._tries[newest.trained, client] < MOST_TRIES
         }
+        text = {client: newest.accounts[client].whole_epoch for client in taught}
+        at_risk = sum(text[x] for x in owing if measures.crew.has_missed_a_turn(x))
+        if 2 * len(scored) > self._voters() and at_risk <= LITTLE * sum(text.values()):
+            return False
         if owing & self._present():
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
-        away = owing - self.directory.owners.keys()
+        sent_home = measures.attendance.anchor_seconds.keys()  # by an earlier ending
+        away = owing - self.directory.owners.keys() - sent_home
         measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
         return bool(measures.owing_scores)
 

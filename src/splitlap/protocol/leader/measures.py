@@ -16,7 +16,7 @@ from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
-from splitlap.protocol.turns import Reach, in_doubt
+from splitlap.protocol.turns import Reach, Turns, in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
@@ -175,14 +175,24 @@ class Measures:
         }
         return work, len(remaining - self.accounts.keys())
 
-    def with_doubt(self, history: History, accounts: Mapping[str, Account]) -> History:
-        """Records whether a checkpoint with these accounts may have forgotten some offices."""
+    def with_doubt(
+        self, history: History, accounts: Mapping[str, Account], scored: int = -1
+    ) -> History:
+        """Records whether a checkpoint with these accounts may have forgotten some offices.
+
+        `scored` is its number in the history, once it has been scored.
+        """
         own = {client: each for client, each in accounts.items() if client in self.roster}
         is_complete = not any(count_unsent(each, self.job.train.epochs) for each in own.values())
         steps = {client: len(each.saved) for client, each in own.items()}
         early: Reach = "cut off" if self.limit_left(self.tokens) else "limit"
         sizes = {client: each.whole_epoch for client, each in own.items()}
-        doubted = in_doubt(self.crew.turns, steps, sizes, "complete" if is_complete else early)
+        reach: Reach = "complete" if is_complete else early
+        turns, forgotten = self.crew.turns, history.forgotten(scored)
+        if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
+            scorers = turns.keys() & history.row(scored).scores.keys()
+            turns = turns | {office: Turns(turns[office].alone) for office in scorers}
+        doubted = in_doubt(turns, steps, sizes, reach, forgotten)
         return replace(history, unbalanced=doubted)
 
     def count_work(self) -> None:
