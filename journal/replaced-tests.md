@@ -140,7 +140,7 @@ The independent test of the fixes read these differences. Of the first six rows,
 | `test_kills_wipes_and_edits_in_mid_preparation_lose_and_repeat_nothing`, odd seeds | It required that a restart takes edits unasked. | The same assertions with `reread="changes"`; without it, `test_the_rest_of_a_reading_takes_nothing_that_was_filed_later` and `test_folder_histories.py` |
 | `test_an_office_reports_only_the_kind_of_what_stopped_it` | A full disk no longer ends the client | The same assertions, with the run ended at its first pause, and `test_a_client_outlasts_a_disk_that_is_full_as_it_sets_up` |
 | `test_the_revocation_list_is_in_the_only_encoding...`, and the stand-in channel of `test_own_tensors.py` | They follow new signatures | The same assertions |
-| `test_breaking_a_rule_is_caught` of the life cycle | New events redrew every story. Three searches stopped at seeds that fail with no rule broken. | The same mutations, each from a seed that fails only with it. Those seeds that fail anyway are an expected failure. |
+| `test_breaking_a_rule_is_caught` of the life cycle | New events redrew every story. Three searches stopped at seeds that fail with no rule broken. | The same mutations, eleven from a later seed that fails only with it. The seeds that failed anyway showed a bug, and are a test of its fix. Three mutations run with that fix's rule off, since it covers them. |
 | `test_a_salvages_lines_end_a_log_only_if_they_leave_no_gap` | Its log had no `resume`, which now marks one that was emptied. | The same assertions, with a log that begins as a real one does |
 | `test_every_promise_holds_under_random_faults` of loans; `test_an_office_whose_preparation_hangs_uses_up_its_grace`; `test_a_job_trains_through_a_broken_release_to_a_sound_one` | 0.3.0 had loosened them | Their earlier seeds, grace and assertion. The loans' scenarios are 0.3.0's. |
 | `test_each_micro_batch_counts_once_while_lenders_are_paused_cut_off_and_killed` | 0.3.0 had spared the leader, and cut the notes to 16 | 50 notes, and a second case that strikes only the leader |
@@ -151,6 +151,9 @@ The independent test of the fixes read these differences. Of the first six rows,
 | `test_shifts.py` | Shifts are gone | `test_crew.py` has its tests of outcomes, with the restarts' twelve seeds again. Their grace stays 14 turns, which is the default at two turns a day. Eight tests of the blend, the rates and who is in which shift went with those rules. |
 | Two tests of the cut rate in `test_absent_offices.py`, and of a crash in the blend in `test_system_shifts.py` | Neither exists | The test of answers now demands a handover with no doubt |
 | `with_known_gradients` | 0.3.0 had switched absences off in it | It runs with them on |
-| `test_salvage.py`, `test_verdicts.py`, `test_anchors.py` | Turns replace shifts in their set-up | The same assertions |
+| `test_salvage.py`, `test_verdicts.py`, `test_anchors.py` | Turns replace shifts in their set-up | The same assertions, but three tests of anchors are rewritten for each office's own |
 | `test_only_the_lost_servers_offices_dial_again` | It took a move that evens the load for a redial | It checks a moved office's connection as it moves |
 | The simulator's limit on a drain | It was off during a balance | It is off while an ending waits for the other group's scores |
+| `test_no_gradient_of_a_is_applied_more_than_k...` | One step of B is kept in hand for the end | Its floor on B's steps is one lower for each step of A. Ages and cover are as before. |
+| `test_folder_histories.py` | A later job that begins in an outage now awaits the share | Its model expects all of that text, with the same seeds |
+| `test_system_lag.py`, `test_a_small_office_that_never_comes...`, the life cycle's referee | They follow the fixes | The reference steps with all its weight, the reserve is 0, and no checkpoint worse than the base is the best |

@@ -61,7 +61,10 @@ def test_survivors_keep_their_work_while_the_start_is_scored():
 def test_training_goes_on_through_an_outage_that_begins_in_a_regrouping():
     world = run(world_of(4), 22)
     world.tier.restart(members(world)[1], 100)
-    run(world, 23).tier.stop_registry(100)
+    cuts = world.referee.counts["cut"]
+    while world.referee.counts["cut"] == cuts:
+        world.clock.step()
+    world.tier.stop_registry(100)
     before = run(world, 50).referee.counts["apply"]
     expect(run(world, 60).referee.counts["apply"] > before)
 
