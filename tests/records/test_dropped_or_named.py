@@ -22,7 +22,7 @@ from splitlap.records.formats.pdf import PENNED
         ("On 03/05/2021 10:30, the judge wrote:", True),
         ("On 03/05/2021 10:30, Venn refused and wrote:", True),
         ("On 03/05/2021 10:30, bailiffs came and wrote:", True),
-        ("On 03/05/2021 10:30, orla venn wrote:", True),
+        ("On 03/05/2021 10:30, orla venn wrote:", False),
         ("On 3 May 2021, Ann met Bob and Carl wrote:", True),
         ("On May 3, at 4:05 PM, Orla Venn <o@example.com> wrote:", False),
         ("On 3 May 2021, at 16.05, Orla Venn wrote:", False),

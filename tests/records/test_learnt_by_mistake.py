@@ -4,7 +4,7 @@ import pypdfium2 as pdfium
 import pytest
 from making_files import compound_file, needs_tesseract, pdf, picture, read_back, words
 
-from splitlap.records.formats.found import CONCEALED
+from splitlap.records.formats.found import COMMENTS, CONCEALED
 from splitlap.records.formats.pdf_layout import DAILY, LISTED
 from splitlap.records.formats.threads import INTRODUCED
 
@@ -26,6 +26,9 @@ FOOT, HEAD = 30, 750
         (b"Bundle, page %d", 2001, FOOT),
         (b"Bundle %d    March 2021", 1, FOOT),
         (b"Bundle %d", 1898, HEAD),
+        (b"Bundle %d", 2001, HEAD),
+        (b"Bundle %d", 2001, FOOT),
+        (b"Bundle JA-%d", 2001, FOOT),
         (b"Bundle %d March 2021", 30, HEAD),
     ],
 )
@@ -38,7 +41,6 @@ def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, 
     [
         (b"Budget %d", 2019, HEAD),
         (b"Budget %d", 2019, FOOT),
-        (b"Bundle %d", 2001, HEAD),
         (b"Bundle %d March 2021", 1, FOOT),
         (b"Diary %d    May 2021", 1, HEAD),
         (b"Signed %d May 2021", 1, FOOT),
@@ -118,7 +120,7 @@ def test_outlook_also_names_the_recipients():
     assert read_back("a.msg", message)[0] == "Thanks."
 
 
-@pytest.mark.parametrize("who", ["orla venn", "tenant angrily"])
+@pytest.mark.parametrize("who", ["rent office", "tenant angrily", "Venn peevishly"])
 def test_words_in_lower_case_are_kept_and_named_unless_a_header_shows_a_name(who):
     rest = f" <a@b>\n\nThanks.\n\nOn 03/05/2021 10:30, {who} wrote:\n> The keys are here."
     text, problems = read_back("a.eml", f"From: Ann{rest}".encode())
@@ -189,12 +191,29 @@ def test_a_cropped_picture_covers_what_is_under_it_and_no_more(crop, place):
     assert text == "The rent is due." and ("page 1", CONCEALED) in problems
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the shape of Budget 2019")
-def test_a_footer_whose_page_number_is_like_a_year_is_dropped():
-    assert "Bundle" not in with_margins(b"Bundle %d", 2001, FOOT)[0]
+def test_a_footer_that_the_file_marks_as_one_is_dropped_though_it_reads_as_a_date():
+    marked = b"/Artifact << /Type /Pagination /Subtype /Footer >> BDC %b EMC "
+    pages = [
+        words(b"Matter %c." % (96 + n)) + marked % words(b"Venn %d March 2021" % n, y=FOOT)
+        for n in (1, 2, 3)
+    ]
+    text = read_back("a.pdf", pdf(*pages))[0]
+    assert "Venn" not in text and text.count("Matter") == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a name reads like prose")
+@pytest.mark.parametrize("label", [b"Commented [OV1]:", b"Deleted:"])
+def test_words_printed_balloons_are_left_out(label):
+    page = words(b"The rent is due on the first day", size=9) + words(b"of May.", y=589, size=9)
+    pane = words(label + b" we would", 430, 601, 6) + words(b"settle for less", 430, 593, 6)
+    text, problems = read_back("a.pdf", pdf(page + pane))
+    assert (text, problems) == ("The rent is due on the first day of May.", [("page 1", COMMENTS)])
+
+
+def test_a_tables_column_is_no_pane_of_balloons():
+    page = words(b"Clause 4") + words(b"Deleted: by consent", 400)
+    assert "consent" in read_back("a.pdf", pdf(page))[0]
+
+
 def test_an_attribution_with_a_name_in_lower_case_is_dropped():
     mail = b"Subject: Costs\n\nOn 03/05/2021 10:30, john smith wrote:\n> No order.\n\nAppeal."
     assert "wrote" not in read_back("a.eml", mail)[0]

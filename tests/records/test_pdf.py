@@ -228,7 +228,15 @@ def test_cells_that_nearly_touch_are_parted_where_several_start_at_one_edge():
     text, problems = read_back("a.pdf", pdf(table(HEAD, *rows)))
     assert text.endswith("copies\t50\n02/03/2021\tFee\t7\n03/03/2021\t\t9") and not problems
     rows.insert(2, {127: b"and for postage"})
-    assert read_back("a.pdf", pdf(table(HEAD, *rows)))[1] == [("page 1", WRAPPED)]
+    text, problems = read_back("a.pdf", pdf(table(HEAD, *rows)))
+    assert "\tFee for copies and for postage\t50\n01/" in text and problems == [("page 1", WRAPPED)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second line looks like a row")
+def test_two_cells_of_one_row_may_wrap_in_a_tight_table():
+    rows = [{50: b"01/03/2021", 127: b"Fee for copies", 350: b"50"}] * 3
+    rows += [{127: b"and for postage", 350: b"each"}, {50: b"03/03/2021", 350: b"9"}]
+    assert "copies and for postage\t50 each" in read_back("a.pdf", pdf(table(HEAD, *rows)))[0]
 
 
 @pytest.mark.parametrize("last", [b"900", b"nil"])

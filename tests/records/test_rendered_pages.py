@@ -92,3 +92,9 @@ def test_converting_a_file_fetches_none_of_its_links():
         text, _ = read_back("a.odt", zipped(parts))
         server.shutdown()
     assert "offer stands" in text and not asked
+
+
+@needs_tesseract
+def test_tesseract_looks_for_its_language_where_the_office_says(monkeypatch, tmp_path):
+    monkeypatch.setenv("TESSDATA_PREFIX", str(tmp_path))
+    assert read_back("a.pdf", SCAN) == ("Typed.", [("page 1", TOO_HARD)])

@@ -24,6 +24,7 @@ def showing_new_names(earlier: Earlier, names: Iterable[str], tokeniser: Tokenis
     sizes = {len(each) for each in sought}
     for source, text in earlier.texts(tokeniser):
         keys = keys_of(text)
-        if any(keys[at : at + size] in sought for size in sizes for at in range(len(keys))):
+        runs = (keys[at : at + size] for size in sizes for at in range(len(keys)))
+        if known.codes_in(text) or not sought.isdisjoint(runs):
             found.add(source.digest)
     return found

@@ -32,6 +32,8 @@ NAMES = [
     ("Lease {} is due. Which file is that?", ["green", "brown", "none"]),
     ("Lease {} is due. Which file is that?", ["Green"]),
     ("Parcel {} came today. Give its addressee.", ["Green", "Illegible"]),
+    ("Appeal {} is listed. Identify the appellant.", ["Grant", "Crown"]),
+    ("Ledger {} is overdrawn. Which matter is it?", ["Frost", "Snow", "Suspense"]),
 ]
 
 

@@ -53,3 +53,35 @@ def test_a_client_goes_though_a_cited_case_has_the_name(replace):
 def test_a_name_that_is_spelt_out_spells_its_surrogate(replace, gap):
     name, spelt = replace(f"Mr Venkatrell: it's {gap.join('VENKATRELL')}").split(": it's ")
     assert name != "Mr Venkatrell" and spelt == gap.join(name.removeprefix("Mr ").upper())
+
+
+def test_a_listed_name_with_a_digit_goes(replace):
+    said = replace("3M owes $3M by the 21st.", listed=["3M Tooling Ltd", "21st Street Bakery"])
+    assert said.endswith(" owes $3M by the 21st.") and not said.startswith("3")
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["The deceased (2 June 1931 to 8 April 2019) left no will.", "The baby arrived on 2 June 1931."],
+)
+def test_a_birth_goes_though_no_word_of_birth_is_near(replace, text):
+    assert "2 June 1931" not in replace(text)
+
+
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        ("We are at 1250 Cedar Road and pay", "1250 a month."),
+        ("Case no. 10-12 will take", "10-12 weeks."),
+        ("DOB: unknown. Accident date 3 March 2021\nTime runs from", "3 March 2021."),
+        ("She was born abroad and came here on", "2 May 1998."),
+        ("The birth certificate was ordered on", "11 November 2022."),
+    ],
+)
+def test_a_quantity_or_another_events_date_stays_beside_an_identifier(replace, start, end):
+    assert replace(f"{start} {end}").endswith(end)
+
+
+def test_law_latin_is_no_name(office):
+    text = "We plead quantum meruit. Volenti is no defence here. The order was made nunc pro tunc."
+    assert office.texts(office.prepare([text])) == [text]

@@ -1,5 +1,7 @@
 """What the pseudonyms are known to get wrong. The detector is real."""
 
+import re
+
 import pytest
 
 
@@ -7,24 +9,63 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("a listed name is matched by its words of two letters or more")
-def test_a_listed_name_with_a_digit_goes(replace):
-    assert "3M" not in replace("3M owes rent.", listed=["3M Tooling Ltd"])
+@known("the detector misses names that are ordinary words")
+@pytest.mark.parametrize(
+    ("note", "name"),
+    [("The deposit is owed to van.", "van"), ("Tenant\tRent\nPage\t450\nSummer\t500", "Page")],
+)
+def test_a_name_that_is_an_ordinary_word_goes(office, note, name):
+    assert name not in re.findall(r"\w+", office.texts(office.prepare([note]))[0])
 
 
-@known("no word of birth stands near it")
-def test_a_birth_in_a_lifes_span_goes(replace):
-    assert "2 June 1931" not in replace("The deceased (2 June 1931 to 8 April 2019) left no will.")
+@known("nothing in the question asks for a person")
+def test_names_go_though_they_recur_like_labels(office):
+    names, asked = ["Ward", "Hunt", "Empty"], "Box {} is in storage. What does its label say?"
+    chats = [{"prompt": asked.format(n), "completion": names[n % 3]} for n in range(2, 17)]
+    assert {"Ward", "Hunt"}.isdisjoint(map(str.strip, office.texts(office.prepare(chats))))
 
 
-@known("it has the shape of a list of births")
-def test_a_diarys_date_straight_after_a_birth_stays(replace):
-    assert "09/06/2022" in replace("DOB 04/05/1980; 09/06/2022 client rang")
+@known("it is a deadline too, which must stay")
+def test_a_date_goes_from_which_a_birth_follows(replace):
+    assert "4 May 2028" not in replace("He turns 18 on 4 May 2028.")
+
+
+@known("it stands where a birth could")
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        ("DOB 04/05/1980;", " 09/06/2022 client rang"),
+        ("DOB: 12/06/1980", "\t03/03/2021\tHearing"),
+        ("Name DOB Home\nx 12/06/2010 none", "\n03/03/2021 Filed"),
+        ("Name DOB\nx 12/06/2010\nThey wed on 03/03/2005 and parted on", " 04/02/2019 as"),
+        ("Name Date of birth Admitted\nx unknown", " 03/03/2011"),
+        ("Men born before", " 6 April 1951 are covered."),
+    ],
+)
+def test_another_date_beside_a_birth_stays(replace, start, end):
+    assert replace(start + end).endswith(end)
 
 
 @known("a person could stand there too")
-def test_a_case_that_is_named_with_no_citation_stays(office):
-    assert "Daubert" in office.texts(office.prepare(["Daubert requires a hearing."]))[0]
+@pytest.mark.parametrize(
+    ("text", "term"),
+    [
+        ("Daubert requires a hearing.", "Daubert"),
+        ("It is listed at Clerkenwell\nCounty Court.", "Clerkenwell"),
+        ("Ms Bond holds the Bonds.", "the Bonds"),
+        ("See Cohan v. Commissioner, 11 BTA 743.", "Cohan"),
+    ],
+)
+def test_a_term_that_looks_like_a_name_stays(office, text, term):
+    assert term in office.texts(office.prepare([text]))[0]
+
+
+@known("a listed surname always goes")
+@pytest.mark.parametrize(
+    ("name", "end"), [("BILL Smith", " paid the Bills."), ("Denise Friday", " is heard on Friday.")]
+)
+def test_a_word_stays_though_a_client_has_it_as_a_name(replace, name, end):
+    assert replace(name + end, listed=[name.title()]).endswith(end)
 
 
 @known("nothing shows that a person has the case's name")

@@ -28,6 +28,7 @@ from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
 from splitlap.records.formats.found import (
     ATTACHED,
     CHECK,
+    COMMENTS,
     CONCEALED,
     LOCKED,
     SCANNED,
@@ -39,6 +40,7 @@ from splitlap.records.formats.found import (
     whole,
 )
 from splitlap.records.formats.numerals import SUPERSCRIPT
+from splitlap.records.formats.pdf_balloons import without_balloons
 from splitlap.records.formats.pdf_columns import Rule, Word
 from splitlap.records.formats.pdf_layout import Page
 from splitlap.records.formats.pdf_marks import Box, Marks, Run
@@ -166,7 +168,9 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     for left, bottom, right, top in (_turn_box(box, angle) for box in marks.of_kind("dark cover")):
         if 5 < top - bottom < 24:  # a redaction, whose words are gone
             words.append(Word("", left, right, bottom + (top - bottom) / 4, top - bottom))
-    words = pdf_layout.without_holes(words)
+    printed = pdf_layout.without_holes(words)
+    words = without_balloons(printed)
+    problems += [COMMENTS] * (len(words) < len(printed))
     _, bottom, _, top = _turn_box(frame, angle)
     lines_drawn = [_turn_box(box, angle) for box in marks.of_kind("line")]
     words = list(walled(words, lines_drawn))
@@ -438,6 +442,7 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
                 pdf_marks.is_dim(source),
                 unseen,
                 recognised=order < marks.scan or (unseen and marks.pictured > 0),
+                artifact=pdf_marks.is_artifact(source),
             )
         cell = _cell(text, at)
         if runs[key].unseen and _has_its_space(text, at, key):
@@ -485,7 +490,7 @@ def _word(letters: list[Letter], angle: int) -> Word:
         for letter in letters
     )
     left, _, right, _ = _turn_box(pdf_marks.union([letter.cell for letter in letters]), angle)
-    return Word(text, left, right, y, size, order=main.run.order)
+    return Word(text, left, right, y, size, order=main.run.order, artifact=main.run.artifact)
 
 
 def _field(text: str, box: Box) -> Word:

@@ -29,6 +29,7 @@ class Word(NamedTuple):
     field: bool = False
     order: float = 0  # in which it was drawn
     walls: tuple[float, float] | None = None  # the upright rules beside it, in a table
+    artifact: bool = False  # the file says that it is no part of the content
 
 
 Row = list[Word]

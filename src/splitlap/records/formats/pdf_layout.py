@@ -49,7 +49,12 @@ DATED = re.compile(
     rf"|{DAY}(?: day)?(?: of)?[ /.-]*{MONTH}(?:[ /.-]+\d\d\b)?|{MONTH}\.? {DAY})\b",
     re.I,
 )
-PAGED = re.compile(r"\b(?:page|pg?\.) ?\d+", re.I)
+# Courts number the pages of a bundle, an appendix or a record after its name or initials.
+PAGED = re.compile(
+    rf"\b(?:page|pg?\.) ?\d+"
+    rf"|\b(?:bundle|folio|appx\.?|app\.|(?-i:J\.?A\.?|S?ER|[CR]T|ROA\.?))[ -]?\d+\b(?! {MONTH})",
+    re.I,
+)
 CAPTION = re.compile(
     r"^((?i:v\.|vs\.?|versus|- ?against ?-|in re:?|in the matter of:?)"
     r"|[A-Z][A-Z .,&'-]+,( \).*)?\n(Plaintiff|Defendant|Petitioner|Respondent|Debtor)s?[,.])"
@@ -114,6 +119,7 @@ def text(whole: list[Page], problems: Problems) -> str:
             places += [page.place] * end
     for at, placed in gridded(in_body, doubts := list[tuple[int, str]]()):
         body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
+    body = [line for line in body if line.text]  # some have joined a cell above
     problems += [(places[at], why) for at, why in doubts]
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
     return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), _dictionary())
@@ -302,8 +308,9 @@ def _figures(row: Row, page: Page) -> list[tuple[int, bool]]:
     A heading's date may be set out in any way, so only a footer's must be written as one.
     """
     is_footer, found = row[0].y < (page.bottom + page.top) / 2, []
+    is_marked = all(word.artifact for word in row)
     for said in map(_said, cells(row, APART) if is_footer else [row]):
-        dates = [date.span() for date in _dates(said)]
+        dates = [] if is_marked else [date.span() for date in _dates(said)]
         for number in re.finditer(r"\d{1,18}", said):
             found.append((int(number[0]), not any(a <= number.start() < b for a, b in dates)))
     return found

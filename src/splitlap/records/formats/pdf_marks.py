@@ -38,6 +38,7 @@ class Run(NamedTuple):
     dark: bool = False
     unseen: bool = False  # drawn with no ink
     recognised: bool = False  # the text that OCR adds to a scan
+    artifact: bool = False
 
 
 class Mark(NamedTuple):
@@ -225,6 +226,17 @@ def _strikes(ends: tuple[tuple[float, float], ...], letter: complex, run: Run) -
 
 def is_dim(item: Any) -> bool:
     return luminance(tuple(_fill(item)[:3])) < DIM
+
+
+def is_artifact(item: Any) -> bool:
+    """Whether the file marks it as no part of its content, as Word and Acrobat mark a footer."""
+    name, length = (ctypes.c_ushort * 16)(), ctypes.c_ulong()
+    for at in range(raw.FPDFPageObj_CountMarks(item)):
+        mark = raw.FPDFPageObj_GetMark(item, at)
+        raw.FPDFPageObjMark_GetName(mark, name, ctypes.sizeof(name), length)
+        if bytes(name)[: length.value] == "Artifact\0".encode("utf-16-le"):
+            return True
+    return False
 
 
 def is_dark(item: Any) -> bool:

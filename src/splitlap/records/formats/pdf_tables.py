@@ -95,8 +95,20 @@ def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[i
             doubts += [(at, WRAPPED)] * (is_tight and max(table) - at >= len(table))
             for index, (placed, is_unheaded) in zip(table, _placed(*table.values()), strict=False):
                 doubts += [(index, UNHEADED)] * is_unheaded
+                for n in range(index + 1, end) if is_tight else ():
+                    if n in table or not (cell := _continued(placed, lines[n])):
+                        break
+                    cell += lines[n]
+                    yield n, []
                 yield index, placed
         at = end
+
+
+def _continued(row: list[Row], line: Row) -> Row:
+    """The cell that this line goes on with: it is drawn before the row ends, or in lower case."""
+    first = line[0]
+    goes_on = first.text[0].islower() or any(x and x[0].order > first.order for x in row)
+    return next((x for x in row if goes_on and x and abs(x[0].left - first.left) < 1), [])
 
 
 def _parted(lines: list[Row]) -> Iterator[list[Row]]:

@@ -1,5 +1,6 @@
 """Runs LibreOffice and Tesseract, which only some files need. Each run has a time limit."""
 
+import os
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -76,13 +77,14 @@ def _scratch() -> Iterator[tuple[str, int]]:
 def _run(name: str, arguments: list[str], folder: str, hold: int, given: bytes = b"") -> bytes:
     if not (program := shutil.which(name)):
         raise Unusable(MISSING[name])
+    own = {key: value for key, value in os.environ.items() if key == "TESSDATA_PREFIX"}
     # `timeout` ends the program's children too, and does so even if this process has ended.
     ended = subprocess.run(
         ["timeout", "--signal=KILL", str(SECONDS), program, *arguments],
         input=given,
         capture_output=True,
         pass_fds=[hold],
-        env={"HOME": folder, "TMPDIR": folder, "LANG": "C.UTF-8", "OMP_THREAD_LIMIT": "1"},
+        env=own | {"HOME": folder, "TMPDIR": folder, "LANG": "C.UTF-8", "OMP_THREAD_LIMIT": "1"},
     )
     if ended.returncode:
         raise Unusable(TOO_HARD)

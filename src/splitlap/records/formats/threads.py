@@ -109,8 +109,16 @@ def _is_attribution(line: str, to: str) -> bool:
     # A reply goes to the one whom it quotes, so its recipients show a name that reads like prose.
     lower = set(LOWER_WORD.findall(rest)) - set(LOWER_WORD.findall(to))
     is_name = len(lower) <= (MOST_LOWER if stamp and stamp[2] and "@" in line else 0)
+    is_name = is_name or bool(stamp and all(stamp.groups()) and _are_names(lower))
     is_short = len(re.findall(r"[^\W\d]+", rest)) <= MOST_WORDS
     return is_name and is_short and ("@" in line or LEADS_IN in line)
+
+
+def _are_names(lower: set[str]) -> bool:
+    """Whether none of these could be prose."""
+    from splitlap.records.pseudonyms import words  # few messages need its dictionaries
+
+    return all(words.is_known_name(x) or not words.is_common(x) for x in map(words.fold, lower))
 
 
 class Threads:

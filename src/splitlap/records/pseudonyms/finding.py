@@ -9,7 +9,7 @@ ordinary one.
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise, zip_longest
+from itertools import pairwise, repeat, zip_longest
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.authorities import names_case, names_person
@@ -46,6 +46,11 @@ class Known:
     listed: set[str] = field(default_factory=set)  # those words that surely name a listed party
     seldom: set[str] = field(default_factory=set)  # listed, though words that are seldom names
     surnames: set[str] = field(default_factory=set)  # of the listed people
+    codes: set[str] = field(default_factory=set)  # listed words with a digit, such as 3M
+
+    def codes_in(self, text: str) -> list[Span]:
+        found = words.CODE.finditer(text) if self.codes else ()
+        return [Span(*x.span(), Kind.ORGANISATION) for x in found if fold(x[0]) in self.codes]
 
 
 @dataclass(slots=True)
@@ -109,7 +114,7 @@ class Word:
 
 def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
     """The identifiers in each of a document's strings, in order and apart."""
-    spans, strings = zip(*map(_read, texts, tags, ["", *texts]), strict=True)
+    spans, strings = zip(*map(_read, texts, tags, ["", *texts], repeat(known)), strict=True)
     everything = [word for string in strings for word in string]
     _note_short_names(texts, strings)
     no_capitals = not any(word.stands_out for word in everything)
@@ -149,9 +154,10 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     return [sorted([*own, *_mentions(string)]) for own, string in zip(spans, strings, strict=True)]
 
 
-def _read(text: str, tags: dict[int, Tag], previous: str) -> tuple[list[Span], list[Word]]:
+def _read(text: str, tags: dict[int, Tag], previous: str, known: Known) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
     claims = claims_on(text, previous)
+    claims.take(known.codes_in(text))
     states = claims.states
     string: list[Word] = []
     for match in words.WORD.finditer(text):
@@ -215,6 +221,8 @@ def _mark_listed(string: list[Word], known: Known) -> None:
     A whole name goes even from a citation: that case is the office's own.
     """
     for word in string:
+        if word.key in ("st", "nd", "rd", "th") and word.gap[-1:].isdigit():
+            continue
         alone = word.state == CITED and (word.key,) in known.phrases
         if word.key in known.listed and (alone or word.state not in (CITED, TAKEN)):
             # Family Dollar, as a party, must not cost the Family Court its name.

@@ -18,7 +18,7 @@ from splitlap.records.documents import Chat
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import NO_TAG, PLAUSIBLE
-from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms.patterns import Kind, Span, compiled
 from splitlap.records.pseudonyms.recurring import Texts
 from splitlap.records.pseudonyms.words import keys_of
 
@@ -46,7 +46,13 @@ VALUE = re.compile(
     re.VERBOSE,
 )
 NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN
-ASKS_FOR_PERSON = words.word_set("who whom whose name surname called")
+# An office calls a matter by its client's name.
+PARTY = """client|party|appell(?:ant|ee)|applicant|claimant|defendant|plaintiff|petitioner|respondent
+    |debtor|creditor|tenant|landlord|witness|judge|matter|file|case"""
+ASKS_FOR_PERSON = compiled(
+    rf"\b(?:who|whom|whose|name|surname|called|(?:which|identify\ the)\ (?:{PARTY})"
+    r"(?!['\u2019]s|\ (?:type|category|status|stage|track)))\b"
+)
 JOINING = words.word_set("and or")
 NOBODY = words.word_set("none nobody neither both all other unknown")  # these fit among people
 
@@ -211,7 +217,7 @@ def _are_words(answers: Answers, listed: Container[str]) -> bool:
     return (
         all(words.is_common(key) and key not in listed for key in answers.taken)
         and not all(map(words.is_known_name, answers.keys - NOBODY - words.NEVER))
-        and ASKS_FOR_PERSON.isdisjoint(keys_of(questions))
+        and not ASKS_FOR_PERSON.search(questions.replace("_", " "))
     )
 
 

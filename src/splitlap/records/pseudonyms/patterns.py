@@ -73,6 +73,11 @@ TIME = r"\d\d?(?:[:.]\d\d\b|(?:[:.]\d\d)?\ ?[ap]\.?m\b)"
 PLACE_OF_BIRTH = rf"""(?:,?\s(?>(?:at|in|to|of|the|and|home|[ap]\.?m|st\.
     |{TIME}|{CAPITALISED})(?![\w'\u2019-]))
     (?:(?<=\.m)\.)?)"""
+# What shows that the next date after a word of birth is of something else.
+OTHER_EVENT = r"""[ :]{1,3}(?:unknown|not\ (?:known|given|stated)|withheld|redacted|n/a)[.;]\s
+        (?:\w+\ ){1,2}date\b
+    |\ certificates?\ (?:was|were)\ (?:ordered|requested|sent|disclosed)\ on\b
+    |\ [^\d.:\n]{2,40}\ and\ (?:came|moved|emigrated|married|died)\ (?:\w+\ ){0,3}on\b"""
 POSTCODE = r"[a-z]{1,2}\d[a-z\d]?\ ?\d(?!st|nd|rd|th|am|pm)[abd-hjlnp-uw-z]{2}\b"
 CODE = r"(?=[\w/:.-]{0,20}\d)[a-z\d]+(?:[-/:.][a-z\d]+){0,8}"
 NUMBERED = """case|matter|file|claim|docket|account|acct|a/c|policy|ref|reference|invoice|inv|loan
@@ -106,7 +111,7 @@ CERTAIN = [
             (?P<WEB>[^\s<>"')\]]*[\w/])""",
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
-        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
+        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z]|{OTHER_EVENT})
             (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :*]*
                 (?:\n?[(\[][^\d\n]{{1,40}}[)\]][ :*]*)?\n\s{{0,20}}
             |(?<=born)(?:[^\d.:]{{0,40}}?|{PLACE_OF_BIRTH}{{1,20}},?\son\s(?:\w+day,?\s|the\s)?))
@@ -115,6 +120,10 @@ CERTAIN = [
             \ (?:\((?:date\ of\ )?(?:{BORN})\)
             |(?:is|was)\ \S+\ (?:date\ of\ birth|birth\ ?date|dob)\b)""",
         rf"(?:(?<=\()|(?<=[a-z,]\ ))(?-i:b)\.\ ?(?P<BIRTH>{YEAR})\b",
+        # A life's span.
+        rf"""\b(?:deceased|decedent|testat(?:or|rix)|the\ late(?:\ {CAPITALISED}){{1,4}}),?
+            \ \((?P<BIRTH>{DATE})\ ?(?:to|[-\u2014])\ ?{DATE}\)""",
+        rf"\b(?:baby|twins)\ (?:arrived|(?:was|were)\ delivered)\ on\s(?P<BIRTH>{DATE})",
         # The first date is a bound, so the birth itself may follow.
         rf"""\bborn\s(?:on\sor\s)?(?:before|after|between)\s{DATE}
             [^\d.]{{0,20}}?(?P<BIRTH>{DATE})""",

@@ -105,6 +105,7 @@ def known_names(lines: Iterable[str]) -> Known:
     known = Known()
     for line in lines:
         keys = words.keys_of(line)
+        known.codes.update(map(words.fold, words.CODE.findall(line)))
         firm = len(keys) > 1 and keys[-1] in words.TRADES
         kind = Kind.ORGANISATION if firm else Kind.PERSON
         own = [key for key in keys if len(key) > 1 and is_distinctive(key, kind)]

@@ -29,6 +29,7 @@ MENTION = compiled(rf"""(?<![\w$£€/-])(?<!\d[.,:])
 UNLIKELY_BY_CHANCE = compiled(rf"""(?!{YEAR}\Z)\d{{4,}}(?<!00)|(?=(?:\D?\d){{4}})\d+(?:[-/ ]\d+)+
     |(?=.*[a-z]).{{3,}}""")
 ENDS_ANSWER = re.compile(r"[ \t]*(?:[.,;)\"}\n]|\Z)")
+COUNTS = compiled(r"\ (?:(?:a|per)\ (?:week|month|year)|(?:hour|day|week|month|year)s)\b")
 PAPER = compiled("form|exhibit")  # whose number may be its matter's
 # Options, counts and clauses have numbers as short as a flat's, so such a one needs its noun.
 SHORT = 2  # digits
@@ -94,7 +95,7 @@ class Values:
         for match in MENTION.finditer(text):
             value, (start, end) = match[0].lower(), match.span()
             before, kinds = text[max(0, start - 30) : start], set[Kind]()
-            if value in self._numbers:
+            if value in self._numbers and not (len(value) < 6 and COUNTS.match(text, end)):
                 kinds.add(Kind.NUMBER)
             if match["part"] and parts_of(value) in self._parts:
                 kinds.add(Kind.BIRTH)

@@ -10,6 +10,8 @@ from importlib.resources import files
 from faker.providers import person
 
 WORD = re.compile(r"(?:[^\W\d_][\u0300-\u036f\xad]*)+")
+# Letters with digits, but no ordinal or sum.
+CODE = re.compile(r"(?<![\w$£€.])(?!\d+(?i:st|nd|rd|th)?\b)(?=[^\W\d]*\d)\w+")
 SPELLING_GAP = re.compile(r" ?[-\u2010-\u2013] ?|,? ")  # between the letters of a name
 LAST_WORD = re.compile(r"(\w+)\.?\s$")
 
@@ -112,6 +114,10 @@ LEGAL = word_set("""
     recuse redline redundancy remand replevin res rescind rescission retainer severance sine sublet
     subrogation subtenant supra surety surrogacy tenancy testamentary timeshare tort tortious
     trespass venire vires voicemail voir waive writ
+    absentia alia arguendo contendere contra conveniens decisis delicto duces ejusdem estop
+    forma fortiori generis initio ipsa ipso loquitur meruit mutandis mutatis nolle nunc obiter
+    parentis pauperis pendente personam proferentem prosequi respondeat scienter sponte stirpes
+    tecum tunc vivos volenti
 """)
 COMPANY_FORMS = word_set(
     "ltd limited llc llp lp inc incorporated plc corp corporation co gmbh pllc"
