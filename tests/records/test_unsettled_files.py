@@ -29,7 +29,10 @@ def test_a_null_argument_survives_parquet(required, stored):
     def row(name, arguments, required):
         call = {"function": {"name": name, "arguments": arguments}}
         turns = [{"role": "user", "content": name}, {"role": "assistant", "tool_calls": [call]}]
-        tool = {"type": "function", "function": {"name": name, "parameters": {"required": required}}}
+        tool = {
+            "type": "function",
+            "function": {"name": name, "parameters": {"required": required}},
+        }
         return {"messages": turns, "tools": stored([tool])}
 
     rows = [row("book", {"room": 1, "until": None}, required), row("wait", {"until": 3}, [])]

@@ -62,7 +62,10 @@ def test_a_listed_name_with_a_digit_goes(replace):
 
 @pytest.mark.parametrize(
     "text",
-    ["The deceased (2 June 1931 to 8 April 2019) left no will.", "The baby arrived on 2 June 1931."],
+    [
+        "The deceased (2 June 1931 to 8 April 2019) left no will.",
+        "The baby arrived on 2 June 1931.",
+    ],
 )
 def test_a_birth_goes_though_no_word_of_birth_is_near(replace, text):
     assert "2 June 1931" not in replace(text)

@@ -154,7 +154,9 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
     return [sorted([*own, *_mentions(string)]) for own, string in zip(spans, strings, strict=True)]
 
 
-def _read(text: str, tags: dict[int, Tag], previous: str, known: Known) -> tuple[list[Span], list[Word]]:
+def _read(
+    text: str, tags: dict[int, Tag], previous: str, known: Known
+) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
     claims = claims_on(text, previous)
     claims.take(known.codes_in(text))

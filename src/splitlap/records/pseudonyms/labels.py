@@ -47,8 +47,8 @@ VALUE = re.compile(
 )
 NAMES = Kind.PERSON, Kind.ORGANISATION, Kind.TOWN
 # An office calls a matter by its client's name.
-PARTY = """client|party|appell(?:ant|ee)|applicant|claimant|defendant|plaintiff|petitioner|respondent
-    |debtor|creditor|tenant|landlord|witness|judge|matter|file|case"""
+PARTY = """client|party|appell(?:ant|ee)|applicant|claimant|defendant|plaintiff|petitioner
+    |respondent|debtor|creditor|tenant|landlord|witness|judge|matter|file|case"""
 ASKS_FOR_PERSON = compiled(
     rf"\b(?:who|whom|whose|name|surname|called|(?:which|identify\ the)\ (?:{PARTY})"
     r"(?!['\u2019]s|\ (?:type|category|status|stage|track)))\b"
