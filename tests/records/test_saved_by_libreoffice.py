@@ -125,3 +125,25 @@ def test_a_hidden_text_box_is_left_out():
     picture = f"<w:r {W}><w:pict>{shape}{box}</v:textbox></v:shape></w:pict></w:r>"
     document.add_paragraph("Pay.")._p.append(parse_xml(picture))
     assert read_as("docx", saved(document.save)) == "Pay."
+
+
+def test_a_clause_that_word_saves_twice_counts_once():
+    document, clause = with_list(PLAIN)
+    space = 'xmlns="http://schemas.openxmlformats.org/markup-compatibility/2006"'
+    both = parse_xml(
+        f'<AlternateContent {space}><Choice Requires="w"/><Fallback/></AlternateContent>'
+    )
+    for copy in both:
+        copy.append(clause("Pay.")._p)
+    clause("Repair.")._p.addprevious(both)
+    assert read_as("docx", saved(document.save)).endswith("2. Repair.")
+
+
+@needs_libreoffice
+def test_a_ledger_with_blanks_and_no_rules_between_its_entries_keeps_its_rows():
+    document = docx.Document()
+    head, body = document.add_table(2, 4, "Table Grid").rows
+    columns = "Date|1 June\n8 June", "Item|Deposit\nSearch", "In|$600\n", "Out|\n$35"
+    for above, below, column in zip(head.cells, body.cells, columns, strict=True):
+        above.text, below.text = column.split("|")
+    assert read_as("pdf", saved(document.save)).endswith("Deposit\t$600\n8 June\tSearch\t\t$35")

@@ -1,5 +1,6 @@
 """What a page or a cell shows is learnt, all of it and nothing else."""
 
+import io
 from email.message import EmailMessage
 
 import docx
@@ -10,7 +11,7 @@ from docx.oxml import OxmlElement
 from docx.shared import RGBColor
 from making_files import pdf, read_back, saved, words
 
-from splitlap.records.formats import doc
+from splitlap.records.formats import doc, readers
 from splitlap.records.formats.found import CONCEALED
 
 
@@ -36,6 +37,8 @@ def in_a_cell(value, number_format):
         (123456789, '"XXX-XX-XXXX"', "XXX-XX-XXXX"),
         ("SECRET", '0;0;0;"withheld"', "withheld"),
         (14, 'General" days"', "14 days"),
+        (-1.25 / 24, "[h]:mm;-[h]:mm", "-1:15"),
+        (-1.25 / 24, "[h]:mm;@", "-1:15"),
         (12, "@", "12"),
         (0, r'_-"£"* #,##0.00_-;\-"£"* #,##0.00_-;_-"£"* "-"??_-;_-@_-', "£-"),
         (0, "£#,##0.00", "£0.00"),
@@ -169,3 +172,17 @@ def test_a_sum_at_the_top_of_each_page_is_no_running_header():
 def test_a_comment_written_as_a_link_is_left_out(note):
     text, problems = read_back("a.md", f"Pay.\n\n{note}\n[act]: #part-2\n".encode())
     assert (text.split(), problems) == (["Pay.", "[act]:", "#part-2"], [(None, CONCEALED)])
+
+
+def test_a_style_sheets_counters_number_a_pages_clauses():
+    style = 'ol {list-style: none} li::before {content: "Clause " counters(c, ".") ": "}'
+    page = f"<style>{style}</style><ol><li>Pay.<li><p>Mend.</p><ol><li>The roof.</ol></ol>"
+    shown = "Clause 1: Pay.\nClause 2: Mend.\nClause 2.1: The roof."
+    assert read_back("a.html", page.encode())[0] == shown
+
+
+@pytest.mark.parametrize("rest", ["Cc: Bo Li", "Cc: Bo Li; Orla\nVenn\nSubject: Keys"])
+def test_outlooks_headers_need_no_address_or_subject_and_may_wrap(rest):
+    earlier = f"From: Ann Lee\nSent: 3 May 2021 10:30\nTo: Al Roe\n{rest}\n\nThe keys are here."
+    [(_, mail)] = readers.read("a.eml", io.BytesIO(f"Subject: Keys\n\nGood.\n\n{earlier}".encode()))
+    assert (mail.own, mail.quoted) == ("Keys\n\nGood.", ("The keys are here.",))

@@ -31,6 +31,8 @@ class Numbering:
 
     def write_out(self, story: Any) -> None:
         for paragraph in list(story.iter("{*}p")):
+            if next(paragraph.iterancestors("{*}Fallback"), None) is not None:
+                continue  # Word saves each text box twice
             styles = list(chain(self._styles, _value(paragraph, "pPr/{*}pStyle")))
             name, written = (
                 next(

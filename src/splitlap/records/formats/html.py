@@ -62,6 +62,7 @@ RELEVANT = re.compile(
     "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
     "|border(-top|-bottom)?(-style)?|font(-family)?|vertical-align|list-style(-type)?|mso-element"
+    "|content"
 )
 LIST_STYLES = {"decimal": "1", "lower-roman": "i", "upper-roman": "I", "none": ""}
 LIST_STYLES |= {"lower-alpha": "a", "lower-latin": "a", "upper-alpha": "A", "upper-latin": "A"}
@@ -122,7 +123,7 @@ class Page:
         self._tables: list[bool] = []  # whether each has a cell under no single heading
         self._quote_mark = quote_mark
         self._lines: list[str] = []
-        self._line = ""
+        self._line = self._label = ""
         self._numbers: dict[Any, int] = {}  # of each list's next item
         parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
         root = lxml.etree.fromstring(source.encode(), parser) if source.strip() else None
@@ -168,7 +169,7 @@ class Page:
         is_inside = around.in_row and tag not in ("tr", "caption")
         if block and is_inside:
             self._add(" ", look)
-        elif block and not (self._line.endswith("\t") or re.fullmatch(r"\w+\. ", self._line)):
+        elif block and not (self._line.endswith("\t") or self._is_label()):
             self._end_line(around)
         if tag == "tr" and self._line.isspace():  # of a table that is laid out inside another
             self._line = ""
@@ -177,8 +178,9 @@ class Page:
             due = self._numbers.get(items, _number(items.get("start", ""), 1))
             number = _number(element.get("value", ""), due)
             label = f"{ordinal(number, look.first)}. " * bool(look.first)
-            self._line = self._line * is_inside + label
             self._numbers[items] = number + 1
+            self._label = self._counted(element) or label
+            self._line = self._line * is_inside + self._label
         if tag == "input" and element.get("type", "text") == "text":
             self._add(f" {element.get('value', '')} ", look)
         if tag == "input" and element.get("type") in ("checkbox", "radio"):
@@ -196,6 +198,26 @@ class Page:
             self._add(" ", look)
         elif block and tag != "br" and not _ends_cell(element):
             self._end_line(look)
+
+    def _is_label(self) -> bool:
+        return self._line == self._label or bool(re.fullmatch(r"\w+\. ", self._line))
+
+    def _counted(self, item: Any) -> str:
+        """The label that a style sheet gives an item. Any counter is taken to count its lists."""
+        style = self._styles.get((item, "marker"), {}) | self._styles.get((item, "before"), {})
+        if "counter" not in style.get("content", ""):
+            return ""
+        numbers = [self._numbers.get(x, 1) - 1 for x in item.iterancestors("ol")][::-1]
+        label = ""
+        for part in tinycss2.parse_component_value_list(style["content"]):
+            if part.type == "string":
+                label += part.value
+            elif part.type == "function" and part.lower_name in ("counter", "counters"):
+                last = {x.type: x.value for x in part.arguments if x.type in ("ident", "string")}
+                first = LIST_STYLES.get(last.get("ident", "")) or "1"
+                shown = numbers if "string" in last else numbers[-1:]
+                label += last.get("string", "").join(ordinal(x, first) for x in shown)
+        return f"{label.strip()} "
 
     def _add(self, text: str | None, look: Look) -> None:
         if not text:
@@ -380,8 +402,9 @@ def _on_screen(rules: list[Any]) -> Iterator[Any]:
 
 
 def _declared(block: Any) -> dict[str, str]:
-    return {
-        item.lower_name: tinycss2.serialize(item.value).strip().lower()
+    written = {
+        item.lower_name: tinycss2.serialize(item.value).strip()
         for item in tinycss2.parse_blocks_contents(block)
         if item.type == "declaration" and RELEVANT.fullmatch(item.lower_name)
     }
+    return {name: value if name == "content" else value.lower() for name, value in written.items()}

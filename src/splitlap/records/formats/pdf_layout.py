@@ -7,13 +7,11 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from functools import cache
 from itertools import islice, pairwise
 from statistics import median
 from typing import NamedTuple
 
-from spellchecker import SpellChecker
-
+from splitlap.records.formats.english import dictionary
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
@@ -122,7 +120,7 @@ def text(whole: list[Page], problems: Problems) -> str:
     body = [line for line in body if line.text]  # some have joined a cell above
     problems += [(places[at], why) for at, why in doubts]
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
-    return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), _dictionary())
+    return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), dictionary())
 
 
 def without_holes(words: list[Word]) -> list[Word]:
@@ -409,13 +407,8 @@ def _is_one_word(start: str, rest: str, seen: set[str]) -> bool:
     first, second = first.lower(), end[0].lower()
     if f"{start.lower()}-{second}" in seen:
         return False
-    if first + second in seen or first + second in _dictionary():
+    if first + second in seen or first + second in dictionary():
         return True
     if len(first) < 3 and first not in ("co", "ex"):
         return True
-    return first not in _dictionary() or second not in _dictionary()
-
-
-@cache
-def _dictionary() -> SpellChecker:
-    return SpellChecker("en")
+    return first not in dictionary() or second not in dictionary()

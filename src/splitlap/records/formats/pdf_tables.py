@@ -64,7 +64,11 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         are_lists = len(set(map(len, parts))) == 1 and not any(
             line[0].text[0].islower() for part in parts for line in part[1:]
         )
-        if are_lists or len(parts) > len({word.walls for word in box}):
+        if (
+            are_lists
+            or any(_lists_entries(x, rows(box)) for x in parts)
+            or len(parts) > len({word.walls for word in box})
+        ):
             placed += box
             continue
         y = max(word.y for word in box)
@@ -76,6 +80,17 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
                     word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
                 )
     return rows(placed) if boxes else lines
+
+
+def _lists_entries(cell: list[Row], lines: list[Row]) -> bool:
+    """Whether it is a column of sums or dates, each on a line that begins an entry."""
+    own = [line for line in lines if any(word.walls == cell[0][0].walls for word in line)]
+    firsts = [[next(x) for _, x in groupby(line, lambda word: word.walls)] for line in own]
+    return (
+        len(cell) > 1
+        and all(len(line) == len(cell[0]) and re.search(r"\d", _said(line)) for line in cell)
+        and all(len(each) > 1 and not any(x.text[0].islower() for x in each) for each in firsts)
+    )
 
 
 def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from itertools import groupby, pairwise
 
 from splitlap.records.documents import Text, Unusable, tidy
+from splitlap.records.formats.english import may_be_name
 from splitlap.records.formats.found import CHECK, Found, Mail
 
 PHRASE = 8  # words; shorter ones recur, and so add up to sentences that nobody has said
@@ -42,7 +43,9 @@ BANNER = (
     r"|Begin forwarded message:|_{10,}(?=\s+\*?From:)"
 )
 FIELD = r"\*?(?:Sent|Date|To|Cc|Bcc|Subject|Importance|Attachments|Reply-To):[^\n]*"
-HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:\n[^\n@;]*[@;][^\n]*(?=\n{FIELD}))*){{2,}}"
+MORE_NAMES = r"(?:\n[^\n@;]*[@;][^\n]*){0,20}(?:\n(?-i:[A-Z][\w'.-]*(?: [A-Z][\w'.-]*){0,3}))?"
+HEADERS = rf"\*?From:[^\n]*(?:\n+{FIELD}(?:{MORE_NAMES}(?=\n{FIELD}))?){{2,}}"
+STAMPED = re.compile(r"^\*?Sent:.*\d:\d\d", re.M | re.I)
 SENT = re.compile(r"^\*?(?:Sent:|Date:.*\d:\d\d)", re.M | re.I)
 EARLIER = re.compile(rf"^[ \t]*(?:({WROTE})|{BANNER}|({HEADERS}))[ \t\0]*$", re.M | re.I)
 SHORT_FORMS = "[A-Z]", "v", "vs", "Mrs", "(?:Mr|Ms|Mx|Dr|St)", "Prof", "[ei]\\.[ge]"
@@ -97,7 +100,7 @@ def _are_headers(fields: str, follow_banner: bool) -> bool:
     """A memo, a transfer or a journey has such fields too, but not all that a program writes."""
     has_subject = bool(re.search(r"^\*?Subject:", fields, re.M | re.I))
     has_address = "@" in fields.partition("\n")[0] or (has_subject and "@" in fields)
-    return follow_banner or has_address or (has_subject and bool(SENT.search(fields)))
+    return follow_banner or has_address or bool((SENT if has_subject else STAMPED).search(fields))
 
 
 def _is_attribution(line: str, to: str) -> bool:
@@ -109,16 +112,9 @@ def _is_attribution(line: str, to: str) -> bool:
     # A reply goes to the one whom it quotes, so its recipients show a name that reads like prose.
     lower = set(LOWER_WORD.findall(rest)) - set(LOWER_WORD.findall(to))
     is_name = len(lower) <= (MOST_LOWER if stamp and stamp[2] and "@" in line else 0)
-    is_name = is_name or bool(stamp and all(stamp.groups()) and _are_names(lower))
+    is_name = is_name or bool(stamp and all(stamp.groups()) and all(map(may_be_name, lower)))
     is_short = len(re.findall(r"[^\W\d]+", rest)) <= MOST_WORDS
     return is_name and is_short and ("@" in line or LEADS_IN in line)
-
-
-def _are_names(lower: set[str]) -> bool:
-    """Whether none of these could be prose."""
-    from splitlap.records.pseudonyms import words  # few messages need its dictionaries
-
-    return all(words.is_known_name(x) or not words.is_common(x) for x in map(words.fold, lower))
 
 
 class Threads:

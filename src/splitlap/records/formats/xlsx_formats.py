@@ -24,6 +24,10 @@ def shown(value: Any, number_format: str) -> str:
         return _number(value, sections)
     is_time = isinstance(value, datetime.date | datetime.time | datetime.timedelta)
     if is_time and number_format.lower() not in (*GENERAL, *UNCHOSEN_DATES):
+        if isinstance(value, datetime.timedelta) and value.days < 0:
+            signed = ["".join(each) for each in sections[:2] if "@" not in each] or [""]
+            above, below = (xlsx_dates.shown(-value, signed[at], _literal) for at in (0, -1))
+            return "-" * (above == below) + below
         return xlsx_dates.shown(value, "".join(sections[0]), _literal)
     if isinstance(value, datetime.datetime) and value.time() == datetime.time():
         return value.date().isoformat()

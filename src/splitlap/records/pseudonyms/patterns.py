@@ -63,7 +63,8 @@ NAME_IN_STREET = rf"""(?:(?:st|mt|ft|dr|jr)\.|\d{{1,3}}(?:st|nd|rd|th)
 ROUTE = r"""(?:(?:old|state|county|township|ranch|farm|u\.?s\.?|(?-i:[A-Z]{2}))\ ){0,2}
     (?=(?-i:[A-Z]))(?:route|rte|rt|highway|hwy|road|rd|(?-i:FM|SR))\.?"""
 # Not a year, a day or a part of a document, to judge by the word before.
-LEADS_TO_OTHER = "in since until the a an section rule article chapter exhibit page form"
+LEADS_TO_OTHER = """in since until during the a an section rule article chapter exhibit page form
+    paragraph para clause count"""
 NO_OTHER = "".join(rf"(?<!\b{word}\ )" for word in [*LEADS_TO_OTHER.split(), *sorted(words.MONTHS)])
 HOUSE = rf"""(?=\d)(?<![\w$£€.,/-])(?<!\d:){NO_OTHER}
     (?P<NUMBER>\d{{1,6}}[a-z]?(?:-\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
@@ -134,7 +135,7 @@ CERTAIN = [
             \ (?=(?-i:[A-Z]))(?:(?:{STREET}|{MAYBE_STREET})\b|{DIRECTION})""",
         rf"""{HOUSE}(?:{DIRECTION}\ )?(?={CAPITALISED})(?:avenue|avenida|calle|camino|paseo|rue|via)
             (?:\ (?:of|the|de|del|des|du|la|las|los)){{0,2}}
-            \ (?P<STREET>{CAPITALISED}(?:\ {CAPITALISED})?|(?-i:[A-Z])\b)""",
+            \ (?!\w*\d)(?P<STREET>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED})?|(?-i:[A-Z])\b)""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
@@ -144,7 +145,9 @@ CERTAIN = [
             \ (?!(?:rail|high|sub|motor|free|gate)way)(?P<STREET>(?-i:[A-Z][a-z]{{3,}}way))\b""",
         rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ (?P<STREET>{CAPITALISED})
             \ (?={CAPITALISED})(?:{STREET}|(?<=the\ )(?!court|dr\b)(?:{MAYBE_STREET}))\b""",
-        rf"""(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
+        # Many suffixes are surnames too, and a person may follow a date, which is passed over.
+        rf"""\b(?:{MONTH}\s(?:{DAY},?\s)?|(?:by|before|after)\ ){YEAR}\b
+            |(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
             (?P<STREET>{NAME_IN_STREET}(?:\ {NAME_IN_STREET}){{0,3}})
             \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
@@ -252,5 +255,5 @@ LIKELY = [
 def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
     for pattern in patterns:
         for match in pattern.finditer(text):
-            for name in pattern.groupindex:
+            for name in filter(match.group, pattern.groupindex):
                 yield Span(*match.span(name), Kind[name.removesuffix("_2")])

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 
 from splitlap.records.pseudonyms import authorities, births, patterns
-from splitlap.records.pseudonyms.patterns import Span
+from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.running_text import running
 from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Reading, after_labels, along_rows
 
@@ -19,12 +19,27 @@ class Claims:
     def __init__(self, text: str) -> None:
         self.states = bytearray(len(text))
         self.spans: list[Span] = []
+        self._text = text
+        self._ends: dict[int, int] = {}  # which span ends there
 
     def take(self, found: Iterable[Span]) -> None:
         for span in found:
             if not any(self.states[span.start : span.end]):
                 self.spans.append(span)
                 self.protect([span[:2]], TAKEN)
+                self._ends[span.end] = len(self.spans) - 1
+            elif span.kind is Kind.NUMBER:
+                self._lengthen(span)
+
+    def _lengthen(self, span: Span) -> None:
+        """An earlier pattern may have taken only the head of this number."""
+        end = self.states.rfind(TAKEN, span.start, span.end) + 1
+        if (at := self._ends.get(end)) is None or self.spans[at].kind is not Kind.NUMBER:
+            return
+        if DIGIT.search(self._text, end, span.end) and not any(self.states[end : span.end]):
+            self.spans[at] = self.spans[at]._replace(end=span.end)
+            self.protect([(end, span.end)], TAKEN)
+            self._ends[span.end] = at
 
     def is_taken(self, start: int, end: int) -> bool:
         return TAKEN in self.states[start:end]
