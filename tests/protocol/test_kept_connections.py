@@ -1,5 +1,7 @@
 """Offices of healthy servers stay connected through a regrouping. Time is virtual."""
 
+from unittest.mock import patch
+
 import pytest
 from test_failover import members, run, world_of
 from test_verdicts import hello, train
@@ -12,7 +14,7 @@ from splitlap.protocol import regrouping
 from splitlap.protocol.client import Client
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.tier_messages import Claim, Deny
+from splitlap.protocol.tier_messages import Claim, Deny, Move
 
 
 def connections(world):
@@ -26,11 +28,20 @@ def connections(world):
 def test_only_the_lost_servers_offices_dial_again(fault, rank):
     world = run(world_of(5, offices=20), 20)
     before, lost = connections(world), members(world)[rank]
-    getattr(world.tier, fault)(lost, 100)
-    while world.tier.generation.number == 1 or len(connections(world)) < len(before):
-        assert world.clock.now < 35
-        world.clock.step()
-    kept = {name for name, each in connections(world).items() if each == before[name]}
+    moved_from, emit = {}, Leader.emit  # the next leader may even the load before all are back
+
+    def noting(leader, effect):
+        if isinstance(move := getattr(effect, "message", None), Move):
+            moved_from.setdefault(move.client, connections(world)[move.client])
+        emit(leader, effect)
+
+    with patch.object(Leader, "emit", noting):
+        getattr(world.tier, fault)(lost, 100)
+        while world.tier.generation.number == 1 or len(connections(world)) < len(before):
+            assert world.clock.now < 35
+            world.clock.step()
+    after = connections(world) | moved_from
+    kept = {name for name, each in after.items() if each == before[name]}
     assert kept == {name for name, (server, _) in before.items() if server != lost}
 
 
