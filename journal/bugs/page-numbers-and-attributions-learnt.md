@@ -6,9 +6,9 @@
 
 **Fix.**
 - A margin line that the PDF marks as an artifact may count pages with any of its numbers. So may a number after a court's word for a bundle or a record.
-- After a full date and a time, words in lower case are a name if each is a usual name or in no dictionary.
+- After a full date and a time, words in lower case are a name if each is a usual name or hardly English.
 - A pane on the right goes if it opens with a balloon's label, has smaller letters, and no word reaches into it. No copy of Word was at hand, so the test's page is drawn by hand.
 
 **Tests.** `tests/records/test_learnt_by_mistake.py`. Three cases that asked for these lines to stay now ask for them to go, or use other words.
 
-**Cost.** A misspelt word after a date, a time and a name passes for part of the name.
+**Cost.** A misspelt or very rare word after a date, a time and a name passes for part of the name.

@@ -147,3 +147,10 @@ def test_a_ledger_with_blanks_and_no_rules_between_its_entries_keeps_its_rows():
     for above, below, column in zip(head.cells, body.cells, columns, strict=True):
         above.text, below.text = column.split("|")
     assert read_as("pdf", saved(document.save)).endswith("Deposit\t$600\n8 June\tSearch\t\t$35")
+
+
+def test_a_bullet_restarts_the_numbers_under_it():
+    document, clause = with_list([("bullet", "-"), ("decimal", "%2.")])
+    for level in 0, 1, 1, 0, 1:
+        clause("Pay.", level)
+    assert read_as("docx", saved(document.save)).endswith("2. Pay.\n- Pay.\n1. Pay.")

@@ -186,3 +186,7 @@ def test_outlooks_headers_need_no_address_or_subject_and_may_wrap(rest):
     earlier = f"From: Ann Lee\nSent: 3 May 2021 10:30\nTo: Al Roe\n{rest}\n\nThe keys are here."
     [(_, mail)] = readers.read("a.eml", io.BytesIO(f"Subject: Keys\n\nGood.\n\n{earlier}".encode()))
     assert (mail.own, mail.quoted) == ("Keys\n\nGood.", ("The keys are here.",))
+
+
+def test_an_unclosed_superscript_ends_with_its_paragraph():
+    assert read_back("a.html", b"<p>Pay<sup>1<p>It is 500.")[0] == "Pay¹\nIt is 500."

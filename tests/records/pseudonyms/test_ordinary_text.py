@@ -95,7 +95,7 @@ def test_the_same_words_are_not_protected_where_they_may_be_a_clients(text):
         "The account ended in 2019. The final four were sold in 2021.",
         "The last four of the payments were 1200 each. The last two numbers come to 450 pounds.",
         "Statement of the Case ........ 125\nLoan ........ 4500\nPaid on account        1250",
-        "See 2021 SB 1421 and 85 FR 12345.",
+        "See 2021 SB 1421, 26 IRC 501 and 85 FR 12345.",
         "Roe v. Wade, 410 US 113, 153. Hill v Miranda, 248 NY 339.",
         "Zyx v. Hill, 93 F 101 (2d Cir 1899).",
         "Roe v. Wade, 93 S. Ct. 705. Hill v. Miranda, 43 Ohio St. 171.",

@@ -52,9 +52,12 @@ class Numbering:
                 if _value(levels[n], "pStyle") == get(x, "styleId")
             )
             depth = _integer(written, next(linked, 0))
-            if depth not in levels or _value(levels[depth], "numFmt") == "bullet":
+            if depth not in levels:
                 continue
-            if label := self._next(name, depth):
+            label = self._next(name, depth)  # a bullet too restarts the levels under it
+            if _value(levels[depth], "numFmt") == "bullet":
+                continue
+            if label:
                 is_emptied = any(
                     not len(run) or run.find("{*}delText") is not None
                     for run in paragraph.iter("{*}r")

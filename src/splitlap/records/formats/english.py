@@ -4,6 +4,8 @@ from functools import cache
 
 from spellchecker import SpellChecker
 
+RAREST = 50  # the least count that the dictionary gives a word
+
 
 @cache
 def dictionary() -> SpellChecker:
@@ -11,8 +13,9 @@ def dictionary() -> SpellChecker:
 
 
 def may_be_name(word: str) -> bool:
-    """Whether it is a usual name, or no English word."""
+    """Whether it is a usual name, or a word that prose hardly has."""
     from faker.providers.person.en_US import Provider  # slow to import, and seldom needed
 
     name = word.title()
-    return name in Provider.first_names or name in Provider.last_names or word not in dictionary()
+    is_rare = dictionary()[word] <= RAREST and not word.endswith("ly")
+    return is_rare or name in Provider.first_names or name in Provider.last_names

@@ -346,7 +346,9 @@ def _look(element: Any, style: dict[str, str], look: Look) -> Look:
         look = look._replace(tiny=bool(ZERO.fullmatch(size)) or is_tiny(points(size)))
     if element.tag in ("pre", "textarea") or style.get("white-space", "").startswith("pre"):
         look = look._replace(preformatted=True)
-    if element.tag == "sup" or style.get("vertical-align") == "super":
+    if element.tag != "br" and BLOCKS.fullmatch(element.tag):
+        look = look._replace(raised=False)
+    elif element.tag == "sup" or style.get("vertical-align") == "super":
         look = look._replace(raised=True)
     if font := style.get("font-family") or style.get("font") or element.get("face"):
         look = look._replace(font=font.split(",")[0].strip("\"' "))

@@ -90,7 +90,7 @@ MONEY = """offer|sum|award|damages|compensation|arrears|rent|salary|wage|fee|cos
 # By name, since "I.D. 4417-2" has the same shape.
 CODES = """ARS CCP CCR CFR CGS CPLR CRS DCMR HRS ILCS KAR KRS KSA MCA MCL MCLA MCR MGL MRSA NAC NCGS
     NDCC NJAC NJSA NMSA NRS NYCRR OAC OAR OCGA ORC ORS RC RCW RPAPL RSA RSMo SDCL TAC TCA USC USCA
-    VSA WAC"""
+    VSA WAC IRC UCC USCS"""
 CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
 LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
