@@ -157,3 +157,5 @@ The independent test of the fixes read these differences. Of the first six rows,
 | `test_no_gradient_of_a_is_applied_more_than_k...` | One step of B is kept in hand for the end | Its floor on B's steps is one lower for each step of A. Ages and cover are as before. |
 | `test_folder_histories.py` | A later job that begins in an outage now awaits the share | Its model expects all of that text, with the same seeds |
 | `test_system_lag.py`, `test_a_small_office_that_never_comes...`, the life cycle's referee | They follow the fixes | The reference steps with all its weight, the reserve is 0, and no checkpoint worse than the base is the best |
+| The cases of "Bundle 2001" and "orla venn wrote:" | 0.3.0 had inverted them | They assert again that the line is dropped |
+| 0.2.0's expected failures of pseudonyms and files | 0.3.0 had deleted them | They are back by kind in `test_still_wrong.py` and `test_unsettled_files.py`, or pass |
