@@ -61,7 +61,7 @@ def absences_seen_at_once(monkeypatch):
 
 
 class Bowls:
-    """Each office's loss is the squared distance to its own point, and a step moves toward those.
+    """Each office's loss is how far its two axes are from 1, and a step moves toward that.
 
     It follows the leader's orders as a server's block does, through checkpoints and rollbacks.
     Each group has an axis of its own, which the other's steps wipe out unless anchors hold it.
@@ -74,7 +74,7 @@ class Bowls:
 
         def score(learner, work):
             if isinstance(answer := carry_out(learner, work), Score):
-                loss = float(np.square(self.scored - self.point(learner.spec.name)).sum())
+                loss = float(np.square(1 - self.scored) @ self.point(learner.spec.name))
                 return replace(answer, loss=loss * 500 * TOKENS, tokens=500 * TOKENS)
             return answer
 
@@ -85,12 +85,8 @@ class Bowls:
         monkeypatch.setattr(Learner, "carry_out", score)
         monkeypatch.setattr(Leader, "emit", follow)
 
-    def excess(self):
-        """Returns how much both groups' mean loss would fall if the model favoured neither."""
-        return float(self.handed_over[1] - self.handed_over[2]) ** 2 / 2
-
     def point(self, name):
-        return np.array([3, name in self.day, name not in self.day]) * 0.6
+        return np.array([1.0, name in self.day, name not in self.day])
 
     def follow(self, leader, effect):
         if self.leader is None or leader.generation > self.leader.generation:
@@ -230,10 +226,10 @@ def test_a_complete_job_of_two_groups_is_handed_over_unless_it_forgot_one(
     ]
     bowls = Bowls(monkeypatch, named(*day), anchors_hold)
     result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed, grace_seconds=WEEK)
-    has_forgotten = bowls.excess() > 0.06
+    has_forgotten = min(bowls.handed_over) < 0.5
     unheld = unheld_turns(versions(), named(*day))
-    assert result.status.ending == "complete" and result.status.is_doubted == has_forgotten
-    assert not unheld and not (anchors_hold and has_forgotten)
+    assert result.status.ending == "complete" and not unheld
+    assert result.status.is_doubted == has_forgotten == (not anchors_hold)
 
 
 def test_a_group_that_has_finished_is_not_waited_for(versions):
@@ -292,7 +288,7 @@ def test_however_little_two_groups_have_done_no_unchecked_model_is_handed_over(s
     trips = sum(count for _, count in turns)
     limit = [{}, {"max_tokens": (trips - 5) * TOKENS}, {"max_seconds": 500}][seed % 3]
     status = by_turns(sizes, turns, seed, held_out=seed % 2, **limit).status
-    assert status.is_doubted and f"forgotten what client-{order[-2][0]}" in status.notice
+    assert status.is_doubted and f"client-{order[-2][0]}" in status.notice.partition(" taught")[0]
 
 
 def test_offices_that_first_come_as_their_hours_end_still_take_turns():
@@ -374,7 +370,7 @@ def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
     assert run(sizes, *turns).status.notice == ""
 
 
-@pytest.mark.parametrize("kind", ["regroup", "crash_server", "crash"])
+@pytest.mark.parametrize("kind", ["regroup", "stop", "crash_server", "crash"])
 def test_the_wait_for_the_other_groups_scores_outlasts_a_generation_but_not_half_a_grace(kind):
     turns, ended = [*taking_turns(2, [0])], partial(run, [40, 40], grace_seconds=10 * TURN_SECONDS)
     last = max(events(ended(*turns), "apply"), key=lambda each: each["time"])

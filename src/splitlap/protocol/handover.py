@@ -20,17 +20,21 @@ class Handover(NamedTuple):
     latecomers: tuple[str, ...] = ()  # offices whose steps the best lacks, if that was an option
 
 
-def hand_over(history: History, last: Candidate, has_diverged: bool = False) -> Handover:
+def hand_over(
+    history: History, last: Candidate, has_diverged: bool = False, in_turns: bool = False
+) -> Handover:
     """Chooses among `last`, the job's newest checkpoint, and those that `history` pins."""
     best, weights = history.row(history.best_checkpoint), last.same_as or last.number
     unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
     late = tuple(sorted(last.late_for(best) - unwilling))
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
+    if in_turns:  # each group likes best the end of its own turn
+        late = tuple(x for x in sorted({*last.steps} - unwilling) if last.steps_since(best, [x]))
     if has_diverged or history.has_no_model(weights):
         number = best.number if has_diverged else 0
     elif not better:
         number, late = last.number, ()
-    elif late and _is_their_price(history, last, late):
+    elif late and _is_their_price(history, last, late, in_turns):
         number, is_ruin = last.number, False
     else:
         number = better
@@ -38,12 +42,14 @@ def hand_over(history: History, last: Candidate, has_diverged: bool = False) -> 
     return Handover(number, is_worse or history.is_in_doubt(number), is_ruin, late)
 
 
-def _is_their_price(history: History, last: Candidate, late: tuple[str, ...]) -> bool:
+def _is_their_price(
+    history: History, last: Candidate, late: tuple[str, ...], in_turns: bool
+) -> bool:
     """Tells whether the others' rise is no more than learning these offices' text may cost.
 
-    It may cost more if they did most of the training since the best.
+    It may cost more if they did most of the training since the best, or had turns of their own.
     """
     best = history.row(history.best_checkpoint)
     did_most = 2 * last.steps_since(best, late) > last.steps_since(best, last.steps)
     rise = max(history.rise, history.doubt)
-    return rise <= (DIVERGED_NATS if did_most else FINAL_NATS)
+    return rise <= (DIVERGED_NATS if did_most or in_turns else FINAL_NATS)

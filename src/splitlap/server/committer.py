@@ -164,6 +164,7 @@ class Committer:
             begin.rollback,
             watch.own_commit.gathers,
             watch.own_commit.gathered_seconds,
+            watch.own_commit.was_over,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
         self.poller = Poller(self._poll)

@@ -70,6 +70,7 @@ class Leader(Core):
         rollback: bool = False,
         resumed: bool = False,
         gathered_seconds: float = 0,
+        was_over: bool = False,
     ) -> None:
         """Leads one generation from a checkpoint's record.
 
@@ -90,10 +91,10 @@ class Leader(Core):
         self.batching = Batching(servers, job.train.lag_bound)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
-        if resumed:  # those that had finished were told of an ending, and may have exited
+        if was_over:  # those that had finished were told of an ending, and may have exited
             epochs = job.train.epochs
             done = (x for x, own in record.accounts.items() if not count_unsent(own, epochs))
-            self.measures.attendance.anchor_seconds = dict.fromkeys(done, self._gather_seconds)
+            self.measures.attendance.anchor_seconds = dict.fromkeys(done, max(left, self._patience))
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
@@ -623,8 +624,8 @@ class Leader(Core):
         if ending != "regroup":
             if self._awaits_offices() or self.evaluator.score_last(record, self.now):
                 return
-            if self._request != "stopped" and self.evaluator.awaits_turn(record, self.now):
-                if not self._request:
+            if ending != "stopped" and self.evaluator.awaits_turn(record, self.now):
+                if self.evaluator.scoring or not self._request:
                     return
                 ending = self._request
         if self.handover.is_ruin and ending not in ("regroup", "stopped"):

@@ -195,7 +195,8 @@ class Evaluator:
         if owing & self._present():
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
-        sent_home = measures.attendance.anchor_seconds.keys()  # by an earlier ending
+        # By an earlier ending, unless they have been seen since.
+        sent_home = measures.attendance.anchor_seconds.keys() - self.directory.answered
         away = owing - self.directory.owners.keys() - sent_home
         measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
         return bool(measures.owing_scores)

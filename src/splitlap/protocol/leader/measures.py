@@ -188,7 +188,7 @@ class Measures:
         early: Reach = "cut off" if self.limit_left(self.tokens) else "limit"
         sizes = {client: each.whole_epoch for client, each in own.items()}
         reach: Reach = "complete" if is_complete else early
-        turns, forgotten = self.crew.turns, history.forgotten(scored)
+        turns, forgotten = self.crew.turns, history.forgotten(scored) | self.owing_scores
         if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
             scorers = turns.keys() & history.row(scored).scores.keys()
             turns = turns | {office: Turns(turns[office].alone) for office in scorers}

@@ -117,7 +117,7 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
 def _awaited_idle(leader: Leader) -> str:
     if not leader.finished and (owing := sorted(leader.measures.owing_scores)):
         return (
-            "Training is over, but too few offices have scored the model, so the job waits for "
+            "Training is over, and to see that the model has forgotten nobody, the job waits for "
             f"held-out scores from {_some(owing)}. `splitlap dismiss` ends the wait."
         )
     if leader.finished or not (owing := sorted(leader.measures.crew.owing_anchors)):

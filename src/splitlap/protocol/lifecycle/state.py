@@ -108,6 +108,7 @@ class Commit(Struct, frozen=True, kw_only=True):
     gathers: bool = False  # nothing has been saved since a resume
     gathered_seconds: float = 0  # for which it has waited for its offices since then
     renews_grace: bool = False  # the absences in `start` count no more
+    was_over: bool = False  # before a resume, so offices that had finished may have exited
     gone_back_to: tuple[int, ...] = ()  # each such checkpoint of this job
     # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
     lineage: tuple[tuple[int, str], ...] = ()
@@ -217,8 +218,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         if self.final is None:
             return self
         renews = self.renews_grace or self.is_incomplete
+        own = replace(self, was_over=self.was_over or self.final.ending != "stopped")
         return replace(
-            self, final=None, resumed_at=now, gathers=True, gathered_seconds=0, renews_grace=renews
+            own, final=None, resumed_at=now, gathers=True, gathered_seconds=0, renews_grace=renews
         )
 
     def restored(self, mark: int) -> "Commit":
