@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
+from splitlap.lab.simulator import generation
 from splitlap.lab.simulator.absences import simulate_absences
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.office import Learner
@@ -232,6 +233,23 @@ def test_a_complete_job_of_two_groups_is_handed_over_unless_it_forgot_one(
     assert result.status.is_doubted == has_forgotten == (not anchors_hold)
 
 
+@pytest.mark.parametrize("forgets", [False, True])
+def test_only_scores_clear_a_job_that_can_have_no_anchors(monkeypatch, forgets):
+    Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
+    job, turns = make_job(train(batch=2, optimizer="sgd")), tuple(taking_turns(3, [0]))
+    status = simulate(Scenario(job, offices(40, 40, 40), 2, turns)).status
+    assert (status.ending, status.is_doubted) == ("complete", forgets)
+
+
+def test_an_ending_does_not_wait_for_offices_that_an_earlier_one_sent_home(monkeypatch):
+    monkeypatch.setattr(generation, "Leader", partial(Leader, was_over=True))
+    faults = [Fault("crash", 1.5, 100, 2), Fault("regroup", 90)]
+    faults += [Fault("crash", 80, WEEK, number) for number in (0, 1)]
+    result = run([300, 300, 20], *faults, grace_seconds=WEEK)
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert max(each["time"] for each in events(result, "finish")) < 3 * TURN_SECONDS
+
+
 def test_a_group_that_has_finished_is_not_waited_for(versions):
     sizes = [40] * 4
     faults = list(taking_turns(4, [0]))
@@ -316,9 +334,12 @@ def test_offices_that_nap_or_come_late_put_no_model_in_doubt(sizes, turns):
 
 
 @pytest.mark.usefixtures("absences_seen_at_once")
-def test_a_third_group_is_held_like_any_other(versions):
+@pytest.mark.parametrize("anchors_hold", [True, False])
+def test_a_third_group_is_held_like_any_other(monkeypatch, versions, anchors_hold):
+    bowls = Bowls(monkeypatch, named(1), anchors_hold)
     result = by_turns([100] * 3, [([number % 3], 50) for number in range(15)])
-    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert (result.status.ending, result.status.is_doubted) == ("complete", not anchors_hold)
+    assert (min(bowls.handed_over) > 0.9) == anchors_hold
     assert not any(unheld_turns(versions(), named(number)) for number in range(3))
 
 

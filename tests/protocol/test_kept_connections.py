@@ -40,6 +40,7 @@ def test_only_the_lost_servers_offices_dial_again(fault, rank):
         while world.tier.generation.number == 1 or len(connections(world)) < len(before):
             assert world.clock.now < 35
             world.clock.step()
+    assert len(moved_from) <= 1
     after = connections(world) | moved_from
     kept = {name for name, each in after.items() if each == before[name]}
     assert kept == {name for name, (server, _) in before.items() if server != lost}

@@ -43,8 +43,13 @@ def texts(anchors):
     return [each.activation[0] for each in anchors]
 
 
+@pytest.mark.parametrize("elsewhere", [0, 90])
 @pytest.mark.parametrize("seed", range(8))
-def test_anchors_weigh_what_idle_offices_would_have_sent_and_follow_the_drift(seed):
+def test_anchors_weigh_what_idle_offices_would_have_sent_and_follow_the_drift(seed, elsewhere):
+    def sum_over_tier(own):
+        """Nothing has drifted at the other servers."""
+        return np.add(own, [elsewhere * weight, 0, elsewhere]).tolist()
+
     def submit(task, weights):
         office, running = task.items[0].activation[0], Future()
         done = Done([Outcome(b"target")], torch.eye(30)[office], length=9 * (office == seed))
@@ -52,11 +57,11 @@ def test_anchors_weigh_what_idle_offices_would_have_sent_and_follow_the_drift(se
         return running
 
     lanes, weight = SimpleNamespace(count=2, submit=submit), Random(seed).uniform(0.05, 1)
-    stand_ins = StandIns(lanes, lambda _, activation: Item(activation), seed)
+    stand_ins = StandIns(lanes, lambda _, activation: Item(activation), seed, sum_over_tier)
     idle = [StandIn(str(n), weight, (Anchor(bytes([n]), b""),)) for n in range(30)]
-    close = Close(1, 0, False, None, probes=True)
+    close = Close(1, 0, False, None, probes=True, pools_anchors=True)
     pulls = torch.stack([sum(stand_ins.gradients(idle, None, close)) for _ in range(20)])
-    assert pulls.sum(1).tolist() == pytest.approx([30 * weight] * 20)
+    assert pulls.sum(1).tolist() == pytest.approx([(30 + 0.9 * elsewhere) * weight] * 20)
     assert pulls[1:, seed].min() > pulls[0].sum() / 2
 
 

@@ -12,7 +12,6 @@ from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.storage.files import write_file
 
-
 ANSWERS = {"snow": "north", "sand": "south", "rice": "east"}
 CRASH = FaultPlan(fault=(Fault(kind="kill", target="server-1", on="commit", nth=3),))
 

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from splitlap.protocol.marks import MarkBook
 from splitlap.protocol.ranking import Ranking
-from splitlap.protocol.scores import CLEAR_NATS as CLEAR_NATS
 from splitlap.protocol.scores import (
     CHANCE_NATS,
     DIVERGED_NATS,
@@ -24,6 +23,7 @@ from splitlap.protocol.scores import (
     rises_between,
     sane,
 )
+from splitlap.protocol.scores import CLEAR_NATS as CLEAR_NATS
 from splitlap.protocol.scores import FINAL_NATS as FINAL_NATS
 from splitlap.protocol.scores import Candidate as Candidate
 from splitlap.protocol.scores import Scores as Scores
@@ -54,7 +54,7 @@ class History(Ranking, frozen=True):
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
-    lows: Scores = {}  # each one's best score of any checkpoint
+    lows: Scores = field(default_factory=dict)  # each one's best score of any checkpoint
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again

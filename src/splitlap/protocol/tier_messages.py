@@ -216,6 +216,7 @@ class Close(Message, frozen=True):
     anchors: int = 0  # that this server may run
     probes: bool = False  # the crew is small, so the drift of every idle office is looked at
     slows_offices: bool = False  # anchors cannot hold the shared block
+    pools_anchors: bool = False  # the servers share the anchors' weight by their drift
 
 
 class Merged(Message, frozen=True):

@@ -126,7 +126,7 @@ class Member:
         self._hang_ups: dict[int, s.HangUp] = {}
         self._releases: dict[Channel, Release] = {}
         self._links = itertools.count()
-        self._stand_ins = StandIns(lanes, self._item, start.record.version)
+        self._stand_ins = StandIns(lanes, self._item, start.record.version, replica.sum_over_tier)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -476,7 +476,7 @@ class Member:
     ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
         before = self.replica.weights
-        if idle:
+        if idle or close.pools_anchors:
             weights = self._for_passes(shared.result(), before)
             for gradient in self._stand_ins.gradients(idle, weights, close):
                 own = gradient[len(gradient) - len(before) :]

@@ -340,6 +340,11 @@ class Replica:
         parts = self._collective.exchange(pieces, [length] * servers)
         return parts.view(servers, length).sum(0, dtype=torch.float32)
 
+    def sum_over_tier(self, own: list[float]) -> list[float]:
+        """All servers must call it together."""
+        each = self._gather(self._gradient.new_tensor(own), [len(own)] * len(self._sizes))
+        return cast(list[float], each.view(-1, len(own)).sum(0).tolist())
+
     def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:
         return self._collective.exchange([own] * len(sizes), sizes)
 

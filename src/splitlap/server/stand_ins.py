@@ -26,7 +26,14 @@ LEAST_DRIFT = 1e-3
 class StandIns:
     """Use it from the thread that steps the server block."""
 
-    def __init__(self, lanes: Lanes, item: Callable[[str, bytes], Item], seed: int) -> None:
+    def __init__(
+        self,
+        lanes: Lanes,
+        item: Callable[[str, bytes], Item],
+        seed: int,
+        sum_over_tier: Callable[[list[float]], list[float]],
+    ) -> None:
+        self._sum_over_tier = sum_over_tier
         self._lanes, self._item, self._random = lanes, item, Random(seed)
         self._drifts: dict[str, float] = {}  # by office: its anchors' squared gradient
         self._offices: set[str] = set()
@@ -40,9 +47,16 @@ class StandIns:
         if close.probes and self._age.bit_count() == 1:  # an answer can go within four steps
             for _ in self._pull(idle, weights):
                 pass
-        total = sum(each.weight for each in idle)
+        total, unknown = sum(each.weight for each in idle), max(self._drifts.values(), default=1)
+        odds = [x.weight * (self._drifts.get(x.office, unknown) + LEAST_DRIFT) for x in idle]
+        if close.pools_anchors:  # or an office would get at most its own server's share
+            total, all_odds, everyone = self._sum_over_tier([total, sum(odds), len(idle)])
+            if idle:
+                total *= (1 - EXPLORING) * sum(odds) / all_odds + EXPLORING * len(idle) / everyone
+        if not idle:
+            return
         count = min(ceil(FEWEST * total), max(FEWEST, close.anchors))
-        for gradient in self._pull(list(self._draw(idle, count)), weights):
+        for gradient in self._pull(list(self._draw(idle, odds, count)), weights):
             yield gradient * (total / count)
 
     def _fix_targets(self, idle: Sequence[StandIn], weights: Tensor) -> None:
@@ -51,9 +65,7 @@ class StandIns:
             anchor.target = done.outcomes[0].payload
         self._age *= not new
 
-    def _draw(self, idle: Sequence[StandIn], count: int) -> Iterator[StandIn]:
-        unknown = max(self._drifts.values(), default=1)
-        odds = [x.weight * (self._drifts.get(x.office, unknown) + LEAST_DRIFT) for x in idle]
+    def _draw(self, idle: Sequence[StandIn], odds: list[float], count: int) -> Iterator[StandIn]:
         scale, phase, drawn = (1 - EXPLORING) / sum(odds), self._random.random(), 0
         edges = accumulate(scale * each + EXPLORING / len(odds) for each in odds)
         for each, edge in zip(idle, edges, strict=True):

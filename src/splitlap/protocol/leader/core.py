@@ -582,6 +582,7 @@ class Leader(Core):
         if trips:
             self.anchoring.note_step()
         by_limit = 1 - self.measures.limit_left(self.tokens)
+        tallies = self.batching.tallies.values()
         close = t.Close(
             self.batch,
             self.progress if crew.progress is None else max(crew.progress, by_limit),
@@ -592,6 +593,7 @@ class Leader(Core):
             beside_merge=self.batching.is_merging(),
             probes=crew.batch_share < 1,
             slows_offices=crew.slows_offices,
+            pools_anchors=crew.slows_offices and all(x.can_hold for x in tallies),
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
