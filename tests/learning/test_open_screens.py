@@ -1,28 +1,30 @@
-"""Wrong labels that the screen for surprise still lets through."""
-
-from types import SimpleNamespace
+"""The screen for surprise under soft-capped logits, and what it still lets through."""
 
 import pytest
 import torch
+from test_screening import Desk, text
+from tiny_models import VOCABULARY, job_for, write_model
+from transformers import AutoModelForCausalLM
 
-from splitlap.learning.screening import TripScreen
+from splitlap.learning.blocks import ClientBlock, ServerBlock
+from splitlap.learning.model import initial_weights
+from splitlap.learning.screening import SURPRISE
 
 
-def still_open(*case, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(*case, marks=mark)
+@pytest.mark.parametrize("way", ["drafts", "lockstep"])
+def test_wrong_labels_are_declined_under_soft_capped_logits(tmp_path, way):
+    sure = {"final_logit_softcapping": 30.0, "initializer_range": 1.0}
+    folder = write_model(tmp_path, "gemma2", max_position_embeddings=512, **sure)
+    model = AutoModelForCausalLM.from_pretrained(folder)
+    own = model.generate(torch.tensor([[VOCABULARY // 2]]), min_new_tokens=256, max_new_tokens=256)
+    job, batch = job_for(folder, 256), (own[:, :-1], own[:, 1:])
+    blocks = ClientBlock(folder, job), ServerBlock(folder, job), initial_weights(folder, job)
+    desk = Desk(way, blocks, job)
+    assert [desk.refusal(batch, kind) for kind in (None, "random_labels")] == ["", SURPRISE]
 
 
-@pytest.mark.parametrize(
-    ("cap", "surprises"),
-    [
-        (None, [20.0, 0.0]),
-        still_open(30, [20.0, 0.0], reason="under a cap, the tensors do not give the loss"),
-        still_open(None, [20.0], reason="only another office tells them from an untrained model"),
-    ],
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only another office shows that the model is trained"
 )
-def test_a_trip_whose_labels_are_far_from_what_the_model_expects_is_noticed(cap, surprises):
-    gradients = torch.tensor(surprises).view(-1, 1, 1, 1).expand(-1, 1, 256, 1)
-    mask = torch.ones(gradients.shape[:3], dtype=torch.bool)
-    screen = TripScreen(SimpleNamespace(cap=cap), 0)
-    assert screen.surprised(gradients, torch.ones_like(gradients), mask) == {0}
+def test_wrong_labels_are_declined_at_an_office_that_has_a_server_to_itself():
+    assert Desk("drafts").refusal(text(0), "random_labels") == SURPRISE

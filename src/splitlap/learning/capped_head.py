@@ -46,6 +46,12 @@ class CappedHead(Head):
         slopes = self._slopes(self._logit(hidden, label_rows))
         return torch.cat(means) - slopes[:, None] * (label_rows + self._mean_row)
 
+    def surprise(self, hidden: Tensor, label_rows: Tensor) -> Tensor:
+        """Each token's loss less the model's entropy. With no cap, <g, h> would be that."""
+        logits = map(self._logits, hidden.split(TOKENS_A_CORE))
+        usual = [torch.linalg.vecdot(z.softmax(1), z) for z in logits]
+        return torch.cat(usual) - self._logit(hidden, label_rows)
+
     def target(self, taught: Tensor) -> Tensor:
         return taught
 

@@ -29,6 +29,7 @@ import torch
 from torch import Tensor
 from torch.nn.functional import normalize
 
+from splitlap.learning.capped_head import CappedHead
 from splitlap.learning.head import Head
 
 # Each completes "declined, because ...".
@@ -121,13 +122,16 @@ class TripScreen:
     def _noise(self, sent: Tensor) -> Tensor:
         return (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
 
-    def surprised(self, gradients: Tensor, outputs: Tensor, mask: Tensor) -> set[int]:
-        """By which trips."""
-        if self._head.cap:  # <g, h> is then not the loss less the entropy
-            return set()
+    def surprised(
+        self, gradients: Tensor, outputs: Tensor, mask: Tensor, label_rows: Tensor | None = None
+    ) -> set[int]:
+        """By which trips. A capped head needs `label_rows`: m(h) less tensor 3 as it was sent."""
         inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
         inner = inner.unfold(-1, OPENING_TOKENS + 1, 1).all(-1)
         each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)
+        if isinstance(self._head, CappedHead):
+            assert label_rows is not None
+            each[inner] = self._head.surprise(outputs[inner], label_rows[inner])
         typical, spread = each.flatten(1).nanmedian(1).values, inner.sum((1, 2)).rsqrt()
         lows = (typical - SURPRISE_SPREAD * spread).tolist()
         highs = (typical + SURPRISE_SPREAD * spread).tolist()

@@ -402,12 +402,14 @@ class Worker(Sizes):
                     return SURPRISE
                 if learnt.sum() < FEWEST_TO_FOLLOW:
                     brief.add(index)
-        doubted = {x for x in screen.surprised(gradients, outputs, mask) - brief if not follows(x)}
+        rows = self._each(expected) - sent if self.block.head.cap and expected is not None else None
+        surprised = screen.surprised(gradients, outputs, mask, rows)
+        doubted = {x for x in surprised - brief if not follows(x)}
         if not doubted:
             return ""
         untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
         gradients, outputs = map(self._each, untrained)
-        return SURPRISE if doubted & screen.surprised(gradients, outputs, mask) else ""
+        return SURPRISE if doubted & screen.surprised(gradients, outputs, mask, rows) else ""
 
     def _at_base_model(
         self, task: Task, items: list[Item], weights: Tensor, sent: Tensor

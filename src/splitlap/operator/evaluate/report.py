@@ -16,7 +16,7 @@ from splitlap.operator.evaluate.evaluation import (
 )
 from splitlap.operator.evaluate.recall import PASSAGE_TOKENS
 from splitlap.operator.pages import fill
-from splitlap.protocol.intervals import CONFIDENCE
+from splitlap.protocol.intervals import CONFIDENCE, wilson
 from splitlap.storage.files import write_file
 from splitlap.text import counted, printable
 
@@ -76,12 +76,20 @@ def warnings(result: Evaluation) -> list[str]:
         found.append(f"The export predicts these files no better than {rival} does.")
     elif loss.gain_interval and loss.gain_interval[0] <= 0:
         found.append("The export's gain on these files may be chance.")
-    if general.base >= FEWEST_FOLLOWED and general.tuned < LEAST_KEPT * general.base:
+    if _can_tell_a_loss(result) and general.tuned < LEAST_KEPT * general.base:
         found.append(f"The export follows only {general.kept:.0%} as many general instructions.")
     for noun, recall in (("name", result.names), ("passage", result.passages)):
         if new := sum(not each.base for each in recall.completed):
             found.append(f"The export completes {counted(new, noun)} that {rival} does not.")
     return found
+
+
+def _can_tell_a_loss(result: Evaluation) -> bool:
+    """With few instructions followed, those lost must outnumber those gained beyond chance."""
+    marks = [each.followed for each in result.instructions.answers]
+    lost = [bool(each.base) for each in marks if each.base != each.tuned]
+    is_clear = bool(lost) and wilson(sum(lost) / len(lost), len(lost))[0] > 1 / 2
+    return is_clear or result.instructions.base >= FEWEST_FOLLOWED
 
 
 def write_report(result: Evaluation, out: Path) -> None:
@@ -100,7 +108,7 @@ def write_report(result: Evaluation, out: Path) -> None:
             for kind, same in groupby(answers, attrgetter("kind"))
         ],
         lost=[each for each in answers if each.followed.base and not each.followed.tuned],
-        is_assistant=result.instructions.base >= FEWEST_FOLLOWED,
+        is_assistant=_can_tell_a_loss(result),
         passage_tokens=PASSAGE_TOKENS,
         most=MOST_SHOWN,
         plain=lambda text: printable(text, keep="\n\t\xa0"),
