@@ -130,7 +130,8 @@ class Reading:
         elif not is_rest:
             found = self._required(found, report)
         had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
-        contents.tested = contents.tested if is_rest else tested.mark
+        if not is_rest:
+            contents.tested, contents.patterns = tested.mark, self.privacy.exclude
         names = set(name_keys(listed_names(self.privacy)))
         contents.names = names & contents.names if had else names
         tags = self.node_dir / TAGS
@@ -145,16 +146,24 @@ class Reading:
                 texts, found, report, contents, *options, indents, tested, is_asked, back
             )
             unread, finds = contents.unread, (segment.held, segment.unread)
+            owed = contents.owed or set()
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
+            if is_first:
+                contents.await_shares(history.last, self.data, report)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt if had else history.learnt or set()
             contents.learnt = {name for own in contents.held.values() for name in own & learnt}
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)
             entries, taught, split, has_given = segment.entries, segment.entries, None, False
-            if earlier and is_rest:  # only files that were never read have yet to give their share
-                split = choose(first := [x for x in entries if is_within(x.file, unread)])
+            if earlier and is_rest:
                 report.go_on_from(earlier.manifest.report, contents.held)
+            if is_rest or (had and owed):  # text that was read before has given its share
+                if is_rest:
+                    first = [x for x in entries if is_within(x.file, unread)]
+                else:
+                    first = [x for x in entries if owed.isdisjoint(x.pieces)]
+                split = choose(first)
                 was_held = {name for name in back if not contents.erased[name][1]}
                 split.hold_out(x for x in entries if was_held and x.pieces <= was_held)
                 has_given = len(first) < len(entries)
