@@ -12,6 +12,6 @@ So a job that was stopped and left with no leader handed over a checkpoint that 
 | Never go back past a saved step | An overfitted job could not hand over its best. |
 | Any office that prefers the last can insist | One office whose text ruins the model would always prefer it. |
 | Weigh votes by text | A small new office would still be left out of a complete model. |
-| **The last stays if the best has under half of an office's steps, in proportion to the others', short of a ruin** | Chosen. A ruin ends as diverged, and names that office. |
+| **The last stays if the best has half as large a share of an office's steps as of those who prefer it, or lacks twice as large a share, short of a ruin** | Chosen. A ruin ends as diverged, and names that office. |
 
 None but the last was built. It uses the bars that the verdicts already had.

@@ -9,3 +9,5 @@
 **Tests.** `test_a_complete_model_has_the_office_that_came_last` and the two after it.
 
 **Cost.** The others may get a model that they score up to 0.5 nats worse.
+
+**What failed.** The first rule set each office against all the rest. The independent retest showed that two large latecomers hid each other, and that one with over half of its steps in the best lost the remainder. Each is now set against the offices that prefer the best, by what it keeps and by what it loses: `test_offices_are_set_against_those_that_prefer_the_best`.

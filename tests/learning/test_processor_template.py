@@ -11,6 +11,7 @@ from splitlap.client.preparation import text_model
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import fingerprint, is_model, shared_files
+from splitlap.learning.start import job_fingerprint
 from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer, is_assistant
 
 OWN = "{% for m in messages %}[{{ m.role }}]{{ m.content }}{{ eos_token }}{% endfor %}"
@@ -46,6 +47,7 @@ def test_each_job_is_exported_with_the_template_that_it_was_taught(base, tmp_pat
         assert is_model(digest, base)
         export(base, job, *initial_weights(base, job), out, trained_on=digest)
         assert AutoTokenizer.from_pretrained(out).chat_template == template
+        assert job_fingerprint(job_for(base, start_from=str(out)), base) == digest
 
 
 def test_an_office_lays_out_text_as_its_job_began(base, tmp_path):

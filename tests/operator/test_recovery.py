@@ -1673,3 +1673,17 @@ def test_a_stop_on_a_snapshot_from_before_a_submit_stops_the_later_job(cluster, 
         assert main(["stop", "cluster"]) == 0
     recovered(S0)
     assert look(S0).stop_requested == asks_again
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two histories cannot be joined")
+def test_saved_work_on_a_server_that_was_down_stays_in_the_job_once_others_have_passed_it(cluster):
+    commit(cluster, first := write(S0, 1))
+    look(S0)
+    commit(cluster, first, unseen := write(S1, 2))
+    look(S1)
+    lose(cluster)
+    recovered(S0)
+    commit(cluster, first, write(S0, 3, 2))
+    look(S0)
+    lose(cluster)
+    assert unseen.reference in [each.reference for each in recovered(S0, S1)]

@@ -8,6 +8,7 @@ from test_verdicts import at, evaluate, leader_with, scored, train_up_to
 
 from splitlap.lab.simulator.scenario import make_job
 from splitlap.protocol.evaluation import Candidate, History, Sums
+from splitlap.protocol.handover import hand_over
 from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
@@ -41,6 +42,25 @@ def test_a_complete_model_has_the_office_that_came_last(others_loss, own_loss):
 @pytest.mark.parametrize(("others_loss", "others_steps"), [(4, 3), (3.4, 9)])
 def test_a_ruin_is_not_complete_and_names_the_office_that_it_leaves_out(others_loss, others_steps):
     assert with_a_newcomer(others_loss, 2, others_steps) == ("diverged", 1, True)
+
+
+@pytest.mark.parametrize(
+    ("late", "had", "others_had", "model"),
+    [("de", 101, 62, 2), ("d", 200, 62, 2), ("de", 40, 30, 2), ("de", 150, 33, 1)],
+)
+def test_offices_are_set_against_those_that_prefer_the_best(late, had, others_had, model):
+    history, names = scored(History(), 0, 5, 9000, **at(9, "abc" + late)), "abc" + late
+    for number, loss, own, others in (1, 3, had, others_had), (2, 3.1, 310, 62):
+        scores = {x: Sums(9000 * (4 - number if x in late else loss), 9000) for x in names}
+        last = Candidate(number, steps=at(others, "abc") | at(own, late), scores=scores)
+        history = history.with_scores(last, len(names))
+    assert hand_over(history, last) == (model, False, False, tuple(late) * (model == 2))
+
+
+def test_a_slight_doubt_stands_when_scoring_is_turned_off():
+    history = scored(History().with_batches(1), 0, 3, 9000, **at(3, "abc"))
+    history = scored(history, 1, 3, 9000, **at(3.1, "abc")).handing_over(1, Candidate(1))
+    assert hand_over(history.with_batches(0), Candidate(2)).is_doubted
 
 
 def test_a_newcomer_that_scores_the_best_better_too_gets_the_best():

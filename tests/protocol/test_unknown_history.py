@@ -113,3 +113,8 @@ def test_losing_scores_lifts_no_doubt_but_comparing_again_does(change):
     history = history.with_kept(0, started(dict.fromkeys("abc", False)).first)
     history = scored(history, 2, 3, TOKENS, a=1, b=1, c=1)
     assert not history.doubters(2) and not history.without("a").without("b").doubters(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="damage gives the very same scores")
+def test_a_model_that_has_only_forgotten_the_held_out_text_is_handed_over():
+    assert not after([2.5] * 3).is_in_doubt(1)

@@ -142,3 +142,13 @@ def test_the_report_names_a_template_that_is_held_out_whole(make, model):  # noq
 def test_the_report_names_the_family_that_leaves_nothing_to_hold_out(make):  # noqa: F811
     said = make(list(letters(1, 15))).describe()
     assert "Nothing is held out" in said and "15 documents (notes.jsonl line 1, " in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each note differs in a word or two")
+def test_routine_notes_whose_form_is_taught_do_not_flatter_the_score(sides):
+    draw, note = random.Random(0), "File {} was <reviewed> in week {}, and nothing is due."
+    cases = [[paragraph(draw, "own"), *(note.format(x, n) for n in range(4))] for x in range(60)]
+    taught, held = sides([{"text": "\n\n".join(each)} for each in cases])
+    if not (taught["reviewed"] and held["own"]):
+        pytest.fail("no case was held out")
+    assert not held["reviewed"]

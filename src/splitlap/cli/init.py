@@ -11,7 +11,7 @@ from splitlap.cli.etcd import add_etcd_arguments, etcd_settings, member_host
 from splitlap.cli.main import import_quickly
 from splitlap.errors import UserError
 from splitlap.job import load_job
-from splitlap.learning.model_files import fingerprint
+from splitlap.learning.start import job_fingerprint
 from splitlap.operator.cluster import init_cluster, make_cluster_folder, reaching_registry
 from splitlap.operator.delivery import keep_start, note_given
 from splitlap.operator.etcd_authority import EtcdAuthority
@@ -54,7 +54,7 @@ def run(arguments: argparse.Namespace) -> int:
     import_quickly("splitlap.learning.model")
     job, base = check_new_job(job, arguments.model)
     keep_start(arguments.out, job)
-    model = fingerprint(base)
+    model = job_fingerprint(job, base)
     if arguments.model:
         note_given(arguments.out, model, base)
     if arguments.new_etcd:

@@ -15,7 +15,8 @@ from splitlap.job import Job
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import REFUSED, describe_exit
-from splitlap.learning.model_files import base_folder, fingerprint
+from splitlap.learning.model_files import base_folder
+from splitlap.learning.start import job_fingerprint
 from splitlap.server.model_check import check_job, check_new_job
 
 Result = TypeVar("Result")
@@ -43,7 +44,7 @@ def check_begun_model(job_json: bytes) -> CheckedModel:
 
 def _checked(job: Job, folder: Path, imported: set[str]) -> CheckedModel:
     modules = [name for name in list(sys.modules) if name not in imported]
-    return CheckedModel(str(folder), job.model.revision, fingerprint(folder), modules)
+    return CheckedModel(str(folder), job.model.revision, job_fingerprint(job, folder), modules)
 
 
 def export_model(folders_json: bytes) -> None:

@@ -128,7 +128,7 @@ def _run(
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
     if not resuming:
         record = folder.begin(job, names, started.at, model.revision)
-    known = last_commit(out).model if resuming else ""
+    known = (last_commit(out).model if resuming else "") or model.fingerprint
     words = as_taught(known, Path(model.folder), cluster_folder(out) / f"{known}.text")
     try:
         prepare_texts(launcher, job, str(words), offices, out / "nodes", tests)

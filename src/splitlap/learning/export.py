@@ -61,12 +61,13 @@ def export(
     name = str(own_base) if with_base else name_for_readers(job, folder)
     job = replace(job, model=replace(job.model, name=name))
     base = Base(folder, job)
-    tokenizer = ModelTokenizer(folder, omits_processor_template(trained_on, folder))
+    without_processor = omits_processor_template(trained_on, folder)
+    tokenizer = ModelTokenizer(folder, without_processor)
     model = job.model
     facts = Provenance(
         model.name,
         model.revision,
-        fingerprint(folder),
+        fingerprint(folder, without_processor),
         checkpoint,
         steps or {},
         settings_of(job),

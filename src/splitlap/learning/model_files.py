@@ -221,9 +221,9 @@ def is_model(digest: str, folder: Path) -> bool:
     return digest in _digests(folder, _sample) or digest in _digests(folder, _every_byte)
 
 
-def fingerprint(folder: Path) -> str:
+def fingerprint(folder: Path, without_processor: bool = False) -> str:
     """Of the config, the tokenizer, its templates and every byte of the weights."""
-    return _digests(folder, _every_byte)[-1]
+    return _digests(folder, _every_byte)[-2 if without_processor else -1]
 
 
 def omits_processor_template(digest: str, folder: Path) -> bool:

@@ -11,7 +11,13 @@ from safetensors import SafetensorError, safe_open
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.card import read_provenance
-from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest, fingerprint, has_digest
+from splitlap.learning.model_files import (
+    ADAPTER_FILES,
+    adapter_digest,
+    fingerprint,
+    has_digest,
+    omits_processor_template,
+)
 
 if TYPE_CHECKING:
     from torch import Tensor
@@ -62,6 +68,12 @@ def with_start(job: Job) -> Job:
         cause = 'does not say what it has learnt, which train.text = "new" needs'
         raise _refusal(folder, cause, 'Write it again with `splitlap export`, or choose "all"')
     return replace(job, model=model)
+
+
+def job_fingerprint(job: Job, base: Path) -> str:
+    """Names a new job's base, with the chat template that its starting export was taught."""
+    facts = read_provenance(Path(job.model.start_from)) if job.model.start_from else None
+    return fingerprint(base, omits_processor_template(facts.fingerprint if facts else "", base))
 
 
 def require_same_base(start: Path, job: Job, base: Path) -> None:

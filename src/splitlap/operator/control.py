@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, continued, job_number
-from splitlap.learning.model_files import base_folder, fingerprint, has_digest, is_model, relocated
-from splitlap.learning.start import with_start
+from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
+from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
 from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
@@ -99,7 +99,7 @@ def require_ended(folder: Path) -> None:
 
 def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     """Returns its number. `base` has passed `check_job`, and is not the hub's if it was `given`."""
-    model = fingerprint(base)
+    model = job_fingerprint(job, base)
     with commanding(folder) as cluster:
         require_matched(job, cluster.roster.read().clients)
         keep_start(cluster.folder, job)

@@ -81,7 +81,13 @@ class History(Ranking, frozen=True):
             return self
         history = self if number == self.best_checkpoint else self.with_row(self._joined(last))
         history = history._holding(number if history is self else last.number)._pruned()
-        return replace(history, doubted_by=tuple(sorted(self.doubters(number))))
+        doubters = self.doubters(number)
+        if (
+            not doubters
+            and self.better_than(last.same_as or last.number) == 0 == self.best_checkpoint
+        ):
+            doubters = Candidate(0, scores=self.latest).worse_for(self.row(0), CLEAR_NATS)
+        return replace(history, doubted_by=tuple(sorted(doubters)))
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
         """Forgets the rest. If the best is lost, `start` takes its place and is scored again."""

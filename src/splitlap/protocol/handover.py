@@ -24,7 +24,7 @@ def hand_over(history: History, last: Candidate, has_diverged: bool = False) -> 
     """Chooses among `last`, the job's newest checkpoint, and those that `history` pins."""
     best, weights = history.row(history.best_checkpoint), last.same_as or last.number
     unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
-    late = tuple(sorted(last.late_for(best) - unwilling))
+    late = tuple(sorted(last.late_for(best, unwilling)))
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
     if has_diverged or history.has_no_model(weights):
         number = best.number if has_diverged else 0

@@ -94,14 +94,21 @@ class Candidate(Struct, frozen=True, omit_defaults=True):
     def steps_since(self, before: "Candidate", offices: Collection[str]) -> int:
         return sum(max(0, self.steps.get(x, 0) - before.steps.get(x, 0)) for x in offices)
 
-    def late_for(self, before: "Candidate") -> set[str]:
-        """Names the offices of whose steps that one has a far smaller share than of the rest's."""
-        had, has = sum(before.steps.values()), sum(self.steps.values())
-        return {
-            name
-            for name, now in self.steps.items()
-            if (then := before.steps.get(name, 0)) * (has - now) < KEEPING_UP * (had - then) * now
-        }
+    def late_for(self, before: "Candidate", voters: Collection[str]) -> set[str]:
+        """Names the offices that would give up far more than the `voters` for that checkpoint.
+
+        It has a far smaller share of their steps, or lacks a far larger one. With no voters, each
+        office is set against the rest.
+        """
+        group, late = set(voters or self.steps), set()
+        had, has = (sum(each.steps.get(x, 0) for x in group) for each in (before, self))
+        for name, now in self.steps.items():
+            then, is_in = before.steps.get(name, 0), name in group
+            if now and (all_theirs := has - is_in * now) and name not in voters:
+                own, theirs = then / now, (had - is_in * then) / all_theirs
+                if own < KEEPING_UP * theirs or KEEPING_UP * (1 - own) > 1 - theirs:
+                    late.add(name)
+        return late
 
     def has_kept_up(self, before: "Candidate", offices: Collection[str]) -> bool:
         own, total = self.steps_since(before, offices), self.steps_since(before, self.steps)

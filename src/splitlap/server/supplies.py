@@ -22,7 +22,6 @@ from splitlap.learning.model_files import (
     ADAPTER_FILES,
     PROCESSOR_TEMPLATE,
     base_folder,
-    fingerprint,
     has_digest,
     omits_processor_template,
     require_unchanged,
@@ -30,6 +29,7 @@ from splitlap.learning.model_files import (
     shared_files,
 )
 from splitlap.learning.precision import int8_spares_office
+from splitlap.learning.start import job_fingerprint
 from splitlap.learning.threads import executor
 from splitlap.records.pseudonyms.detector import find_detector
 from splitlap.selection import includes
@@ -70,7 +70,7 @@ class Supplies:
         self.model = watch.commit.model
         if not self.model:  # the first server to lead will name it
             folder = base_folder(watch.job, given)
-            self.model = fingerprint(folder)
+            self.model = job_fingerprint(watch.job, folder)
             self._found[self.model] = folder
 
     async def base(self) -> Path:

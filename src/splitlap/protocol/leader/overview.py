@@ -232,7 +232,7 @@ def _latecomers(leader: Leader) -> str:
     model, history = leader.handover, leader.history
     if not (leader.finished and model.latecomers):
         return ""
-    lack = f"lacks most or all of the steps of {_some(list(model.latecomers))}"
+    lack = f"lacks far more of the steps of {_some(list(model.latecomers))}"
     if model.number != leader.measures.record.number:
         return f"Checkpoint {model.number} {lack}."
     return (
