@@ -20,3 +20,11 @@ Gains in nats from `benchmarks/studies/learning_rule.py`, one run each: pythia-1
 | K = 0, A needs 6 versions | 0.1162 | 0.1024 | 0.1026 |
 
 So with K = 0, A no longer pays for its upload. A job that sets `learns_a` with far too little text for A steps B only at its end.
+
+That table is from before a step was kept in hand. The first row was run again for that, with `train.batch=8 train.sequence_length=128 --trips 768 --late 2 4 --a-every 12` and two seeds. Compare these only with each other:
+
+| release 0.3.0 | within K | and a step in hand | B alone |
+|---|---|---|---|
+| 0.0903, 0.0903 | 0.0886, 0.0882 | 0.0857, 0.0857 | 0.0851, 0.0844 |
+
+So where A needs more merges than K allows, both fixes together cost 5% of the gain, which is most of what A added. Where it needs fewer, B's steps are not spaced.

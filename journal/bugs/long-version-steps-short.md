@@ -8,4 +8,4 @@
 
 **Tests.** `test_a_micro_batch_has_the_same_weight_in_a_version_of_any_size` and `test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch`. The reference in `test_system_lag.py` had copied the cap.
 
-**Cost.** Not measured for SOAP: the study of the learning rule has only exact batches, whose steps are unchanged.
+**Cost.** Exact batches step as before. The study of the learning rule was patched to alternate versions of 10 and 6 micro-batches, at a batch of 8 and a lag of 1. With SOAP on pythia-14m, 768 trips of 128 tokens gained 0.1339 and 0.1386 nats before, and 0.1350 and 0.1340 now, on two seeds. That is 1% less, and within the seeds' spread. Adam was not measured.
