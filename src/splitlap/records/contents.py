@@ -154,6 +154,7 @@ class Contents(msgspec.Struct):
     recalled: set[bytes] = field(default_factory=set)  # pieces to prepare again, if never learnt
     tested: bytes = b""  # the mark of the test folder whose copies the files were searched for
     patterns: tuple[str, ...] = ()  # of `--exclude`, as the files were last listed
+    spellings: dict[bytes, int] = field(default_factory=dict)  # of the lines, as they were taught
 
     @property
     def present(self) -> set[bytes]:

@@ -15,6 +15,7 @@ from splitlap.records.formats.found import Mail, damage
 from splitlap.records.formats.readers import FORMATS
 from splitlap.records.formats.threads import Threads
 from splitlap.records.report import NoUsableText, Report
+from splitlap.records.statx import is_mount
 from splitlap.records.workers import Workers
 from splitlap.text import printable
 
@@ -152,7 +153,7 @@ def list_files(
     def walk(folder: Path, depth: int) -> Iterator[tuple[str, Path]]:
         entered.add(folder.resolve())
         here = printable(str(folder.relative_to(data)))
-        if os.path.ismount(os.path.realpath(folder)):
+        if is_mount(folder):
             report.mounts.append(here)
         if all(map(is_clutter, paths := sorted(folder.iterdir()))):
             report.bare_folders.append(here)

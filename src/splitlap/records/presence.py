@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitlap.records.folder import is_clutter
+from splitlap.records.statx import is_mount
 
 ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0-9a-f]{4})")
 TOP = "."
@@ -63,7 +64,7 @@ class Look:
     def _find_unmounted(self, mount: str) -> bool:
         if not os.path.lexists(path := path_of(mount, self._data)):
             return False
-        if os.path.ismount(os.path.realpath(path)):
+        if is_mount(path):
             return self._is_bare(path)
         inside = (name for name in self._files if mount in folders_of(name))
         return not any(os.path.exists(path_of(name, self._data)) for name in inside)

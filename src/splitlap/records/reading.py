@@ -150,8 +150,10 @@ class Reading:
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
             if is_first:
                 contents.await_shares(history.last, self.data, report)
+            if earlier:
+                earlier.corrected = segment.corrected
             # What has left the folder may be taught over, so it is new if it comes back.
-            learnt = contents.learnt if had else history.learnt or set()
+            learnt = contents.learnt - segment.corrected if had else history.learnt or set()
             contents.learnt = {name for own in contents.held.values() for name in own & learnt}
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)

@@ -44,6 +44,10 @@ class Earlier:
     doubted: Set[bytes] = frozenset()  # pieces that go, whichever document has them
     unsure: Set[bytes] = frozenset()  # those of them that are to be prepared again
     unlearnt: set[bytes] = field(default_factory=set)  # erased pieces that were never learnt
+    corrected: Set[bytes] = frozenset()  # pieces that go, since a new segment has them
+
+    def __post_init__(self) -> None:
+        self._sources = self.contents.sources.copy()  # a reading adds its own to those
 
     def is_tested(self, source: Source) -> bool:
         return bool(self._tested_in(source))
@@ -74,9 +78,9 @@ class Earlier:
         for source in filter(self.is_tested, self.contents.sources if self.tested else ()):
             present.difference_update([source.digest], self._tested_in(source))
         erased: dict[bytes, set[int]] = defaultdict(set)
-        present.difference_update(self.recalled, self.doubted)
-        for source in self.contents.sources if self.doubted else ():
-            if any(piece.digests & self.doubted for piece in source.pieces):
+        present.difference_update(self.recalled, going := self.doubted | self.corrected)
+        for source in self._sources if going else ():
+            if any(piece.digests & going for piece in source.pieces):
                 present.discard(source.digest)
         for source, places in self._places(lambda x: not (self.is_current or x.digest in present)):
             had, is_recalled = source.pieces, source.digest in self.recalled
@@ -90,6 +94,7 @@ class Earlier:
                 row, column = divmod(int(places[at]), width)
                 changed[row][column] = int(now[at])
 
+        self.contents.withdrawn.difference_update(self.corrected)
         self.contents.erased |= {name: (len(old.rereads), own) for name, own in erased.items()}
 
         def rows(part: Part) -> Iterator[Owned]:
@@ -181,7 +186,7 @@ class Earlier:
         """Yields those documents, each with the places of its tokens."""
         spans = self.manifest.owners()
         by_owner = spans[np.argsort(spans[:, 0], kind="stable")]
-        for owner, source in enumerate(self.contents.sources, 1):
+        for owner, source in enumerate(self._sources, 1):
             if is_wanted(source):
                 own = by_owner[slice(*np.searchsorted(by_owner[:, 0], [owner, owner + 1]))]
                 yield source, np.concatenate([np.arange(*span[1:]) for span in [*own, (0, 0, 0)]])

@@ -26,6 +26,7 @@ from tqdm import tqdm
 
 from splitlap import activity
 from splitlap.records.contents import Contents
+from splitlap.records.corrections import Corrections, spellings
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
 from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.families import Families, digest_of
@@ -116,7 +117,8 @@ class Segment:
         self._partly_taught = earlier.chats
         lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
         wrappings = Wrappings(earlier)
-        old = OldLines(earlier, indents or {})
+        old, corrections = OldLines(earlier, indents or {}), Corrections(earlier)
+        self._spellings = earlier.spellings
 
         def unwrap(text: str) -> str:
             return wrappings.undo(old.undo(text))
@@ -145,6 +147,8 @@ class Segment:
             # A line belongs to all that hold it, and the one that was to teach it may have gone.
             if due and not due.isdisjoint(chain(said, *(line.piece.digests for line in own))):
                 known.discard(digest)
+            if isinstance(document, Text) and not is_as_listed:
+                corrections.note(document.text, own, digest in known)
             if isinstance(document, Text) and not (digest in known and digest in earlier.wrappings):
                 earlier.wrappings[digest] = wrapping_of(document.text)
                 old.note(document.text, own)
@@ -169,7 +173,9 @@ class Segment:
         if is_as_listed:
             whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
             only, self._listed = owed & present | whole - present, present | whole
-        seen.update(tested)
+        self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
+        seen = (seen - self.corrected).union(tested)
+        earlier.withdrawn -= self.corrected
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, unlearnt)
         self._searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
@@ -281,7 +287,9 @@ class Segment:
                 texts = ["" if new else text for new, text in zip(is_new, texts, strict=True)]
                 whole = Text("".join(texts))
             entry = entry._replace(stretches=repeats.new_stretches(lines, texts) if repeats else ())
-            has_news = bool(entry.stretches)
+            if has_news := bool(entry.stretches):
+                spelt = spellings(document.text, lines)
+                self._spellings |= {name: spelt[name] for name in entry.pieces & spelt.keys()}
         entry = measured(entry, whole) if has_news else entry
         return entry if whole == document else self.write(entry, whole)
 

@@ -8,11 +8,11 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from splitlap.records.birth import birth
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.folder import DEEPEST_FOLDER, is_clutter
 from splitlap.records.formats.readers import reader
 from splitlap.records.lines import KEY_BYTES, digest
+from splitlap.records.statx import birth
 
 # Programs fill these all day, and nobody files a document there.
 OF_PROGRAMS = re.compile(r"\.(git|hg|svn|zfs|snapshots?|[_~#].*)", re.DOTALL)

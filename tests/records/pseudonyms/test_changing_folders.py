@@ -4,6 +4,8 @@ import errno
 import os
 import re
 import shutil
+import subprocess
+import sys
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
@@ -16,12 +18,12 @@ from splitlap.client import parts
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
-from splitlap.records.birth import birth
 from splitlap.records.contents import Contents, stamps
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
 from splitlap.records.snapshot_file import Writer
+from splitlap.records.statx import birth
 from splitlap.storage.jobs import job_folder
 
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling"]
@@ -397,3 +399,12 @@ def test_a_later_job_awaits_a_share_that_the_last_one_read(site, left):
     whole = site.open(job_dir=second)
     assert site.taught(whole) == Counter(LOCAL + (SHARED + LATER[:1]) * (left != "emptied"))
     assert not (whole.manifest.pending or whole.report.skipped)
+
+
+def test_a_bind_mount_is_a_mount(tmp_path):
+    if subprocess.run(["unshare", "-Urm", "true"], check=False).returncode:
+        pytest.skip("this user may make no mounts")
+    ask = "from splitlap.records.statx import is_mount; print(is_mount('a'), is_mount('.'))"
+    script = 'mkdir a && mount --bind a a && exec "$0" -c "$1"'
+    command = ["unshare", "-Urm", "sh", "-c", script, sys.executable, ask]
+    assert subprocess.check_output(command, cwd=tmp_path).split() == [b"True", b"False"]

@@ -1,4 +1,4 @@
-"""Edits that a reread gets wrong, since it knows a line only by its words and those above it."""
+"""Edits that a line's digest does not show, since that has only its words and those above it."""
 
 import pytest
 
@@ -13,7 +13,24 @@ def reread(office, *versions):
     return snapshot
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line is known by its words")
+@pytest.mark.parametrize("gap", ["\n", "\n\n"])
+@pytest.mark.parametrize(
+    "line", ["Paid to {}.", "The whole of the deposit was paid over to {} in the spring."]
+)
+def test_a_line_is_taught_as_it_was_last_corrected(office, line, gap):
+    above, below = "Who has the deposit that the tenant paid in March?", "Noted."
+    for word in "us", "US", "us", "Us":
+        snapshot = reread(office, [gap.join([above, line.format(word), below])])
+        learnt = "".join(office.texts(snapshot))
+        assert learnt.count(above) == learnt.count(below) == learnt.count(line.format(word)) == 1
+        assert learnt.lower().count("to us") == 1
+
+
+def test_a_quotation_in_other_case_is_no_correction(office):
+    line = "The whole of the deposit was paid over in the spring."
+    assert not reread(office, [line], [line, line.upper()]).manifest.rereads
+
+
 def test_a_correction_of_punctuation_replaces_its_line(office):
     line = "The tenant wrote to say that the rent was paid by the {} last week."
     snapshot = reread(office, [line.format("sister in law")], [line.format("sister-in-law")])

@@ -1,0 +1,11 @@
+# A reread ignored corrections of case and punctuation
+
+**Found by** an earlier review, and known in release 0.3.0. "us" corrected to "US" was still taught as "us".
+
+**Cause.** A line is known by its words, so that a quotation of it is a repeat.
+
+**Fix.** The digests stay, so stored snapshots do too. The manifest also keeps a checksum of each taught line as it was spelt. A line that no file spells so any more is erased and taught again.
+
+**Tests.** `test_a_line_is_taught_as_it_was_last_corrected` and the two after it.
+
+**Cost.** About 19 bytes a line in the manifest. A later job of new text still takes such a line as learnt.
