@@ -183,7 +183,7 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) ->
         if excluded := excluded_among(read, Path(deal.data), ()):
             raise UserError(
                 f"{min(excluded)} is excluded, but the run in {out} has dealt its text among the "
-                "clients. Use a new folder."
+                "clients. Use a new folder. If the file was only deleted or renamed, put it back."
             )
     names = [f"client-{number}" for number in range(len(list(dealt.glob(f"client-*/{SHARE}"))))]
     return {name: dealt / name for name in names}

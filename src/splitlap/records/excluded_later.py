@@ -41,10 +41,10 @@ _log = logging.getLogger(__name__)
 
 
 def excluded_among(files: Files, data: Path, patterns: Sequence[str]) -> set[str]:
-    """Finds those that a pattern names, or a closed file is like. For files of unknown lines."""
+    """Finds those that a pattern names, or a closed file may be. For files of unknown lines."""
     search = _Search(files, Listing(), data, patterns)
     search.follow(dict(search.seen))
-    return search.named | search.alike()
+    return search.named | search.alike() | search.untraced()
 
 
 def withdrawal(
@@ -181,6 +181,13 @@ class _Search:
         own = {x: self._stamps[x] for x in self._unseen & self._stamps.keys()}
         return {x for x in own if (self._paths[x].name, own[x]) in new or own[x] in stamps}
 
+    def untraced(self) -> set[str]:
+        """Finds the files that are nowhere in the open, while a closed one of their kind is new."""
+        new = {
+            reader(x.name) for x, y in self._newly_closed().items() if y.stamp not in self._known
+        }
+        return {x for x in self._deleted() & self._stamps.keys() if reader(x) in new}
+
     def doubted(self) -> set[str]:
         may_be_any = any(x.stamp not in self._known for x in self._newly_closed().values())
         gone = self._gone & self._stamps.keys() if may_be_any else set()
@@ -256,9 +263,12 @@ class _Search:
         for path in {folder, folder / IGNORE_FILE}.difference(self.seen):
             self.seen[path] = _signature(path)
 
-    def _name_deleted(self) -> None:
+    def _deleted(self) -> set[str]:
         moved = {seen.stamp for _, seen in self._tree.files(closed=False)}
-        deleted = {x for x in self._gone - self._told if self._stamps.get(x) not in moved}
+        return {x for x in self._gone if self._stamps.get(x) not in moved}
+
+    def _name_deleted(self) -> None:
+        deleted = self._deleted() - self._told
         ignore_files = (path for path in self.seen if path.name == IGNORE_FILE)
         if deleted and (self.patterns or any(map(os.path.exists, ignore_files))):
             self._told |= deleted

@@ -369,11 +369,12 @@ def test_a_replaced_file_is_withdrawn_though_its_backup_lies_beside_it(site):
     assert LOCAL[0] not in site.taught(site.open(privacy))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deal keeps no lines of its files")
 def test_a_dealt_run_sees_a_file_that_is_edited_renamed_and_excluded(site):
     dealt = stamps(site.data, site.node, {})
     (site.data / "local/0.txt").unlink()
+    assert not excluded_later.excluded_among(dealt, site.data, ["SEALED"])
     site.write("SEALED/other.txt", LOCAL[0], LATER[0])
+    os.utime(site.data / "SEALED/other.txt", (2**32, 2**32))  # this outruns the kernel's clock
     assert excluded_later.excluded_among(dealt, site.data, ["SEALED"])
 
 
