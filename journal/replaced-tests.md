@@ -132,6 +132,8 @@ That was reproduced, and it now replaces only the recovery's clock. The new test
 
 The independent test of the fixes read these differences. Of the first six rows, it found that a change to `test_a_file_is_not_withdrawn_as_it_is_being_saved` hid a regression, and that `test_kills_wipes_and_edits...` was weaker in part. The first is 0.3.0's again, and the second runs all its seeds without a reread, and asserts the exact set of files.
 
+The independent tests of absences and of recovery read the later rows. They found them as strict, but where a row says otherwise.
+
 | test | why it changed | what replaces it |
 |---|---|---|
 | `test_a_moved_file_is_withdrawn_though_a_larger_one_takes_its_place`, `test_a_file_that_leaves_a_folder_before_that_is_excluded_stays` | Expected failures that now pass | The same, unmarked |
@@ -154,7 +156,7 @@ The independent test of the fixes read these differences. Of the first six rows,
 | `test_salvage.py`, `test_verdicts.py`, `test_anchors.py` | Turns replace shifts in their set-up | The same assertions, but three tests of anchors are rewritten for each office's own |
 | `test_only_the_lost_servers_offices_dial_again` | It took a move that evens the load for a redial | It checks a moved office's connection as it moves |
 | The simulator's limit on a drain | It was off during a balance | It is off while an ending waits for the other group's scores |
-| `test_no_gradient_of_a_is_applied_more_than_k...` | One step of B is kept in hand for the end | Its floor on B's steps is one lower for each step of A. Ages and cover are as before. |
+| `test_no_gradient_of_a_is_applied_more_than_k...` | One step of B is kept in hand for the end | **Looser:** at K = 10 it asks 10 steps of B, and not 12. Ages and cover are as before. |
 | `test_folder_histories.py` | A later job that begins in an outage now awaits the share | Its model expects all of that text, with the same seeds |
 | `test_system_lag.py`, `test_a_small_office_that_never_comes...`, the life cycle's referee | They follow the fixes | The reference steps with all its weight, the reserve is 0, and no checkpoint worse than the base is the best |
 | The cases of "Bundle 2001" and "orla venn wrote:" | 0.3.0 had inverted them | They assert again that the line is dropped |

@@ -1,0 +1,10 @@
+# What the fixes since 0.3.0 cost in speed
+
+`python -m benchmarks fleet --only async --set train.max_seconds=30`: 400 offices, 16 servers and a tiny model, on an idle machine of 32 cores. The two commits ran in turn. Every audit was clean.
+
+| commit | tokens a second | held-out loss at the end | largest server, MiB |
+|---|---|---|---|
+| 831fdddf | 39,933; 38,241; 43,141 | 2.659; 2.641; 2.644 | 494; 490; 489 |
+| e6e6527b | 38,824; 37,020; 41,266 | 2.653; 2.642; 2.649 | 497; 497; 490 |
+
+The median is 3% lower. That is within the release's range, but each of the three pairs is 3 to 4% lower. No office is away in this job, and A does not learn, so it shows neither rule's cost.
