@@ -168,9 +168,16 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [An office's install](office-install.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 
+## Mending 0.3.0
+
+- [Keeping LoRA's A within K](a-within-k.md)
+- [One function chooses the model](one-handover.md)
+- [What a reading owes](what-a-reading-owes.md)
+- [What the fixes cost in speed](cost-of-the-fixes.md)
+
 ## Reviews
 
 - [Reading the code and the manual afresh](design-review.md)
 - [What earns its place](what-stays.md)
 - [What the code assumes of its libraries](outside-assumptions.md)
-- [Tests that were replaced or changed while fixing 0.2.0](replaced-tests.md)
+- [Tests that were replaced or changed](replaced-tests.md)
