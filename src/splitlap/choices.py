@@ -2,6 +2,8 @@
 
 from operator import attrgetter
 
+from msgspec import UNSET
+
 from splitlap.job import DERIVED, Job, filled
 
 Choices = dict[str, bool | int | float | str | tuple[int, ...]]  # by key of the job file
@@ -34,7 +36,7 @@ def choices(job: Job) -> Choices:
     values[FEWEST_LAYERS] = min((each.layers for each in job.model.cuts or ()), default=None)
     if job.train.text == "new":
         values |= {"train.text": "new", "train.replay": job.train.replay}
-    return {key: value for key, value in values.items() if value not in (None, "auto")}
+    return {key: value for key, value in values.items() if value not in (None, UNSET, "auto")}
 
 
 def keys_and_rest(chosen: Choices) -> tuple[Choices, Choices]:

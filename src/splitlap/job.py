@@ -152,7 +152,7 @@ class Train(Section, frozen=True):
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
-    replay: Annotated[float, Meta(ge=0, le=100)] = 0.75
+    replay: Annotated[float, Meta(ge=0, le=100)] | msgspec.UnsetType = msgspec.UNSET
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
@@ -394,7 +394,8 @@ def continued(saved: Job, new: Job) -> Job:
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
     model = replace(model, start_taught=saved.model.start_taught)
-    return filled(replace(new, model=model), kept)
+    train = replace(new.train, replay=saved.train.replay)
+    return filled(replace(new, model=model, train=train), kept)
 
 
 def keeping_budget(saved: Job, new: Job) -> Job:
@@ -430,9 +431,10 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["train.text", "train.replay"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
-        if not _is_unset(new, key) and before != after:
+        if not _is_unset(new, key) and after not in (before, msgspec.UNSET):
+            was = "unset" if before is msgspec.UNSET else repr(before)
             raise UserError(
-                f"{key} was {before!r} when this job began and cannot become {after!r}. "
+                f"{key} was {was} when this job began and cannot become {after!r}. "
                 "Change it back, or start a new job."
             )
 

@@ -309,11 +309,11 @@ def test_an_office_consents_to_a_job_and_again_when_it_asks_for_more(site):
     ended = whole_status_once(site, lambda status: status.ending == "incomplete")
     assert "more epochs" in ended.clients[0].why and ended.saved == first.saved
     site.run("resume cluster --set train.epochs=2")
-    ended = whole_status_once(site, lambda x: x.ending and "consent" in x.clients[0].why)
-    assert ended.saved == first.saved
+    asked = whole_status_once(
+        site, lambda x: "consent" in x.clients[0].why and x.clients[0].grace_seconds_left
+    )
+    assert asked.saved == first.saved and not asked.ending
     site.run(accept)
-    whole_status_once(site, lambda status: states(status) != ["declined"])
-    site.run("resume cluster")
     assert site.status_once(lambda status: status.ending == "complete").saved == 2 * first.saved
     site.run("audit cluster")
 

@@ -63,9 +63,10 @@ def test_a_run_and_its_plan_cost_what_is_new(site, capsys):
     job = "job.toml " + " ".join(f"--set local.{each}" for each in local)
     whole = steps(run("first"))
     site.run("export first --out elsewhere")
-    for command in f"run {job} --out none", f"plan {job}":
-        assert main(f"{command} {NEW}elsewhere".split()) == 2
-        assert "no office has text that is new" in capsys.readouterr().err
+    for out, keys in ("none", NEW), ("unset", NEW.replace("--set train.replay=0", "")):
+        for command in f"run {job} --out {out}", f"plan {job}":
+            assert main(f"{command} {keys}elsewhere".split()) == 2
+            assert "no office has text that is new" in capsys.readouterr().err
     add_note(site.folder / "notes/a", "keeper")
     add_note(site.folder / "notes/b", "keeper")
     (note,) = steps(run("pilot", f'{NEW}elsewhere --set clients.only=["a"]'))

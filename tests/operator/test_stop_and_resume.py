@@ -303,7 +303,8 @@ def gather(registry, meanwhile):
             todo.pop()()
             await watch.look()
 
-    gathering._note_speed, gathering._stop = noted, AsyncMock(side_effect=gathering.over.set)
+    gathering._note_speed = noted
+    gathering._end = AsyncMock(side_effect=lambda _: gathering.over.set())
     asyncio.run(gathering.run(Path("base"), 1, "cuda"))
     return read_job(registry)
 

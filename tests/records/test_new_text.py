@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 from test_snapshot import TOKENIZER, model  # noqa: F401
 
-from splitlap.job import Job, Local, Model, Train
+from splitlap.job import Job, Local, Model, Train, continued
 from splitlap.lab.deal import SHARE, prepare_offices
 from splitlap.operator.lineage import taught_to
 from splitlap.protocol.ledger import Record, place
@@ -169,6 +169,33 @@ def test_an_office_with_nothing_new_only_scores_until_it_rereads(office):
     office.files["note"] = [new := next(office.marks)]
     assert office.read().digest == text.digest
     assert new in office.taught() and len(office.taught()) < 12
+
+
+@pytest.mark.parametrize("added", [0, 1])
+def test_by_default_a_small_office_with_little_new_teaches_all_again(office, added):
+    start = office.export()
+    office.add(added)
+    text = office.begin(start, replay=Train().replay)
+    assert start.learnt <= office.taught().keys() and max(office.taught().values()) == 1
+    assert text.report.has_new_text == bool(added) and NOTHING_NEW not in text.describe()
+
+
+def test_by_default_a_large_office_replays_a_share_of_its_prose_and_its_few_answers_whole(
+    office, monkeypatch
+):
+    monkeypatch.setattr("splitlap.records.learnt.LEAST_CHARACTERS", 1000)
+    office.begin(start := office.export(), replay=Train().replay)
+    answers, lines = (
+        start.learnt & {x for name, marks in office.files.items() if kind in name for x in marks}
+        for kind in ("chat", "note")
+    )
+    assert set() < answers <= office.taught().keys()
+    assert 0.15 < len(lines & office.taught().keys()) / len(lines) < 0.35
+
+
+def test_a_job_that_began_with_a_share_of_replay_keeps_it():
+    began = Job(Model("unused"), train=Train(text="new", replay=0.75))
+    assert continued(began, Job(Model("unused"), train=Train(text="new"))) == began
 
 
 def test_an_office_that_lost_its_record_teaches_all_and_says_so(office):

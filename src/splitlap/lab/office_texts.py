@@ -62,7 +62,7 @@ def _inherit(request_json: bytes) -> None:
 
 
 def _prepare(request_json: bytes) -> int:
-    """Returns their steps an epoch."""
+    """Returns the steps an epoch of those that have new text."""
     from splitlap.learning.start import with_start  # `run` never imports torch
     from splitlap.records.fixed_text import open_fixed_text
     from splitlap.records.snapshot import SNAPSHOT, open_snapshot
@@ -80,7 +80,7 @@ def _prepare(request_json: bytes) -> int:
         privacy = dataclasses.replace(local_privacy(job), test_data=Path(test) if test else None)
         fixed = open_fixed_text(Path(node), Path(node), model, job, request.cores, privacy)
         made = open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
-        steps += made.per_epoch
+        steps += made.per_epoch * made.report.has_new_text
         for whose, each in (name, made), (f"{name}'s test folder", fixed.snapshot):
             if each and each.report.needs_a_look:
                 log.warning("%s: %s", whose, "\n".join(each.report.lines(MOST_NAMES)))

@@ -18,6 +18,7 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
+from splitlap.protocol.terms import awaits_consents, undecided
 from splitlap.recipe import trip_tokens
 from splitlap.selection import included
 from splitlap.server import peers
@@ -25,6 +26,7 @@ from splitlap.storage import commit as keys
 from splitlap.storage import profiles
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit, read_commit, read_job
+from splitlap.storage.declines import read_declines
 from splitlap.storage.files import read_sealed
 from splitlap.storage.ownership import awaited_notice
 from splitlap.wire.channel import ChannelClosed
@@ -52,7 +54,7 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
         if cluster.registry.holders(keys.ALIVE_LEASES) and not profiles.is_resolved(
             cluster.registry
         ):
-            return _gathering_status(cluster)
+            return _gathering_status(cluster, commit)
         return asyncio.run(_live_status(cluster, servers, leader)) if leader in servers else None
 
 
@@ -77,7 +79,7 @@ def _record_once(folder: Path, number: int, job: int | None, _: Reference | None
     return load_record(folder, number, job)
 
 
-def _gathering_status(cluster: Cluster) -> Status:
+def _gathering_status(cluster: Cluster, commit: Commit) -> Status:
     """No server leads until the job is resolved."""
     job, ready = read_job(cluster.registry), profiles.read_offices(cluster.registry)
     offices = [
@@ -89,12 +91,15 @@ def _gathering_status(cluster: Cluster) -> Status:
         office.micro_batches = (
             ready[office.name].scaled_to(trip_tokens(job)).per_epoch * job.train.epochs
         )
+    when = f"all are, or {job.clients.gather_seconds:g} s after the last arrival"
+    asked = undecided(read_declines(cluster.registry, job)) - ready.keys() - commit.orders.dismissed
+    if awaits_consents(len(here), sum(office.name in asked for office in offices)):
+        when = "more are ready than have yet to consent"
     return Status(
         mode=job.train.mode,
         model=job.model.name,
         time=time.time(),
-        notice=f"{len(here)} of {len(offices)} offices are ready. The job begins when all are, or "
-        f"{job.clients.gather_seconds:g} s after the last arrival.",
+        notice=f"{len(here)} of {len(offices)} offices are ready. The job begins when {when}.",
         micro_batches=sum(office.micro_batches for office in offices),
         clients=offices,
     )

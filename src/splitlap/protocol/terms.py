@@ -1,5 +1,6 @@
 """What a job asks of an office, and the grounds on which an office declines it."""
 
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
@@ -46,3 +47,16 @@ class Decline(Struct, frozen=True):
         if self.objection == "epochs":
             return job.train.most_passes >= self.epochs
         return not (self.objection == "cover" and has_cover(job))
+
+
+def undecided(declines: Mapping[str, Objection]) -> set[str]:
+    """Names the offices that have yet to consent. They are awaited, like any that is late."""
+    return {office for office, objection in declines.items() if objection == "consent"}
+
+
+def awaits_consents(ready: int, undecided: int) -> bool:
+    """Tells whether the offices that are ready are too few to size a job for the undecided too.
+
+    Boxes come within moments of each other, but people consent over days.
+    """
+    return undecided >= max(1, ready)

@@ -24,6 +24,9 @@ from splitlap.records.segment import Entry, Segment, measured
 from splitlap.records.snapshot_file import Manifest
 
 EXCERPT = 2048  # characters of old prose that are replayed together: about a sequence
+REPLAY = 0.75  # old text for each of new, unless the job says
+# Of an office's old prose, and again of its old answers. See journal/new-text.md.
+LEAST_SHARE, LEAST_CHARACTERS = 1 / 4, 64 * EXCERPT
 
 
 class _Excerpt(NamedTuple):
@@ -31,6 +34,7 @@ class _Excerpt(NamedTuple):
     document: bytes
     places: list[int]  # of its lines or answers
     size: float
+    is_chat: bool
 
 
 def learnt_by(taught: Taught, manifests: Iterable[Manifest]) -> set[bytes] | None:
@@ -66,14 +70,22 @@ def _saved_whole(source: Source, is_saved: Collection[bool], breaks: Indices) ->
 
 
 def unlearnt(
-    segment: Segment, entries: list[Entry], learnt: set[bytes], replay: float, seed: str
+    segment: Segment,
+    entries: list[Entry],
+    learnt: set[bytes],
+    replay: float,
+    seed: str,
+    keeps_old: bool,
 ) -> tuple[list[Entry], tuple[int, int, int]]:
     """Cuts the documents down to what is new, and old excerpts of `replay` times its size.
+
+    The others' new text wears away what this office taught, however little it adds itself. One
+    that `keeps_old` therefore replays at least enough of each kind to teach that again.
 
     Also returns the characters that are new, replayed and left out.
     """
     kept: dict[bytes, set[int]] = {}
-    old, new, replayed = list[_Excerpt](), 0.0, 0.0
+    old, new = list[_Excerpt](), 0.0
     for entry in entries:
         own = _sizes(segment, entry)
         kept[entry.digest] = {at for at, (x, _) in own.items() if learnt.isdisjoint(x.digests)}
@@ -82,17 +94,30 @@ def unlearnt(
         starts = dict(zip(sizes, accumulate(sizes.values(), initial=0), strict=False))
         for number, run in groupby(starts.items(), lambda each: int(each[1] // EXCERPT)):
             places, lot = [at for at, _ in run], digest(entry.digest + f"{seed}{number}".encode())
-            old.append(_Excerpt(lot, entry.digest, places, sum(sizes[at] for at in places)))
-    for each in sorted(old):
-        if replayed + each.size / 2 > replay * new:
-            break
+            size = sum(sizes[at] for at in places)
+            old.append(_Excerpt(lot, entry.digest, places, size, entry.is_chat))
+    drawn = _first(old, replay * new)
+    for is_chat in (False, True) if keeps_old else ():
+        kind = [each for each in old if each.is_chat == is_chat]
+        drawn |= _first(kind, max(LEAST_CHARACTERS, LEAST_SHARE * sum(x.size for x in kind)))
+    for each in drawn.values():
         kept[each.document].update(each.places)
-        replayed += each.size
+    replayed = sum(each.size for each in drawn.values())
     left_out = sum(each.size for each in old) - replayed
     cut = {x.document for x in old if not kept[x.document].issuperset(x.places)}
     taught = (each for each in entries if kept[each.digest])
     entries = [_only(segment, x, kept[x.digest]) if x.digest in cut else x for x in taught]
     return entries, (round(new), round(replayed), round(left_out))
+
+
+def _first(excerpts: list[_Excerpt], size: float) -> dict[bytes, _Excerpt]:
+    """Draws about so many characters, by their lots."""
+    drawn = {}
+    for each in sorted(excerpts):
+        if each.size / 2 > size:
+            break
+        drawn[each.lot], size = each, size - each.size
+    return drawn
 
 
 def said(segment: Segment, entries: Iterable[Entry]) -> Iterator[bytes]:

@@ -96,6 +96,7 @@ class Reading:
     privacy: Privacy
     columns: Sequence[str]
     on_progress: Callable[[], object]
+    keeps_old: bool = False  # see `unlearnt`
     lots: list[bytes] = field(default_factory=list)  # of each added document's family
     replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
 
@@ -143,6 +144,7 @@ class Reading:
             segment = Segment(
                 texts, found, report, contents, *options, indents, tested, is_asked, back
             )
+            owed = contents.owed or set()  # which includes old text that was drawn for replay
             unread, finds = contents.unread, (segment.held, segment.unread)
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
             # What has left the folder may be taught over, so it is new if it comes back.
@@ -162,7 +164,8 @@ class Reading:
                 split = split if had else choose(entries)
                 held = [each for each in entries if split and split.holds_out(each)]
                 rest = [each for each in entries if not (split and split.holds_out(each))]
-                taught, sizes = unlearnt(segment, rest, contents.learnt, replay, history.start)
+                how = replay, history.start, self.keeps_old
+                taught, sizes = unlearnt(segment, rest, contents.learnt - owed, *how)
                 entries, report.novelty = taught + held, report.novelty if had else sizes
                 contents.common |= set(said(segment, held)).intersection(said(segment, rest))
                 report.lacks_record = history.learnt is None

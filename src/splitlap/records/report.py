@@ -132,12 +132,16 @@ class Report(msgspec.Struct):
             lines += [note, *_listed(names, most_names)] if names else []
         return lines + self._novelty()
 
+    @property
+    def has_new_text(self) -> bool:
+        return not self.novelty or self.novelty[0] > 0
+
     def _novelty(self) -> list[str]:
         if not (self.novelty and (whole := sum(self.novelty))):
             return []
         new, replayed, _ = (f"{each / whole:.1%}" for each in self.novelty)
         share = f"New to the starting model: {new} of the text. Another {replayed} is replayed."
-        return [NO_RECORD if self.lacks_record else share if self.novelty[0] else NOTHING_NEW]
+        return [NO_RECORD if self.lacks_record else share if any(self.novelty[:2]) else NOTHING_NEW]
 
     def _names_by_reason(self) -> dict[str, list[str]]:
         names = defaultdict(list)

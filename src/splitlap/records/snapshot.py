@@ -12,6 +12,7 @@ from pathlib import Path
 from tempfile import TemporaryFile
 from typing import IO, Literal
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
@@ -26,6 +27,7 @@ from splitlap.records.early import EarlyReading
 from splitlap.records.excluded_later import excluded_among, withdrawal
 from splitlap.records.folder import list_files, read_listed, require_text
 from splitlap.records.held_out import choice_in
+from splitlap.records.learnt import REPLAY
 from splitlap.records.new_names import name_keys, showing_new_names
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
@@ -140,6 +142,7 @@ def open_snapshot(
         has_record = history.taught and history.learnt is not None
         history.is_lacking = bool(job.model.start_is_export) and not (has_record or choice)
         reading = Reading(data, node_dir, recipe, loaded(), cores, privacy, columns, on_progress)
+        reading.keeps_old = train.replay is UNSET
         own, seal = rest or Rest(), partial(_written, path, loaded())
         unfinished = partial(Unfinished, reading, history, job_dir, seal)
         if kept and not is_due:
@@ -164,7 +167,8 @@ def _recipe(job: Job, model_folder: Path) -> Recipe:
     most = min(LONGEST_DERIVED, longest_input(model_folder) or LONGEST_DERIVED)
     longest = train.sequence_length or most
     shape = train.length, train.micro_batch, job.seed, longest * (longest > train.length)
-    replay = train.replay if train.text == "new" else None
+    share = REPLAY if train.replay is UNSET else train.replay
+    replay = share if train.text == "new" else None
     return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs, replay)
 
 

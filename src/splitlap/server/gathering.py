@@ -6,8 +6,9 @@ once a step is saved. So they are filled in once, and no server loads its layers
 
 import asyncio
 import time
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Set
 from contextlib import suppress
+from math import inf
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -25,7 +26,8 @@ from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
 from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
-from splitlap.protocol.status import Sighting, Status
+from splitlap.protocol.status import ClientLoad, ClientStatus, Ending, Sighting, Status
+from splitlap.protocol.terms import Objection, awaits_consents, undecided
 from splitlap.protocol.turns import LITTLE
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
@@ -37,6 +39,7 @@ from splitlap.storage.sightings import read_sightings
 
 LOOK_SECONDS, LONGEST_SECONDS = 0.1, 1.0  # between looks at the registry
 WEEK, HOURS_STEP = 7 * 24 * 60, 30  # minutes
+NOBODY_JOINED = "No office joined, so nothing was trained. `splitlap resume` offers the job again."
 
 
 class Gathering:
@@ -45,8 +48,9 @@ class Gathering:
         self.over = asyncio.Event()
         if watch.commit.has_begun:
             self.over.set()
-        self._introduced, self._newcomer_at = 0, time.monotonic()
-        self._looked_at = time.monotonic()
+        self._news: object = None
+        self._news_at = self._looked_at = time.monotonic()
+        self._is_deserted = False  # offices have declined, none has joined, and the wait is over
         # What this server has stored, in case the registry loses it.
         self._offices: dict[str, OfficeProfile] = {}
         self._speed: Speed | None = None
@@ -85,7 +89,7 @@ class Gathering:
                 if await self._end_if_resolved():
                     return
                 if self.watch.stop_requested or self.watch.commit.final:
-                    await self._stop()
+                    await self._end("stopped")
                 elif self.watch.job != base.job:
                     base, self._speed = await asyncio.to_thread(Base, folder, self.watch.job), None
                 elif self._speed is None:
@@ -93,6 +97,8 @@ class Gathering:
                     continue
                 elif await asyncio.to_thread(self._resolve_if_gathered, base):
                     continue
+                elif self._is_deserted:
+                    await self._end("incomplete")
             if not self.over.is_set():  # a look at hundreds of profiles takes a while
                 await asyncio.sleep(
                     min(LONGEST_SECONDS, LOOK_SECONDS + 3 * (time.monotonic() - began))
@@ -120,16 +126,22 @@ class Gathering:
             if not self.watch.obstacle and profiles.is_resolved(self.registry):
                 raise GenerationOver("another server has resolved the job")
 
-    async def _stop(self) -> None:
+    async def _end(self, ending: Ending) -> None:
+        job, offices = self.watch.job, self.watch.offices
         commit = await self.watch.take_commit()
         if not (commit.final or commit.has_begun):
-            final = Status(mode=self.watch.job.train.mode, ending="stopped")
-            await self.watch.apply(End(final, self.watch.job))
+            final = Status(mode=job.train.mode, ending=ending)
+            if ending == "incomplete":
+                final.clients = [
+                    ClientStatus(x, "departed", None, 0, 0, ClientLoad()) for x in sorted(offices)
+                ]
+                final.notice = NOBODY_JOINED
+            await self.watch.apply(End(final, job, offices))
         if ended := self.watch.own_commit.final:
             self.watch.publish(STATUS_FILE, ended)
 
     def _resolve_if_gathered(self, base: Base) -> bool:
-        job, roster, now = base.job, self.watch.roster, time.monotonic()
+        job, roster, self._is_deserted = base.job, self.watch.roster, False
         offices, servers = (
             profiles.read_offices(self.registry),
             profiles.read_servers(self.registry),
@@ -142,10 +154,13 @@ class Gathering:
             if name in self.watch.offices
         ]
         awaited = self.watch.offices - offices.keys() - self.watch.not_awaited
-        if len(known) != self._introduced:
-            self._introduced, self._newcomer_at = len(known), now
-        waited = now - self._newcomer_at >= job.clients.gather_seconds
-        if not known or (awaited and not waited):
+        declines = {x: why for x, why in self.watch.declines.items() if x in self.watch.offices}
+        if (news := len(known) or (declines, self.watch.commit.orders.resume)) != self._news:
+            self._news, self._news_at = news, time.monotonic()
+        if time.monotonic() < self._news_at + _patience(job, len(known), awaited, declines):
+            return False
+        if not known:
+            self._is_deserted = True
             return False
         speeds = list(servers.values())
         invited = len(known) + len(awaited)
@@ -188,6 +203,15 @@ class Gathering:
             profiles.note_server(self.registry, name, self._speed)
             return True
         return bool(lost)
+
+
+def _patience(job: Job, ready: int, awaited: Set[str], declines: dict[str, Objection]) -> float:
+    """Returns how long the gathering lasts after its last news."""
+    if not (ready or declines):
+        return inf
+    if awaits_consents(ready, len(awaited & undecided(declines))) or (awaited and not ready):
+        return max(job.clients.grace_seconds, job.clients.gather_seconds)
+    return job.clients.gather_seconds if awaited or not ready else 0
 
 
 def server_speed(base: Base, cores: int, interrupt: Interrupt = None) -> Speed:

@@ -229,9 +229,7 @@ class Member:
             seconds_per_micro_batch=self.lanes.seconds_per_micro_batch,
         )
         before = self._carried
-        self._carried = {
-            link: x.bytes_sent + x.bytes_received for link, x in self._channels.items()
-        }
+        self._carried = {link: x.bytes_delivered for link, x in self._channels.items()}
         for link, total in self._carried.items():
             self.shard.carried(link, (total - before.get(link, 0)) / max(now - then, 1e-3), now)
         self.shard.budget.excess = self._room.excess

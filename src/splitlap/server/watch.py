@@ -18,6 +18,7 @@ from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
+from splitlap.protocol.terms import undecided
 from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import TellKnown
@@ -267,7 +268,8 @@ class Watch:
             self.offices = included(self.job, self.roster.clients)
             self._orders, self.dismissed = commit.orders, commit.orders.dismissed
             self.declines = read_declines(self.registry, self.job)
-            self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), self.declines)
+            refusing = self.declines.keys() - undecided(self.declines)
+            self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), refusing)
             self.server.sightings.offices = len(self.roster.clients)
             self.stop_requested = commit.is_stopping
             leases = self.registry.holders(keys.ALIVE_LEASES)

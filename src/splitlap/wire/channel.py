@@ -125,6 +125,11 @@ class Channel:
         return self._stream.bytes_sent
 
     @property
+    def bytes_delivered(self) -> int:
+        """Both ways. What was only sent may wait long in the buffers before a poor link."""
+        return self._meter.acknowledged + self.bytes_received
+
+    @property
     def bytes_received(self) -> int:
         return self._stream.bytes_received
 

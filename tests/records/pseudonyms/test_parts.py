@@ -141,6 +141,19 @@ def test_a_label_is_replaced_in_the_first_part_if_any_part_has_it_as_a_name(offi
         assert first.manifest.pending and "Hill" not in " ".join(office.texts(first))
 
 
+def test_replayed_text_that_a_restart_left_unprepared_is_still_taught(office):
+    first, node = start(office, map(document, MATTERS)), office.folder / "node"
+    first.note_accepted(node)
+    account = Taught("a", "", first.digest, first.manifest.rereads[-1], saved=(0, 10**6))
+    model = replace(office.job.model, start_digest="0" * 64, start_taught=(account,))
+    office.job = replace(office.job, model=model, train=replace(office.job.train, text="new"))
+    own = job_folder(node, "2-abcdef")
+    with closing(rest := Rest()):
+        assert start(office, map(document, MATTERS), job_dir=own, rest=rest).manifest.pending
+    second = start(office, map(document, MATTERS), job_dir=own)
+    assert taught(office, second) == taught(office, first)
+
+
 def test_new_text_is_prepared_in_parts_after_old_text_that_was(office):
     first, node = start(office, map(document, MATTERS[:40])), office.folder / "node"
     first.note_accepted(node)

@@ -296,7 +296,7 @@ def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> O
 
 
 def _counted(job: Job, model: Path) -> dict[str, Holding]:
-    holdings = {}
+    holdings, is_new = {}, {}
     with TemporaryDirectory(prefix="splitlap-plan-") as scratch:
         offices, nodes = prepare_offices(job, Path(scratch)), Path(scratch, "nodes")
         inherit_all(job, nodes)
@@ -306,7 +306,8 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
             per_epoch, tokens, long_chats = text.measure()
             holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, long_chats)
-    if not any(each.tokens for each in among(job, holdings).values()):
+            is_new[name] = tokens and text.report.has_new_text
+    if not any(among(job, is_new).values()):
         raise UserError(NO_NEW_TEXT)
     return holdings
 

@@ -23,7 +23,7 @@ from splitlap.protocol.status import (
     Sighting,
     Status,
 )
-from splitlap.protocol.terms import OBJECTIONS, Objection
+from splitlap.protocol.terms import OBJECTIONS, Objection, undecided
 from splitlap.selection import included, unmatched
 from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
@@ -100,11 +100,17 @@ def _with_declines(status: Status, declines: dict[str, Objection]) -> Status:
         if office.name not in declines or office.server or office.state in OWING_NOTHING:
             return office
         why = f"It declines this job, because {OBJECTIONS[declines[office.name]]}."
-        return replace(office, state="declined", why=why, grace_seconds_left=0, returns_at=None)
+        grace = office.grace_seconds_left if office.name in asked else 0
+        return replace(office, state="declined", why=why, grace_seconds_left=grace, returns_at=None)
 
+    asked = undecided(declines)
     offices, notice = [*map(marked, status.clients)], status.notice
-    if count := sum(each.state == "declined" for each in offices):
-        notice = f"{counted(count, 'office')} declined this job, and will not be awaited. {notice}"
+    if names := {each.name for each in offices if each.state == "declined"}:
+        if count := len(names & asked):
+            notice = f"The job lacks the consent of {counted(count, 'office')}. {notice}"
+        if count := len(names - asked):
+            refusing = counted(count, "office")
+            notice = f"{refusing} declined this job, and will not be awaited. {notice}"
         has_none = all(each.state in ("declined", *OWING_NOTHING) for each in offices)
         if has_none and status.model and not (status.micro_batches or status.ending):
             notice = f"{ALL_DECLINED} {status.notice}"

@@ -154,6 +154,7 @@ def _notice(leader: Leader) -> str:
         _non_scorers(leader) if leader.finished else "",
         _without_history(leader) if leader.finished else "",
         _forgetting(leader) if leader.finished and goes_back and not _doubt(leader) else "",
+        _unreached(leader),
         _absences(leader),
     ]
     return " ".join(filter(None, parts))
@@ -284,6 +285,15 @@ def _forgetting(leader: Leader) -> str:
 def _some(names: list[str]) -> str:
     more = len(names) - NAMES_SHOWN
     return ", ".join(names[:NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")
+
+
+def _unreached(leader: Leader) -> str:
+    """Names the offices that are here, and yet have taught nothing by the job's limit."""
+    if not (leader.finished and leader.measures.ending() == "limit"):
+        return ""
+    measures, steps = leader.measures, leader.measures.record.steps
+    names = sorted(x for x in measures.unfinished - measures.attendance.absent if not steps.get(x))
+    return f"The limit came before any text of these was learnt: {_some(names)}." * bool(names)
 
 
 def _absences(leader: Leader) -> str:

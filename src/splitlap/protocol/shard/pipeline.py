@@ -170,7 +170,7 @@ class Pipeline:
             if age < self.bound:
                 break
             is_ours = trip.gradient is not None or (trip.redone and not trip.output)
-            if age == self.bound and (is_ours or now < trip.held_until):
+            if age == self.bound and (is_ours or trip.is_held(now)):
                 if trip.expiring_since is None:
                     trip.expiring_since = now
                 trips.append(trip)

@@ -70,9 +70,10 @@ class Session:
     turnaround: float = 1.0  # seconds from an Output to its Gradient
     fresh_turnaround: float = 1.0  # the same without the stale, so one outage does not raise it
     stale_rounds: int = 0  # in a row; trips that were in flight together count once
+    is_prompt: bool = False  # its last gradient came within its hold
     dropped_at: float = float("-inf")
     resting_until: float = 0
-    flowed_at: float = 0  # when its link was last seen to carry tensors
+    flowed_at: float = float("-inf")  # when its link was last seen to carry tensors
     reserve: int = 0  # micro-batches that it keeps, to be mixed with those of absent clients
     block: BlockId | None = None
     kept: deque[BlockId] = field(default_factory=lambda: deque(maxlen=BLOCKS_KEPT))
@@ -161,10 +162,22 @@ class Session:
     def stall_seconds(self) -> float:
         return LEAST_STALL_SECONDS + 3 * self.turnaround
 
+    @property
+    def computing_seconds(self) -> float:
+        return self.load.compute_seconds or self.announced_seconds
+
+    def needs_longer(self, now: float) -> bool:
+        """Tells whether a version waits for its trip past the hold.
+
+        An office that cannot be that quick would gain nothing by trying again. So it is waited for
+        while its link carries bytes. The slowest link shows that only every few seconds.
+        """
+        gap = min(self.stall_seconds + self.computing_seconds, SHORT_PATIENCE_SECONDS)
+        return not self.is_prompt and now - self.flowed_at < gap
+
     def short_patience(self, allowed: float) -> float:
         """Returns how long it may be silent while all others may be waiting for it."""
-        computing = self.load.compute_seconds or self.announced_seconds
-        usual = self.stall_seconds + self.window * computing
+        usual = self.stall_seconds + self.window * self.computing_seconds
         return min(allowed, max(SHORT_PATIENCE_SECONDS, allowed / 3, 2 * usual))
 
     def grant(self, base: Base, now: float) -> None:
@@ -256,6 +269,9 @@ class Trip:
     in_pass: bool = False
     graph: Any = None  # the shell may keep it, while the budget has room to spare
     graph_bytes: int = 0
+
+    def is_held(self, now: float) -> bool:
+        return now < self.held_until or (bool(self.output) and self.session.needs_longer(now))
 
     @property
     def alive(self) -> bool:

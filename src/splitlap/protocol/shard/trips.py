@@ -71,7 +71,7 @@ class Trips:
         trip.late = not ledger.is_fresh(trip.output_in, self.pipeline.version, self.pipeline.bound)
         self.pipeline.add_returned(trip)
         session.awaited_gradients -= 1
-        session.heard_at = now
+        session.heard_at, session.is_prompt = now, now < trip.held_until
         took, workload = now - trip.output_at, self.desk.workload
         session.turnaround += 0.25 * (took - session.turnaround)
         workload.turnaround += 0.05 * (took - workload.turnaround)
