@@ -14,12 +14,15 @@ from splitlap.lab.simulator.world import World
 @pytest.fixture(autouse=True)
 def long_trips(monkeypatch):
     monkeypatch.setattr(tier, "LONGEST_TRIP_SECONDS", 200)
+    monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 200)
 
 
-def ended(seconds, *faults):
+def ended(seconds, *faults, **checkpoint):
     """A tensor takes the poor office 8 s, and the others close K versions in less."""
-    job = make_job(Train(sequence_length=TOKENS, window=2, batch=1, max_seconds=seconds))
-    offices = [OfficeSpec("poor", 10**4, 0, 0.3, 2**13)]
+    job = make_job(
+        Train(sequence_length=TOKENS, window=2, batch=1, max_seconds=seconds), **checkpoint
+    )
+    offices = [OfficeSpec("poor-0", 10**4, 0, 0.3, 2**13)]
     offices += [OfficeSpec(f"good-{n}", 10**4, 0, rtt=0.5) for n in range(2)]
     costs = replace(Scenario(job, ()).costs, gradient_bytes=2**16)
     world = World(Scenario(job, tuple(offices), 1, faults, costs))
@@ -34,8 +37,15 @@ def test_its_trips_are_waited_for_while_their_bytes_flow():
     assert "poor" not in world.tier.final.notice
 
 
+def test_its_half_is_lost_only_once_to_checkpoints_that_come_during_a_trip(monkeypatch):
+    monkeypatch.setattr("splitlap.protocol.leader.checkpointing.LONGEST_DELAY_SECONDS", 0)
+    world = ended(600, every_seconds=12)
+    assert len(times(world, "reject", client="poor-0")) <= 1
+    assert world.tier.final.clients[-1].saved >= 4
+
+
 def test_the_others_go_on_if_it_falls_silent_in_a_trip():
-    world = ended(60, Fault("pause_client", at=15, seconds=40))
+    world = ended(60, Fault("pause", at=15, seconds=40))
     assert any(35 < at < 50 for at in times(world, "apply"))
 
 
@@ -43,4 +53,4 @@ def test_an_ending_names_an_office_that_was_there_and_taught_nothing(monkeypatch
     monkeypatch.setattr("splitlap.protocol.shard.session.Session.needs_longer", lambda *_: False)
     final = ended(30).tier.final
     assert final.ending == "limit" and not final.clients[-1].saved
-    assert "was learnt: poor." in final.notice
+    assert "was learnt: poor-0." in final.notice

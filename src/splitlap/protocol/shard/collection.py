@@ -6,6 +6,7 @@
    earns a shorter step.
 3. The leader puts a merge off while it would make a micro-batch too old, unless that client has
    fallen silent. The silence that is borne doubles each time that a client loses work to it.
+4. A slow client that has lost work puts off every merge, so that all K are left for checkpoints.
 """
 
 from collections import Counter
@@ -160,7 +161,10 @@ class Collection:
         return ledger.is_fresh(base, self.merges, self.train.bound)
 
     def _oldest(self, session: Session) -> int:
-        return next((self.merges - base for base in session.bases if self._is_fresh(base)), -1)
+        age = next((self.merges - base for base in session.bases if self._is_fresh(base)), -1)
+        if age >= 0 and session.misses and not session.is_prompt:  # rule 4
+            return max(age, min(self.train.bound - 1, ledger.oldest_before_merge(self.train.bound)))
+        return age
 
     def _awaits(self, session: Session, now: float) -> bool:
         """Tells whether a merge still waits for this client.
@@ -217,7 +221,7 @@ class Collection:
     def _fold(self, session: Session, offer: m.Contribution, taken: list[Unmerged]) -> None:
         tokens, merge = sum(each.tokens for each in taken), self.merges + 1
         session.client_set |= offer.seqs
-        session.misses = max(0, session.misses - 1)
+        session.misses = max(0, session.misses - session.is_prompt)
         self._contributors.add(session.client)
         self._in_open_merge += len(taken)
         self._base_versions += sum(each.base.version for each in taken)

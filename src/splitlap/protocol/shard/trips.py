@@ -79,12 +79,14 @@ class Trips:
             return
         session.fresh_turnaround += 0.25 * (took - session.fresh_turnaround)
         # A client for which the tier had to wait long rests, so that it cannot set everyone's pace.
+        # Several such share that allowance.
         held = 0 if trip.expiring_since is None else now - trip.expiring_since
         if held > BRIEF_HOLD_SECONDS:
             # Unless the job's end waits for it anyway: the others would only run dry early.
             if self.pipeline.ends_with_data and session.is_last_in_plan(self.desk.plan.left):
                 return
-            session.resting_until = now + REST_FOR_EACH_SECOND_HELD * held
+            alike = {x for x in self.desk.sessions if x.resting_until and not x.is_prompt}
+            session.resting_until = now + REST_FOR_EACH_SECOND_HELD * held * len(alike | {session})
             self.desk.review(session)
 
     def leave_pass(self, task: Pass) -> None:
