@@ -39,7 +39,7 @@ def test_its_trips_are_waited_for_while_their_bytes_flow():
 
 def test_its_half_is_lost_only_once_to_checkpoints_that_come_during_a_trip(monkeypatch):
     monkeypatch.setattr("splitlap.protocol.leader.checkpointing.LONGEST_DELAY_SECONDS", 0)
-    world = ended(600, every_seconds=12)
+    world = ended(600, every_seconds=8)
     assert len(times(world, "reject", client="poor-0")) <= 1
     assert world.tier.final.clients[-1].saved >= 4
 
