@@ -39,6 +39,11 @@ The guess was 0.25, which was far too little. 0.75 is the least of these that ke
 
 So a job costs 1.75 times what is new. That saves little in the second quarter, and 56% in the fourth, by arithmetic. Not measured: more quarters, in which each old one is replayed less; larger models; chats; and an office that has nothing new, and so replays nothing.
 
+## The least replay
+
+A share of nothing [lost a quiet office's answers](bugs/new-text-forgot-a-quiet-office.md). So by default an office replays a quarter of its old text, and at least 64 excerpts' worth, since [a small office needs about that many steps](bugs/small-office-reaches-few-steps.md).
+Prose and answers are drawn apart, so a few hundred answers among much prose are all taught again. The quarter is what 0.75 gives an evenly growing office in its fourth quarter. Neither figure was tuned.
+
 ## Text that is changed back
 
 What was learnt first only grew from job to job. So a fee that went from one figure to another and back was left out of the third job, and the model had last been taught the wrong one. Now each reading keeps only what the folder still holds. A file that is away for one job is therefore taught again, which errs on the safe side, and the record no longer outgrows the folder.

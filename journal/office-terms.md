@@ -32,5 +32,5 @@ under release 0.2.0 went on after the upgrade, while a new office beside it exit
 ## Left open
 
 - `recover` does not restore the declines. An office under `--stay` repeats its own within 15 s, and one that has exited is awaited until it is dismissed.
-- A job that every office declines never begins, and so has no ending. That suits a cooperative in which all require consent. `status` went on promising a start within 60 s, and now says that it cannot begin.
+- A job that every office declined had no ending, [until it was told from one that awaits consents](bugs/first-consent-sized-the-job.md).
 - An office that has lost its state folder has also lost the record that it began.

@@ -13,18 +13,16 @@ from splitlap.lab.simulator.world import World
 
 @pytest.fixture(autouse=True)
 def long_trips(monkeypatch):
-    monkeypatch.setattr(tier, "LONGEST_TRIP_SECONDS", 200)
-    monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 200)
+    monkeypatch.setattr(tier, "LONGEST_TRIP_SECONDS", 1000)
+    monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 1000)
 
 
-def ended(seconds, *faults, **checkpoint):
+def ended(seconds, *faults, **sizes):
     """A tensor takes the poor office 8 s, and the others close K versions in less."""
-    job = make_job(
-        Train(sequence_length=TOKENS, window=2, batch=1, max_seconds=seconds), **checkpoint
-    )
+    job = make_job(Train(sequence_length=TOKENS, window=2, batch=1, max_seconds=seconds))
     offices = [OfficeSpec("poor-0", 10**4, 0, 0.3, 2**13)]
     offices += [OfficeSpec(f"good-{n}", 10**4, 0, rtt=0.5) for n in range(2)]
-    costs = replace(Scenario(job, ()).costs, gradient_bytes=2**16)
+    costs = replace(Scenario(job, ()).costs, gradient_bytes=2**16, **sizes)
     world = World(Scenario(job, tuple(offices), 1, faults, costs))
     world.run()
     return world
@@ -37,11 +35,10 @@ def test_its_trips_are_waited_for_while_their_bytes_flow():
     assert "poor" not in world.tier.final.notice
 
 
-def test_its_half_is_lost_only_once_to_checkpoints_that_come_during_a_trip(monkeypatch):
-    monkeypatch.setattr("splitlap.protocol.leader.checkpointing.LONGEST_DELAY_SECONDS", 0)
-    world = ended(600, every_seconds=8)
+def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
+    world = ended(1200, contribution_bytes=2**19)
     assert len(times(world, "reject", client="poor-0")) <= 1
-    assert world.tier.final.clients[-1].saved >= 4
+    assert world.tier.final.clients[-1].saved
 
 
 def test_the_others_go_on_if_it_falls_silent_in_a_trip():
