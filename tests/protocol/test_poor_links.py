@@ -17,12 +17,12 @@ def long_trips(monkeypatch):
     monkeypatch.setattr(tier, "LONGEST_DRAIN_SECONDS", 1000)
 
 
-def ended(seconds, *faults, **sizes):
+def ended(seconds, *faults):
     """A tensor takes the poor office 8 s, and the others close K versions in less."""
     job = make_job(Train(sequence_length=TOKENS, window=2, batch=1, max_seconds=seconds))
     offices = [OfficeSpec("poor-0", 10**4, 0, 0.3, 2**13)]
     offices += [OfficeSpec(f"good-{n}", 10**4, 0, rtt=0.5) for n in range(2)]
-    costs = replace(Scenario(job, ()).costs, gradient_bytes=2**16, **sizes)
+    costs = replace(Scenario(job, ()).costs, gradient_bytes=2**16)
     world = World(Scenario(job, tuple(offices), 1, faults, costs))
     world.run()
     return world
@@ -36,7 +36,13 @@ def test_its_trips_are_waited_for_while_their_bytes_flow():
 
 
 def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
-    world = ended(1200, contribution_bytes=2**19)
+    train = Train(sequence_length=TOKENS, window=2, batch=2, max_seconds=900)
+    job = make_job(train, budget_trips=10**5)
+    offices = [OfficeSpec(f"good-{n}", 10**4, 0, rtt=1) for n in range(4)]
+    offices.append(OfficeSpec("poor-0", 10**4, 0, 0.3, 25_000))
+    sizes = {"gradient_bytes": 2**19, "trip_bytes": 2**21, "contribution_bytes": 2**19}
+    world = World(Scenario(job, tuple(offices), 1, (), replace(Scenario(job, ()).costs, **sizes)))
+    world.run()
     assert len(times(world, "reject", client="poor-0")) <= 1
     assert world.tier.final.clients[-1].saved
 
