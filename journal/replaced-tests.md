@@ -161,3 +161,5 @@ The independent tests of absences and of recovery read the later rows. They foun
 | `test_system_lag.py`, `test_a_small_office_that_never_comes...`, the life cycle's referee | They follow the fixes | The reference steps with all its weight, the reserve is 0, and no checkpoint worse than the base is the best |
 | The cases of "Bundle 2001" and "orla venn wrote:" | 0.3.0 had inverted them | They assert again that the line is dropped |
 | 0.2.0's expected failures of pseudonyms and files | 0.3.0 had deleted them | They are back by kind in `test_still_wrong.py` and `test_unsettled_files.py`, or pass |
+| `test_an_office_consents_to_a_job_and_again...` | It asserted that a job ends while a consent is lacking | It asserts that the job waits, and then completes. Not yet checked independently. |
+| `test_all_decline.py` | The expected failure passes | `test_declines.py` |
