@@ -350,3 +350,13 @@ def test_a_damaged_snapshot_of_the_third_release_is_made_again_under_its_digest(
     (office.folder / SNAPSHOT).unlink()
     how = office.data, office.node, office.base, office.job, 1, office.tokeniser, KEEP_NAMES
     assert open_snapshot(*how, job_dir=office.folder).digest == office.text.digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learnt lines are known by words")
+def test_a_job_of_new_text_teaches_a_correction_of_case(office, monkeypatch):
+    office.files = {f"note{n}": [next(office.marks)] for n in range(30)}
+    office.begin(Export())
+    start = office.export()
+    monkeypatch.setitem(globals(), "LINE", LINE.replace("rent", "Rent"))
+    office.begin(start)
+    assert start.learnt & set(office.taught())

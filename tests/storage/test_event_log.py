@@ -1,4 +1,5 @@
 import os
+import queue
 import random
 import threading
 import tracemalloc
@@ -159,3 +160,13 @@ def test_a_reader_can_tell_that_somebody_made_room(path, room):
     log.write("resume", 2)
     log.close()
     assert not is_complete(path.parent)
+
+
+@pytest.mark.parametrize("event", ["resume", "commit"])
+def test_a_server_syncs_the_lines_that_an_audit_follows_and_does_not_wait(path, monkeypatch, event):
+    log, synced, returned = BackgroundLog(path), queue.Queue(), threading.Event()
+    monkeypatch.setattr(os, "fsync", lambda _: returned.wait() and synced.put(path.read_text()))
+    log.write(event, 2)
+    returned.set()
+    assert event in synced.get(timeout=60)
+    log.close()

@@ -134,3 +134,15 @@ def test_an_office_is_present_for_an_upgrade_by_the_clock_that_saw_it(tmp_path, 
     write_rollout(registry, Rollout("2"))
     progress = read_progress(registry, RosterView(members))
     assert (progress.ready, progress.others) == (["here"], ["gone"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other clock is asked")
+def test_a_lone_server_whose_clock_is_weeks_ahead_gives_no_office_up(tmp_path, monkeypatch):
+    registry, now = SqliteRegistry(tmp_path / "registry"), time.time()
+    seen = sightings.Sighting(serial="1", expires_at=now + 20 * 86400)
+    registry.put("seen/a", msgspec.json.encode(seen))
+    monkeypatch.setattr(time, "time", lambda: now + 25 * 86400)
+    registry.put("seen/fast", msgspec.json.encode(sightings.Sighting(time.time())))
+    registry.hold(ALIVE_LEASES + "fast", "it", 600)
+    roster = RosterView({"a": Member("client", "a", "1", key="key")})
+    assert not sightings.Expiries(registry).read(roster)

@@ -39,6 +39,7 @@ FLUSH_BYTES = 64 << 10
 BACKLOG_BYTES = 16 << 20  # held in memory while the disk is full
 WRITE_GAP_SECONDS = 0.01
 SYNC_PATIENCE_SECONDS = 2.0
+LANDMARKS = ("resume", "commit")  # by which an audit follows the history, so they are synced
 WORK = ("accept", "contribute", "fold", "cut")  # and every event that has a `side`
 
 _encoder = msgspec.json.Encoder()
@@ -163,13 +164,19 @@ class BackgroundLog(EventLog):
 
     def __init__(self, path: Path) -> None:
         super().__init__(path, part_bytes=PART_BYTES)
-        self._due, self._closed = threading.Event(), False
+        self._due, self._closed, self._has_landmark = threading.Event(), False, False
         self._writer = threading.Thread(target=self._keep_writing, name="events", daemon=True)
         self._writer.start()
         self._syncer = ThreadPoolExecutor(1, "events")
         self._overdue: Future[bool] | None = None
         self._since_sync = bytearray()
         self.stranded = b""  # the lines that the last `sync` could not get onto the disk
+
+    def write(self, event: str, generation: int, **fields: Any) -> None:
+        super().write(event, generation, **fields)
+        if event in LANDMARKS:
+            self._has_landmark = True
+            self._due.set()
 
     def flush(self) -> None:
         if (self._buffer or self._lost) and not self._due.is_set():
@@ -203,6 +210,9 @@ class BackgroundLog(EventLog):
         while not self._closed:
             self._due.wait()
             self._due.clear()
+            if self._has_landmark:
+                self._has_landmark = False
+                super().sync()
             self._drain()
             time.sleep(WRITE_GAP_SECONDS)  # so that a busy server wakes this thread seldom
 
