@@ -41,6 +41,8 @@ def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, 
     [
         (b"Budget %d", 2019, HEAD),
         (b"Budget %d", 2019, FOOT),
+        (b"ER %d visits", 2001, HEAD),
+        (b"Hartford, CT %d", 2001, HEAD),
         (b"Bundle %d March 2021", 1, FOOT),
         (b"Diary %d    May 2021", 1, HEAD),
         (b"Signed %d May 2021", 1, FOOT),
@@ -120,7 +122,7 @@ def test_outlook_also_names_the_recipients():
     assert read_back("a.msg", message)[0] == "Thanks."
 
 
-@pytest.mark.parametrize("who", ["rent office", "tenant angrily", "Venn peevishly"])
+@pytest.mark.parametrize("who", ["rent office", "tenant angrily", "Venn peevishly", "lessee"])
 def test_words_in_lower_case_are_kept_and_named_unless_a_header_shows_a_name(who):
     rest = f" <a@b>\n\nThanks.\n\nOn 03/05/2021 10:30, {who} wrote:\n> The keys are here."
     text, problems = read_back("a.eml", f"From: Ann{rest}".encode())

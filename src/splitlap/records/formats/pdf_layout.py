@@ -50,7 +50,8 @@ DATED = re.compile(
 # Courts number the pages of a bundle, an appendix or a record after its name or initials.
 PAGED = re.compile(
     rf"\b(?:page|pg?\.) ?\d+"
-    rf"|\b(?:bundle|folio|appx\.?|app\.|(?-i:J\.?A\.?|S?ER|[CR]T|ROA\.?))[ -]?\d+\b(?! {MONTH})",
+    rf"|\b(?:bundle|folio|appx\.?|app\.)[ -]?\d+\b(?! {MONTH})"
+    r"|(?:^|bundle )(?-i:J\.?A\.?|S?ER|[CR]T|ROA\.?)[ -]?\d+$",
     re.I,
 )
 CAPTION = re.compile(

@@ -112,7 +112,8 @@ def _is_attribution(line: str, to: str) -> bool:
     # A reply goes to the one whom it quotes, so its recipients show a name that reads like prose.
     lower = set(LOWER_WORD.findall(rest)) - set(LOWER_WORD.findall(to))
     is_name = len(lower) <= (MOST_LOWER if stamp and stamp[2] and "@" in line else 0)
-    is_name = is_name or bool(stamp and all(stamp.groups()) and all(map(may_be_name, lower)))
+    is_whole_name = len(lower) > 1 and all(map(may_be_name, lower))  # unlike "lessee"
+    is_name = is_name or bool(stamp and all(stamp.groups()) and is_whole_name)
     is_short = len(re.findall(r"[^\W\d]+", rest)) <= MOST_WORDS
     return is_name and is_short and ("@" in line or LEADS_IN in line)
 
