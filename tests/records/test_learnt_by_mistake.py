@@ -41,7 +41,7 @@ def test_a_footer_whose_page_number_resembles_part_of_a_date_is_dropped(footer, 
     [
         (b"Budget %d", 2019, HEAD),
         (b"Budget %d", 2019, FOOT),
-        (b"ER %d visits", 2001, HEAD),
+        (b"Visits to the ER %d", 2001, HEAD),
         (b"Hartford, CT %d", 2001, HEAD),
         (b"Bundle %d March 2021", 1, FOOT),
         (b"Diary %d    May 2021", 1, HEAD),
