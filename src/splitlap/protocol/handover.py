@@ -26,7 +26,7 @@ def hand_over(
     """Chooses among `last`, the job's newest checkpoint, and those that `history` pins."""
     best, weights = history.row(history.best_checkpoint), last.same_as or last.number
     unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
-    late = tuple(sorted(last.late_for(best) - unwilling))
+    late = tuple(sorted(last.late_for(best, unwilling)))
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
     if in_turns:  # each group likes best the end of its own turn
         late = tuple(x for x in sorted({*last.steps} - unwilling) if last.steps_since(best, [x]))
