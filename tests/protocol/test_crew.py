@@ -5,6 +5,7 @@ from collections import defaultdict
 from functools import partial
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -16,12 +17,14 @@ from splitlap.lab.simulator.absences import simulate_absences
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
+from splitlap.lab.simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.client import Client
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
+from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
@@ -468,3 +471,38 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
     with pytest.raises(Violation, match="anchors outlive"):
         for seed in range(24):
             simulate_absences(seed)
+
+
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS):
+    """The first office trains as if it were the whole job. The others come when it is done."""
+    faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
+    job = make_job(train(batch=2), budget)
+    world = World(Scenario(job, offices(*sizes), 1, faults))
+    real = Measures.work_in_hand
+    with (
+        patch.object(Measures, "work_in_hand", lambda x: (real(x)[0], 0)),
+        patch.object(Attendance, "weigh"),
+    ):
+        return world.run().status
+
+
+def test_a_small_pilot_is_held_while_a_larger_office_trains(versions):
+    assert not widened_pilot([20, 200, 1]).is_doubted
+    assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
+
+
+@pytest.mark.parametrize("pilot", [20, 150])
+def test_a_model_is_in_doubt_if_a_latecomer_trains_without_the_pilots_anchors(pilot):
+    status = widened_pilot([pilot, 200, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
+    assert status.is_doubted and "forgotten what client-0 taught" in status.notice
+
+
+def test_so_it_is_if_the_server_had_no_room_for_them():
+    status = widened_pilot([60, 60, 1], budget=8)
+    assert status.is_doubted and "forgotten what client-0" in status.notice
+
+
+def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():
+    faults = Fault("crash", 1.5, 100, 1), Fault("crash", 80, WEEK, 0)
+    status = run([20, 20, 400], *faults, *(Fault("crash_server", 90, 1, x) for x in (0, 1))).status
+    assert status.is_doubted and "forgotten what client-0 taught" in status.notice

@@ -8,6 +8,7 @@ Anchors have no labels, so only an office that teaches again shows that its answ
    absence, and one that has slowed down toward its limit only after the first.
 3. A model is in doubt if an office is apart, and more than a little of the text is not mended.
    Anchors can fail, so no office counts as mended if its held-out score says that it is forgotten.
+4. It is also in doubt until those are mended whose anchors a crew needed, and went on without.
 """
 
 from collections.abc import Collection, Mapping
@@ -30,16 +31,18 @@ class Turns(Struct, frozen=True, array_like=True):
     first_mended_at: int = 0
     unheld_mended_at: int = 0
     last_mended_at: int = 0
+    needed_mended_at: int = 0
 
     def is_apart(self, steps: int) -> bool:
         return steps > 0 and self.alone > (1 - MIXED) * steps
 
-    def missing_one(self, steps: int, is_held: bool) -> "Turns":
+    def missing_one(self, steps: int, is_held: bool, is_needed: bool = False) -> "Turns":
         """Applies rule 2."""
         due = ceil(MENDING * steps)
         is_first = steps > 2 * self.first_mended_at  # for most of what it has taught
         first = due if is_first else self.first_mended_at
-        return Turns(self.alone, first, self.unheld_mended_at if is_held else due, due)
+        needed = due if is_needed and not is_held else self.needed_mended_at
+        return Turns(self.alone, first, self.unheld_mended_at if is_held else due, due, needed)
 
     def mended_at(self, reach: Reach) -> int:
         due = {"complete": 0, "limit": self.first_mended_at, "cut off": self.last_mended_at}
@@ -53,11 +56,12 @@ def in_doubt(
     reach: Reach = "cut off",
     forgotten: Collection[str] = (),
 ) -> tuple[tuple[str, ...], ...]:
-    """Applies rule 3. If so, returns the offices that may be forgotten, and the other teachers."""
+    """Applies rules 3 and 4. If so, returns who may be forgotten, and the other teachers."""
     own = {office: turns.get(office, Turns()) for office in sorted(steps) if steps[office]}
     unmended = [x for x, each in own.items() if steps[x] < each.mended_at(reach) or x in forgotten]
     took_turns = any(each.is_apart(steps[office]) for office, each in own.items())
     is_much = sum(sizes[x] for x in unmended) > LITTLE * sum(sizes[x] for x in own)
-    if not (took_turns and is_much and len(own) > 1):
+    went_without = any(steps[office] < each.needed_mended_at for office, each in own.items())
+    if not (went_without or (took_turns and is_much and len(own) > 1)):
         return ()
     return tuple(unmended), tuple(sorted(own.keys() - unmended))

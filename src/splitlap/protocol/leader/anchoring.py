@@ -25,6 +25,7 @@ class Anchoring:
         self.holders: dict[str, str] = {}  # by office
         self.outdated = set(measures.record.accounts)
         self.asked: set[str] = set()
+        self.recalled: set[str] = set()  # since they last trained, so another would be in vain
         self._held: dict[str, frozenset[str]] = {}  # by server
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
         self._closing: set[str] = set()
@@ -51,6 +52,7 @@ class Anchoring:
             if (other := self.holders.get(office, server)) != server:
                 self._withdrawn[other].add(office)
             self.holders[office] = server
+        self.recalled |= self.asked & {report.recalled}
         self.asked.discard(report.recalled)
         self.outdated.discard(report.recalled)
         self.measures.crew.is_outdated = True
@@ -62,11 +64,13 @@ class Anchoring:
     def note_step(self) -> None:
         crew = self.measures.crew
         members = crew.note_step()
+        self.recalled.difference_update(members)
         if not crew.slows_offices:
             self.outdated.update(members)
 
     def withdraw(self, office: str) -> None:
         """Has every server drop the anchors of an office that took text back, or left."""
+        self.recalled.discard(office)
         for offices in self._withdrawn.values():
             offices.add(office)
 
@@ -81,6 +85,6 @@ class Anchoring:
         crew, owners = self.measures.crew, self.directory.owners
         self._closing = set(filter(self._is_closing, self._closing))  # its clock may be wrong
         for office in sorted(crew.resting & owners.keys() - self.asked) if crew.has_anchors else ():
-            if office in self.outdated or office not in self.holders:
+            if office in self.outdated or not (office in self.holders or office in self.recalled):
                 self.asked.add(office)
                 self.core.emit(ToShard(owners[office], t.Recall(office)))

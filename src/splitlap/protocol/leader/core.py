@@ -345,7 +345,8 @@ class Leader(Core):
         crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
         crew.take({x: (work[x][0], True) for x in work if directory.owners.get(x) in self._older})
         held = anchoring.holders if crew.has_anchors else ()
-        crew.follow(work, unknown, present, anchoring.closing(), held, anchoring.outdated)
+        anchors = held, anchoring.outdated, anchoring.recalled
+        crew.follow(work, unknown, present, anchoring.closing(), *anchors)
         if self.plan.admitting:
             anchoring.recall()
 

@@ -7,6 +7,7 @@
 4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for
    a reserve of its own, while one is kept for others.
 5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
+   For an office that had finished before the crew came, any crew takes one.
 """
 
 from collections import Counter
@@ -51,6 +52,8 @@ class Crew:
         self._members: Collection[str] = ()
         self._was_anchored = False
         self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
+        self._overtaken: set[str] = set()  # they had finished before the crew came
+        self._lacks_much = False  # the crew trains without anchors that were worth a wait
 
     @property
     def takes_turns(self) -> bool:
@@ -73,7 +76,8 @@ class Crew:
         """Records that the crew has trained, and returns its members."""
         self._was_anchored = self.slows_offices
         for office, is_held in self._missing_turn.items():
-            self.turns[office] = self._turns_of(office).missing_one(self._steps[office], is_held)
+            own, steps = self._turns_of(office), self._steps[office]
+            self.turns[office] = own.missing_one(steps, is_held, self._lacks_much)
         return self._members
 
     def follow(
@@ -84,11 +88,13 @@ class Crew:
         closing: set[str],
         held: Collection[str],
         outdated: Collection[str],
+        recalled: Collection[str],
     ) -> None:
         """Applies the rules.
 
         `work` has the micro-batches, left and in all, of each office with text that is not given
         up. `unknown` more have never come. Those `held` have anchors, which may be `outdated`.
+        Those `recalled` have sent theirs, whether or not there was room.
         """
         self.is_outdated, keep = False, self._attendance.keep
         self._left = {office: left for office, left in self._left.items() if office in present}
@@ -108,8 +114,11 @@ class Crew:
         text, total = sum(sizes[office] for office in crew), sum(sizes.values())
         progress = 1 - sum(lefts[office] for office in crew) / text
         idle = [office for office in sizes if office not in crew]
+        is_new = sum(lefts[x] for x in crew.difference(self._members)) > NEARLY_DONE * text
+        finished = {office for office in idle if not lefts[office] and self.has_anchors}
+        self._overtaken = finished if is_new else finished & self._overtaken
         if progress > 1 - NEARLY_DONE and not (self._was_anchored or self.takes_turns):
-            idle = [office for office in idle if lefts[office]]  # it is chance who ends first
+            idle = [x for x in idle if lefts[x] or x in self._overtaken]  # else chance ended it
         rest = sum(sizes[office] for office in idle)
         self._members, is_minority = crew, text <= rest + unknown * total / len(sizes)
         self._count_alone(is_minority, sizes)
@@ -123,7 +132,10 @@ class Crew:
             if self._steps[office]
         }
         in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
+        in_turn |= self._overtaken & stakes.keys()
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
+        roomless = (in_turn & lacking).intersection(recalled)
+        missing = missing | roomless
         self._missing_turn = {office: office not in lacking for office in sorted(missing)}
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
         self.resting &= self.anchored.keys() | closing
@@ -131,8 +143,10 @@ class Crew:
         if sum(stakes[x] for x in awaited) > LITTLE * text and all(map(self._can_wait, crew)):
             self.owing_anchors = awaited
             self.resting |= {x for x in crew if self._steps[x]}  # or each would wait for the other
-        is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn)
+        is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn - roomless)
         self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
+        unheld = sum(stakes[office] for office in missing & lacking)
+        self._lacks_much = self.has_anchors and not self.is_held and unheld > LITTLE * text
 
     def _choose(self, lefts: dict[str, int], sizes: dict[str, int], closing: set[str]) -> set[str]:
         """Applies rule 4, and returns the crew."""

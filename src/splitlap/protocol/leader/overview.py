@@ -124,7 +124,8 @@ def _awaited_idle(leader: Leader) -> str:
         return ""
     return (
         f"The servers have no anchors of {_some(owing)}, so the others wait for "
-        "those offices to send some. `splitlap dismiss` ends the wait."
+        "those offices to send some. `splitlap dismiss` ends the wait, but the model may then "
+        "forget them, and is in doubt."
     )
 
 

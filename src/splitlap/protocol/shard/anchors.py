@@ -89,8 +89,7 @@ class Anchors:
             sample.anchors = [replace(each, target=b"") for each in sample.anchors]
             sample.was_used = False
         self._add(sample, Anchor(trip.activation, trip.mask))
-        sample.offered += 1
-        has_enough = sample.offered >= min(ENOUGH, len(session.server_set))
+        has_enough = sample.anchors and sample.offered >= min(ENOUGH, len(session.server_set))
         if has_enough and session.client not in kept.offices:
             kept.offices |= {session.client}
 
@@ -136,8 +135,11 @@ class Anchors:
                 self.core.emit(ToClient(session.link, m.SendAgain(seqs.pop())))
             if not (seqs or session.recalls):
                 del self._to_ask[session]
-                count = len(self._sample_of(session).anchors)
-                self._told = self.kept.offices = self.kept.offices | {session.client}
+                sample = self._sample_of(session)
+                has_none_to_give = self._room and not sample.offered
+                if (count := len(sample.anchors)) or has_none_to_give:
+                    self.kept.offices |= {session.client}
+                self._told = self.kept.offices
                 self.core.log("recall", client=session.client, anchors=count)
                 self.core.emit(Send(t.Anchored(self.kept.offices, session.client)))
         if self.kept.offices is not self._told:
@@ -155,6 +157,7 @@ class Anchors:
 
     def _add(self, sample: _Sample, anchor: Anchor) -> None:
         sample.anchors.append(anchor)
+        sample.offered += 1
         self._used_bytes += self._bytes(anchor)
         if len(sample.anchors) > MOST:
             self._used_bytes -= self._bytes(sample.anchors.pop(0))
@@ -171,5 +174,7 @@ class Anchors:
         self.held_bytes = max(0, min(wanted, self.budget.free))
         self.budget.reserve(self.held_bytes)
         while self._used_bytes > self.held_bytes:
-            fullest = max(samples.values(), key=lambda each: len(each.anchors))
-            self._used_bytes -= self._bytes(fullest.anchors.pop(0))
+            fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
+            self._used_bytes -= self._bytes(samples[fullest].anchors.pop(0))
+            if not samples[fullest].anchors:
+                self.kept.offices -= {fullest}
