@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import ExitStack, asynccontextmanager
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from ports import reserved_address
 
 from splitlap.client import dialler, requests
 from splitlap.client.dialler import FROM_SERVER, Dialler
+from splitlap.client.session import Office
 from splitlap.protocol import messages as m
 from splitlap.server.enrol import open_server, serve
 from splitlap.storage.registry import RegistrySettings, open_registry
@@ -146,7 +148,7 @@ def test_a_server_that_the_first_release_revoked_is_signed_off_too(site):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only another server can tell the office"
+    strict=True, raises=AssertionError, reason="of two servers, a lone survivor must serve"
 )
 @story
 async def test_an_office_that_reaches_no_other_server_refuses_it_too(site, _, stale, honest):
@@ -154,3 +156,56 @@ async def test_an_office_that_reaches_no_other_server_refuses_it_too(site, _, st
     async with listening(site, stale):
         office = await requests.open_dialler(site.options)
         assert stale.credentials.identity.serial in office.credentials.revoked
+
+
+@story
+async def test_of_three_servers_one_is_trusted_only_on_anothers_word(
+    site, monkeypatch, stale, honest
+):
+    site.cluster.invite_server("third", reserved_address(), site.folder / "third.invite")
+    stale.roster.read()
+    office = await Dialler.open(site.options)
+    async with listening(site, stale):
+        channel, _ = await office.connect()
+        assert not office.trusts(channel)
+        async with listening(site, honest):
+            await office.ask_around()
+        assert office.trusts(channel)
+        monkeypatch.setattr(dialler, "WITNESS_SECONDS", 0)
+        assert not office.trusts(channel)
+
+
+@pytest.mark.parametrize("kind", [m.Welcome, m.Credit, m.Collect, m.Evaluate])
+def test_an_office_does_no_work_for_a_server_that_it_cannot_trust(kind):
+    office = Mock(**{"dialler.trusts.return_value": False})
+    channel = Mock(receive=AsyncMock(side_effect=[Mock(spec=kind)]))
+    with pytest.raises(ChannelClosed, match="may have been revoked"):
+        asyncio.run(Office._listen(office, channel))
+
+
+@pytest.mark.parametrize("ended", ["server", "office", "office's first invite"])
+def test_an_office_brings_back_a_revocation_that_every_roster_has_lost(site, monkeypatch, ended):
+    async def test(site, _, stale, honest):
+        site.cluster.invite_client("gone", site.folder / "gone.invite")
+        backup = site.cluster.shared.scan("roster/")
+        name = stale.name if ended == "server" else "gone"
+        if ended == "office's first invite":
+            site.cluster.invite_client(name, site.folder / "again.invite")
+        else:
+            site.cluster.revoke(name)
+        honest.roster.read()
+        async with listening(site, honest):
+            await requests.open_dialler(site.options)
+        for key, entry in backup.items():
+            site.cluster.shared.put(key, entry.value)
+        restored = read_server(site, honest.name)
+        serial = restored.roster.read().members[name].serial
+        forged = Revocation.signed(stale.credentials.authority, serial, "")
+        restored.roster.take_revocations([forged], restored.credentials.root)
+        assert restored.roster.read().members[name].state == "active"
+        async with listening(site, restored):
+            await requests.open_dialler(site.options)
+        restored.roster.read()
+        assert Roster(site.cluster.shared).read().members[name].state == "revoked"
+
+    story(test)(site, monkeypatch)

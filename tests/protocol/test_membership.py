@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from test_failover import members, notice, run, times, world_of
 
+from splitlap.lab.simulator import server as simulated
 from splitlap.lab.simulator.membership import simulate_membership
 from splitlap.lab.simulator.referee import Violation
 from splitlap.protocol import generation, outage, probation, replication
@@ -38,7 +39,8 @@ MUTATIONS = {
     "a new leader forgets": (Probation, "merge", nothing, SICK, "times as a member"),
     "a restart is a crash": (Probation, "excuse", nothing, SICK, "was kept out"),
     "sites are ignored": (replication, "elsewhere", nothing, SITES, "are at one site"),
-    "no outage is ridden out": (Outage, "may_ride", nothing, HARMLESS, "outage stopped the job"),
+    "no outage is ridden out": (Outage, "may_ride", nothing, HARMLESS, "outage undid work"),
+    "an old roster will do": (simulated, "knows_roster", lambda *_: True, HARMLESS, "kept offices"),
     "no drain when cut off": (generation, "CUT_OFF_DRAIN_SECONDS", 0, HARMLESS, "undid work"),
     "an outage has no limit": (outage, "OUTAGE_SECONDS", inf, STORM, "a revoked office"),
 }
@@ -142,9 +144,19 @@ def test_at_most_half_of_the_servers_sit_out():
 def test_nothing_is_called_saved_in_an_outage_and_training_ends_at_its_limit():
     world = run(world_of(3, offices=1), 20)
     world.tier.stop_registry(1000)
-    assert "Training goes on without the registry" in notice(run(world, 60))
-    assert 310 < times(run(world, 400), "apply")[-1] < 335
+    assert "Unsaved work is kept without the registry" in notice(run(world, 60))
+    assert run(world, 310).tier.generation.is_running
+    assert not run(world, 335).tier.generation.serving
+    assert 28 < times(run(world, 400), "apply")[-1] < 35
     assert times(world, "commit")[-1] < 21
+
+
+def test_an_outage_uses_up_no_offices_grace():
+    world = run(world_of(3), 20)
+    world.tier.stop_registry(200)
+    away = run(world, 210).tier.generation.leader.measures.attendance.away_seconds
+    assert max(away.values(), default=0) < 5
+    assert times(run(world, 260), "commit")[-1] > 230 and not world.tier.failures
 
 
 def test_saving_goes_on_when_the_other_sites_disks_are_full_or_hang():

@@ -27,6 +27,7 @@ from splitlap.operator.monitoring.fleet import joined, with_fleet
 from splitlap.operator.recovery import recover
 from splitlap.operator.status import read_status
 from splitlap.protocol import messages as m
+from splitlap.protocol import outage
 from splitlap.protocol.generation import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import Open, Save
@@ -154,6 +155,7 @@ def story(tmp_path, monkeypatch):
     monkeypatch.setenv("no_proxy", "*")
     monkeypatch.setattr(watch, "ALIVE_SECONDS", 600)
     monkeypatch.setattr(node_module, "CUT_OFF_SECONDS", 600)
+    monkeypatch.setattr(outage, "REGISTRY_SILENCE_SECONDS", 2400)
     for deadline in "CENSUS_SECONDS", "SILENCE_SECONDS":
         monkeypatch.setattr(peers, deadline, 600)
 
@@ -672,13 +674,33 @@ class Training:
 
 
 HELLO = m.Hello(0, (1, 5), (), "0" * 64, 1, 0, "0" * 64)
-NOBODY_KNOWS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="neither etcd nor the operator reaches any"
-)
 
 
-@pytest.mark.parametrize("cut", ["a", pytest.param("ab", marks=NOBODY_KNOWS)])
-def test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others(story, monkeypatch, cut):
+def test_a_server_that_nobody_can_tell_of_a_revocation_serves_no_office(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        dialler, node = await requests.open_dialler(tier.office()), tier.nodes["a"]
+        node.gathering.over.set()
+        node.tier.member = Training()
+
+        async def take_on():
+            channel, _ = await dialler.greet(dialler.home)
+            channel.send(replace(HELLO, generation=2))
+            await channel.receive(FROM_SERVER)
+            return channel
+
+        channel = await take_on()
+        tier.cut_off("a", monkeypatch)
+        tier.cluster.revoke("office")
+        node.watch.seen_at -= outage.REGISTRY_SILENCE_SECONDS
+        with pytest.raises(ChannelClosed, match="cannot reach its registry"):
+            await first_of(node.keep_looking(), channel.receive(FROM_SERVER))
+        with pytest.raises(ChannelClosed, match="cannot reach its registry"):
+            await take_on()
+
+
+def test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others(story, monkeypatch):
     @story
     async def _(tier):
         await tier.start("a")
@@ -690,11 +712,9 @@ def test_a_server_that_is_cut_off_hears_of_a_revocation_from_the_others(story, m
         channel, _ = await dialler.greet(dialler.home)
         channel.send(HELLO)
         await channel.receive(FROM_SERVER)
-        for name in cut:
-            tier.cut_off(name, monkeypatch)
+        tier.cut_off("a", monkeypatch)
         tier.cluster.revoke("office")
-        if "b" not in cut:
-            await tier.nodes["b"].watch.look()
+        await tier.nodes["b"].watch.look()
 
         def doubt(members, real=node.watch.server.roster.doubt):
             asked.set()

@@ -17,6 +17,7 @@ from splitlap.client.commentary import Commentary
 from splitlap.client.enrol import (
     enrol,
     judged,
+    kept_revocations,
     remember_servers,
     renew_if_due,
 )
@@ -27,13 +28,14 @@ from splitlap.client.release import note_release, note_trial, upgrade_advice
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
+from splitlap.protocol.outage import needs_witness
 from splitlap.records.early import EarlyReading
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.storage.jobs import job_folder
 from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
-from splitlap.wire.revocation import SERVERS_PATH, Revocation, Servers
+from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, Servers
 
 if TYPE_CHECKING:
     from splitlap.client.parts import LaterParts
@@ -49,7 +51,8 @@ LONGEST_GREETING_SECONDS = 4 * SILENCE_SECONDS
 LONGEST_PAUSE_SECONDS = 5.0
 ASK_SECONDS = 60.0  # between two questions of who has been revoked
 ASK_NEXT_SECONDS = 0.5
-SERVERS_BYTES = 2**20  # thousands of revocations
+WITNESS_SECONDS = 180.0  # for which another server's word holds: a question or two may be lost
+NO_WITNESS = "no other server answers, so this one may have been revoked"
 UPGRADE_SECONDS, UPGRADE_NEWS_SECONDS = 30.0, 3600.0
 
 
@@ -111,7 +114,8 @@ class Dialler:
         self._patience = GREETING_SECONDS
         self._replacement: tuple[Channel, m.Settings] | None = None
         self._kept: Channel | None = None
-        self._revocations: set[Revocation] = set()
+        self._revocations = set(kept_revocations(options.folder))
+        self._answered_at: dict[str, float] = {}  # by each server's serial
         self._asked_at = -math.inf
         self._named_release = ""  # in a rolling upgrade
         self._asker: asyncio.Task[None] | None = None
@@ -161,12 +165,18 @@ class Dialler:
         while True:
             channel, settings = await self._keep_trying()
             self._channel = channel
-            if time.monotonic() > self._asked_at + 2 * ASK_SECONDS:
+            if time.monotonic() > self._asked_at + 2 * ASK_SECONDS or not self.trusts(channel):
                 await self.ask_around()
             if channel.peer.serial not in self.credentials.revoked:
                 self._asker = asyncio.create_task(self._keep_asking(channel))
                 return channel, settings
             channel.close()
+
+    def trusts(self, channel: Channel) -> bool:
+        """Tells whether that server may have tensors: another would have named it if revoked."""
+        others = self._answered_at.keys() - self.credentials.revoked - {channel.peer.serial}
+        has_word = any(time.monotonic() - self._answered_at[x] < WITNESS_SECONDS for x in others)
+        return has_word or not needs_witness(len(self.servers))
 
     async def ask_around(self, seconds: float | None = None) -> None:
         """Learns who has been revoked from two servers, since none would say so of itself."""
@@ -177,7 +187,7 @@ class Dialler:
                 async with asyncio.timeout(seconds or self._patience):
                     with closing(channel := await self._dial(address, SERVERS_PATH)):
                         channel.limit = SERVERS_BYTES
-                        answers[channel.peer.serial] = await channel.receive(_SERVERS)
+                        answers[channel.peer.serial] = await self._trade_revocations(channel)
 
         untried = random.sample(self.servers, len(self.servers))
         asking: set[asyncio.Task[None]] = set()
@@ -193,6 +203,7 @@ class Dialler:
                 task.cancel()
         if answers:
             self._asked_at = time.monotonic()
+        self._answered_at |= dict.fromkeys(answers, self._asked_at)
         told = {each for answer in answers.values() for each in answer.revocations}
         root = self.credentials.root
         news = {each for each in told - self._revocations if each.is_signed_by(root)}
@@ -204,6 +215,15 @@ class Dialler:
             self._named_release = max(each.release for each in honest)
             note_release(self.options.folder, self._named_release)
         self._note_servers([address for each in honest for address in each.addresses], gone)
+
+    async def _trade_revocations(self, channel: Channel) -> Servers:
+        """Hands back those that a restore has made the server forget."""
+        answer = await channel.receive(_SERVERS)
+        known = {each.serial for each in answer.revocations}
+        if forgotten := [each for each in self._revocations if each.serial not in known]:
+            channel.send(Servers([], forgotten))
+            await asyncio.wait([channel.ended])  # the server hangs up once it has them
+        return answer
 
     async def _keep_asking(self, channel: Channel) -> None:
         await asyncio.sleep(self._asked_at + ASK_SECONDS - time.monotonic())

@@ -101,6 +101,11 @@ def remember_servers(
         _save(node_dir / CREDENTIALS_FILE, new)
 
 
+def kept_revocations(node_dir: Path) -> frozenset[Revocation]:
+    kept = _load(node_dir / CREDENTIALS_FILE)
+    return kept.revocations if kept else frozenset()
+
+
 def judged(closed: ChannelClosed, credentials: Credentials, address: str) -> ChannelClosed:
     """A server's clock may be wrong, so dates refuse an office only if its own clock agrees."""
     if not closed.by_date or (closed.refused and credentials.expired):

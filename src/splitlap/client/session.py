@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitlap.client.commentary import tell_score
 from splitlap.client.dialler import (
     FROM_SERVER,
+    NO_WITNESS,
     SILENCE_SECONDS,
     Dialler,
     Refusal,
@@ -238,7 +239,11 @@ class Office:
     async def _listen(self, channel: Channel) -> Ending | None:
         manifest = self.learner.snapshot.manifest
         while True:
-            match message := await channel.receive(FROM_SERVER):
+            message = await channel.receive(FROM_SERVER)
+            leads_to_work = isinstance(message, m.Welcome | m.Credit | m.Collect | m.Evaluate)
+            if leads_to_work and not self.dialler.trusts(channel):
+                raise ChannelClosed(NO_WITNESS)
+            match message:
                 case m.Output(seq, payload):
                     self._output_bytes = len(payload)
                     self._tracer.note(seq, "got2", time.time())

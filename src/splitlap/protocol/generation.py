@@ -40,6 +40,8 @@ from splitlap.protocol.outage import (
     REGISTRY_SILENCE_SECONDS,
     Outage,
     has_registry,
+    knows_roster,
+    needs_witness,
 )
 from splitlap.protocol.probation import Stalls
 from splitlap.protocol.replication import COPIES, Replication, spread
@@ -129,7 +131,7 @@ class Failover(Core):
             parts.append(self.replication.site_notice(self.view.sites, self._together))
         if self._rides_outage:
             seconds = self.outage.seconds_left(self.now) + REGISTRY_SILENCE_SECONDS
-            parts.append(f"Training goes on without the registry for {seconds:.0f} s more.")
+            parts.append(f"Unsaved work is kept without the registry for {seconds:.0f} s more.")
         if self._short_since < inf:
             parts.append(f"{', '.join(sorted(self._unreached_by))} cannot reach {self.name}.")
         return " ".join(filter(None, parts))
@@ -531,6 +533,8 @@ class Failover(Core):
         self._steer_at = now + STEER_SECONDS
         self._note_save()
         leader.set_roster(view.clients, view.dismissed)
+        is_alone = needs_witness(len(view.servers)) and not lineup.linked
+        leader.excuses_absence = is_alone or not knows_roster(view.seen_at, now)
         if view.stop_requested:
             leader.request("stopped")
         if laggards := leader.laggards:

@@ -1,9 +1,10 @@
-"""How long a server goes on training without the registry.
+"""How long a server goes on without the registry.
 
+- It misses revocations, so after a few seconds it serves no office until it has read the roster.
 - If no server of the generation can reach it, none could save or lead any better. So they ride out
   the outage together: the open checkpoint waits, and its compare-and-swap still fences it.
 - A server that lacks it while another has it is cut off after a few seconds.
-- A server without the registry misses revocations. So the leader keeps the members' names in the
+- A member of release 0.3.0 trains on meanwhile. So the leader keeps the members' names in the
   registry under a lease that outlasts any such training, and `revoke` waits for those named there.
 """
 
@@ -21,6 +22,19 @@ MEMBERS_LEASE_SECONDS = 360.0  # more than all of those together
 
 def has_registry(view: View, now: float) -> bool:
     return not view.obstacle and now - view.seen_at < STALE_VIEW_SECONDS
+
+
+def knows_roster(seen_at: float, now: float) -> bool:
+    """Tells whether a server that read the registry then may still serve offices."""
+    return now - seen_at < REGISTRY_SILENCE_SECONDS
+
+
+def needs_witness(servers: int) -> bool:
+    """Tells whether offices train only while they reach a second server.
+
+    Only that one would tell of the first one's revocation. But two must bear the loss of either.
+    """
+    return servers > 2
 
 
 class Outage:

@@ -31,9 +31,10 @@ from splitlap.wire.credentials import (
     public_key,
 )
 from splitlap.wire.invite import ENROL_PATH, CertificateReply, CertificateRequest, read_invite
-from splitlap.wire.revocation import SERVERS_PATH, Servers
+from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, Servers
 
 _REQUEST = msgspec.msgpack.Decoder(CertificateRequest)
+_SERVERS = msgspec.msgpack.Decoder(Servers)
 NO_REGISTRY = "the server cannot reach its registry just now"
 REPEAT_SECONDS = 600  # before the same refusal is logged again
 MOST_REMEMBERED = 4096
@@ -163,6 +164,7 @@ async def serve(
         if channel.path == SERVERS_PATH:
             roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
             channel.send(Servers(list(roster.servers.values()), roster.revocations, release))
+            await _take_forgotten(channel, server)
         elif channel.path == peers.PROBE_PATH and channel.peer.role == "server":
             await peers.answer_probe(channel)
         elif channel.path == peers.KNOWN_PATH and channel.peer.role in ("server", "operator"):
@@ -180,6 +182,16 @@ async def serve(
     return await listen(
         host, port, server.credentials, dispatch, patience, admit, server.note_caller
     )
+
+
+async def _take_forgotten(channel: Channel, server: ServerIdentity) -> None:
+    """Takes the revocations that the office has kept, and this server's roster lacks."""
+    channel.limit = SERVERS_BYTES
+    with contextlib.suppress(ChannelClosed, TimeoutError):
+        async with asyncio.timeout(HANDSHAKE_SECONDS):
+            told = (await channel.receive(_SERVERS)).revocations
+        root = server.credentials.root
+        await asyncio.wrap_future(server.door.submit(server.roster.take_revocations, told, root))
 
 
 async def _tell_known(channel: Channel, server: ServerIdentity) -> None:

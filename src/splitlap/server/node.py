@@ -23,7 +23,9 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import unsent
 from splitlap.protocol.lifecycle import fetching
+from splitlap.protocol.outage import knows_roster
 from splitlap.protocol.regrouping import CUT_OFF_SECONDS, may_wait
+from splitlap.protocol.shard.effects import HangUp
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
 from splitlap.recipe import trip_tokens
@@ -33,12 +35,13 @@ from splitlap.server.absentees import keep_reporting_commit, keep_telling, overh
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
-from splitlap.server.enrol import ServerIdentity, open_server, serve
+from splitlap.server.enrol import NO_REGISTRY, ServerIdentity, open_server, serve
 from splitlap.server.gathering import Gathering
 from splitlap.server.gpu import require_gpu
 from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.loans import LOANS_PATH
 from splitlap.server.member import FROM_CLIENT
+from splitlap.server.member import Member as TierMember
 from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
 from splitlap.server.reasons import Reasons
@@ -244,6 +247,7 @@ class Node:
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
         self._arrived: dict[Channel, str] = {}  # offices that came to train, and why each may leave
+        self._training: set[Channel] = set()
         self._client_bytes = 0  # of connections that have closed
         self._load = ServerLoad()
 
@@ -418,10 +422,12 @@ class Node:
             pass  # its ledger may lack steps that the office knows to be saved
         elif not (hello.generation or self._is_in_touch):
             pass  # neither this server nor a new process can know of a later generation's saves
+        elif not knows_roster(self.watch.seen_at, time.monotonic()):
+            channel.close(NO_REGISTRY)
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))
-        elif member.job == job and (hang_up := await member.serve(channel, hello)):
+        elif member.job == job and (hang_up := await self._train(member, channel, hello)):
             if isinstance(hang_up.last_words, m.Regroup):
                 return True
             if isinstance(hang_up.last_words, m.Refused):
@@ -430,6 +436,13 @@ class Node:
             elif channel in self._arrived:
                 self._arrived[channel] = hang_up.reason
         return False
+
+    async def _train(self, member: TierMember, channel: Channel, hello: m.Hello) -> HangUp | None:
+        self._training.add(channel)
+        try:
+            return await member.serve(channel, hello)
+        finally:
+            self._training.remove(channel)
 
     async def _tell_ending(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new
@@ -509,7 +522,17 @@ class Node:
 
     async def keep_looking(self) -> None:
         """Follows the registry, and ends the connections of anyone who has been revoked."""
-        await first_of(self._follow_registry(), self._follow_peers(), self._follow_claims())
+        await first_of(
+            self._follow_registry(), self._follow_peers(), self._follow_claims(), self._shut_out()
+        )
+
+    async def _shut_out(self) -> NoReturn:
+        """Lets the offices go while any of them may have been revoked unheard."""
+        while True:
+            if not knows_roster(self.watch.seen_at, time.monotonic()):
+                for channel in self._training:
+                    channel.close(NO_REGISTRY)
+            await asyncio.sleep(CUT_OFF_WAITS_SECONDS)
 
     async def _follow_claims(self) -> NoReturn:
         while True:

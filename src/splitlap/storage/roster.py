@@ -36,7 +36,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     address: str = ""  # a server's
     key: str = ""  # an office's, once it has enrolled
     invited_at: float = 0  # orders one name's invites
-    revocations: tuple[Revocation, ...] = ()  # of all this server's invites that have ended
+    revocations: tuple[Revocation, ...] = ()  # of this name's invites that have ended
     revoked_at: float = 0  # ends each invite up to then, also one that the revoker had forgotten
     site: str = ""  # a server's failure domain
 
@@ -208,6 +208,18 @@ class Roster:
             if known != self._scanned[2].members:
                 self._scanned = (None, -_RESCAN_SECONDS, self._scanned[2])
         return known
+
+    def take_revocations(self, told: Iterable[Revocation], root: str) -> None:
+        """Ends the invites that the root key has signed off, whoever brings its word."""
+        by_serial = {each.serial: each for each in told}
+        ended = [
+            replace(member, revocations=(word,))
+            for member in self.last_read().members.values()
+            if not member.is_signed_off
+            and (word := by_serial.get(member.serial))
+            and word.is_signed_by(root)
+        ]
+        self.remember(ended)
 
     def last_read(self) -> RosterView:
         return self._scanned[2]

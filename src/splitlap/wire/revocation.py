@@ -1,4 +1,4 @@
-"""The root key's word that a server is out, which any server may pass on and none can forge."""
+"""The root key's word that an invite has ended, which anyone may pass on and none can forge."""
 
 from typing import Self, cast
 
@@ -11,12 +11,13 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from splitlap.wire.credentials import Authority
 
 SERVERS_PATH = "/servers"
+SERVERS_BYTES = 2**22  # tens of thousands of revocations
 _SCHEME = ec.ECDSA(hashes.SHA256())
 
 
 class Revocation(msgspec.Struct, frozen=True, order=True):
-    serial: str  # of the server's invite
-    address: str  # that offices may forget; empty if the server's next invite has it
+    serial: str  # of the invite
+    address: str  # that offices may forget; empty for an office, or if the next invite has it
     signature: bytes
 
     @classmethod

@@ -184,6 +184,11 @@ class Member:
         self.shard.disconnected(self._forget(connection))
         self.poller.soon()
 
+    def let_offices_go(self) -> None:
+        for connection in list(self.links):
+            connection.hang_up(connection.down, flush=False)
+            self.closed(connection)
+
     def from_leader(self, message: t.ToShardMessage) -> None:
         if isinstance(message, t.Merged):
             self.unsaved.told(message)

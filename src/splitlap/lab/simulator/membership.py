@@ -40,18 +40,22 @@ def _harmless(seed: int, rng: Random) -> Result:
                 leave(rng.choice(followers), 30 + seconds - rng.choice([0, 3, 10]))
                 run_for(world, 30)
             tier.stop_registry(seconds)
-            while seconds >= 10:
-                applied, seconds = world.referee.counts["apply"], seconds - 10
-                run_for(world, 10)
-                require(
-                    world.referee.counts["apply"] > applied, "cost", "an outage stopped the job"
-                )
+            _require_training(world)
+            run_for(world, seconds)
+            _require_training(world)
+            seconds = 0
         elif followers:
             tier.lose_registry(rng.choice(followers), seconds)
         run_for(world, seconds + 5)
         await_all(world)
         require(not tier.failures, "cost", "the {} undid work", kind)
     return end(world)
+
+
+def _require_training(world: World) -> None:
+    applied = world.referee.counts["apply"]
+    run_for(world, 10)
+    require(world.referee.counts["apply"] > applied, "cost", "an outage stopped the job")
 
 
 def _sick_server(seed: int, rng: Random) -> Result:

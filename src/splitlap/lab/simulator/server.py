@@ -19,7 +19,7 @@ from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.commands import WARY_CHECKPOINTS
-from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS
+from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.anchors import Kept
 
@@ -83,6 +83,10 @@ class Server:
         self._downloads: dict[Reference, float] = {}  # when each ends
         self._fetch_seconds = 0.0
         self._keep_looking()
+
+    @property
+    def takes_offices(self) -> bool:
+        return knows_roster(self.rules.view.seen_at, self.clock.now)
 
     def kill(self) -> None:
         self.process.alive = self.term.alive = False
@@ -198,6 +202,8 @@ class Server:
 
     def _keep_looking(self) -> None:
         self._look()
+        if self.member and not self.takes_offices:
+            self.member.let_offices_go()
         self.process.after(1, self._keep_looking)
 
     def _campaign(self, stands: bool) -> None:

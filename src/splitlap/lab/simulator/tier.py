@@ -85,7 +85,8 @@ class Tier:
         )
 
     def answering(self, server: str) -> Member | None:
-        return self.processes[server].member if self.machines[server].is_awake else None
+        host = self.processes[server]
+        return host.member if self.machines[server].is_awake and host.takes_offices else None
 
     def reached(self, generation: Generation, step: str) -> None:
         if generation is self.generation and step in self.traps:
@@ -245,6 +246,9 @@ class Tier:
                 since = max(leased_until, server.rules.view.seen_at, server.process.paused_until)
                 is_outwaited = self.clock.now - since < REVOKE_SECONDS
                 require(is_outwaited, "revoked", "{} could be training a revoked office", name)
+                since = max(server.rules.view.seen_at, server.process.paused_until)
+                is_blind = self.clock.now - since >= REVOKE_SECONDS
+                require(not (is_blind and server.member.links), "revoked", "{} kept offices", name)
 
     def _require_passes(self, seconds: float, what: str, began_at: float) -> None:
         slowdown = max(factor for factor, at in self._slowed_at.items() if at >= began_at)

@@ -104,6 +104,7 @@ class Leader(Core):
         self.open: OpenCheckpoint | None = None
         self._merge_ledger = MergeLedger(servers, record.accounts)
         self.finished = False
+        self.excuses_absence = False  # while the servers keep offices out
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
         self._request: Literal["stopped", "regroup"] | None = None
@@ -309,7 +310,7 @@ class Leader(Core):
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not (is_halted or self.measures.crew.owing_anchors)
         self.measures.run_clock(bool(self.directory.owners) and may_train, paused)
-        self._take_attendance(0 if is_halted else elapsed - paused)
+        self._take_attendance(0 if is_halted or self.excuses_absence else elapsed - paused)
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
         )
