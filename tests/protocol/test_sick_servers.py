@@ -12,7 +12,6 @@ from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_j
 from splitlap.lab.simulator.world import World
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.generation import Failover
-from splitlap.protocol.outage import Outage
 from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
@@ -91,7 +90,6 @@ def test_a_count_that_stands_still_is_said(version, checkpoint, due, said):
     assert [word for word in ("learnt", "saved") if word in notice] == said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain cannot be called off")
 def test_a_disk_that_hangs_just_as_the_tier_drains_does_not_stop_training():
     world = run(world_of(3), 20)
     _, hung, lost = members(world)
@@ -100,7 +98,6 @@ def test_a_disk_that_hangs_just_as_the_tier_drains_does_not_stop_training():
     assert times(run(world, 120), "apply")[-1] > 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader never forgets a stop")
 def test_a_resume_lifts_a_stop_that_cannot_be_saved():
     world = run(world_of(3), 20)
     world.tier.crash(members(world)[-1], 1000)
@@ -109,12 +106,41 @@ def test_a_resume_lifts_a_stop_that_cannot_be_saved():
     assert times(run(world, 90), "apply")[-1] > 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a readable registry counts as had")
-def test_a_registry_that_takes_no_servers_writes_is_ridden_out():
-    view = replace(elected("a", "abc").view, seen_at=20, unwritten_since=0)
-    outage = Outage()
-    outage.leased_at = 0
-    assert outage.may_ride(view, 3, 20)
+def test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone(monkeypatch):
+    monkeypatch.setattr(tier, "LONGEST_SAVE_SECONDS", 100)  # for which it is full
+    world = run(world_of(4), 20)
+    host, view, waiting = world.tier.generation.host, world.tier.view, []
+    world.tier.view = lambda: replace(view(), unwritten_since=20, is_full=True)
+    host.swap = lambda then, **changes: waiting.append((then, changes))
+    run(world, 40).tier.regroup()
+    assert longest_gap(run(world, 100), "apply", since=20) < 5 and waiting
+    del world.tier.view, host.swap
+    for then, changes in waiting:
+        host.swap(then, **changes)
+    assert (run(world, 130).tier.generation.number, world.tier.failures) == (2, 0)
+
+
+def test_a_server_whose_disk_proves_full_only_after_its_return_undoes_nothing():
+    world = run(world_of(3), 20)
+    world.tier.restart(third := members(world)[-1], 20)
+    while len(members(world)) == 3:
+        run(world, world.clock.now + 1)
+    world.tier.busy_disk(third, 28)
+    world.tier.fill_disk(third, 100)
+    assert longest_gap(run(world, 120), "apply", since=30) < 20
+    assert (len(members(run(world, 160))), world.tier.failures) == (3, 0)
+
+
+def test_a_server_that_sits_out_stays_for_the_last_save_if_that_needs_it():
+    world = world_of(3)
+    sick = members(world)[-1]
+    for moment in 10, 20:
+        run(world, moment).tier.crash(sick, 1)
+    assert len(members(run(world, 42))) == 2
+    failures = world.tier.failures
+    for server in world.tier.servers:
+        world.tier.restart(server, 30)
+    assert times(run(world, 120), "commit")[-1] > 100 and world.tier.failures == failures
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the last K versions")

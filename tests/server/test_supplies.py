@@ -3,6 +3,7 @@
 import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -14,7 +15,9 @@ from splitlap.client import requests
 from splitlap.job import Job, Model
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import ADAPTER_FILES, adapter_digest, fingerprint, shared_files
+from splitlap.server.engine import Engine
 from splitlap.server.supplies import Supplies
+from splitlap.server.tier import Tier
 from splitlap.storage.commit import Commit
 from splitlap.storage.jobs import KeptJob
 from splitlap.wire import transfer
@@ -152,7 +155,6 @@ def test_a_new_server_gets_the_files_of_every_job_from_an_old_one(tmp_path):
     assert adapter_digest(tmp_path / "new" / "files" / keys[1]) == keys[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for room for a copy")
 def test_a_full_disk_does_not_keep_a_server_from_a_starting_adapter_that_it_can_read(tmp_path):
     for name in ADAPTER_FILES:
         (tmp_path / name).write_text("first")
@@ -161,3 +163,13 @@ def test_a_full_disk_does_not_keep_a_server_from_a_starting_adapter_that_it_can_
     server = supplies(unwritable, job)
     server._ask_around = AsyncMock(side_effect=AssertionError("it waits"))
     assert asyncio.run(server.start())
+
+
+def test_no_scoring_waits_for_a_starting_adapter_that_cannot_be_had(tmp_path):
+    job = Job(Model("any", start_from=str(tmp_path / "elsewhere"), start_digest="0" * 64))
+    server = supplies(tmp_path, job)
+    server._ask_each = AsyncMock(return_value=False)
+    server._ask_around = AsyncMock(side_effect=AssertionError("it waits"))
+    tier, engine = Mock(watch=server._watch), Mock(_start=server.start, _loaded_for=job)
+    tier._engine.starting_point = partial(Engine.starting_point, engine)
+    assert asyncio.run(Tier._earlier(tier, Mock(job=job), 0)) is None

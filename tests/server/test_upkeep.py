@@ -898,3 +898,18 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             if outdated:
                 tier.cluster.shared.put(HEAD_KEY, snapshot)
         assert (begin.generation, office.is_astray) == ((1, True) if outdated else (2, False))
+
+
+def test_the_only_server_saves_its_work_before_its_invite_is_replaced(story):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        node, was_member = tier.nodes["a"], []
+        server = node.watch.server
+
+        async def leave():
+            was_member.append(server.roster.read().allows(server.credentials.identity))
+
+        node.tier.leave = leave
+        assert await tier.run(f"invite cluster a --replace --server {server.address}") == 0
+        assert was_member == [True]

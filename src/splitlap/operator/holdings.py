@@ -121,8 +121,8 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
 
 
 def _drain(cluster: Cluster, name: str) -> None:
-    """Has the tier commit its work and regroup without that server, if it is up and not alone."""
-    if len(servers := cluster.roster.servers()) > 1 and name in servers:
+    """Has the tier commit its work and regroup without that server, if it is up."""
+    if name in (servers := cluster.roster.servers()):
         seconds, credentials = LEAVE_SECONDS + SLACK_SECONDS, cluster.credentials
         asyncio.run(peers.ask(servers[name], credentials, peers.Leave(), seconds, name=name))
 

@@ -32,6 +32,7 @@ class View:
     obstacle: str = ""  # why the look after that failed
     unwritten_since: float | None = None  # a commit has been failing, though reads may work
     sites: Mapping[str, str] = field(default_factory=dict)  # by server
+    is_full: bool = False  # so that commit fails, as would any other server's
 
 
 class Health(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -106,6 +107,7 @@ class LeaderHeartbeat(Message, frozen=True):
     rides_outage: bool
     is_leaving: bool
     health: dict[str, Health]
+    needs_spares: bool = False  # the members alone are too few for the copies
 
 
 class TooSlow(Message, frozen=True):

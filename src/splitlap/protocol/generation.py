@@ -15,7 +15,8 @@
   committed checkpoint. There is no other way to start, so every crash exercises it. If they can,
   the survivors first commit their last whole merge as that checkpoint (`salvage.py`).
 - A change that can wait (a server joins, leaves or sits out, the job's settings change) drains
-  the tier and commits first. While nothing can be saved it is put off, or it would stop training.
+  the tier and commits first. While nothing can be saved it is put off, even once the drain has
+  begun, or it would stop training.
 - After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
   a rolling restart, one regrouping lets one server go and takes the last one back.
 - Nothing here gives up a download or a load, but the others may go on without its server.
@@ -100,6 +101,7 @@ class Failover(Core):
         self._departure_at = -inf  # when another server last said that it was leaving
         # As a follower.
         self._followed = self._lost_leader = ""
+        self._is_needed = False  # for the copies, even if it sits out
         self._followed_in = 0  # the registry's generation when it dialled
         self._unmet: list[str] = []  # why its last meetings failed
         self._usual_seconds: float | None = None  # of the others, while this one is too slow
@@ -191,7 +193,7 @@ class Failover(Core):
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
         self._is_member = self._probing = self._draining = self._most_are_late = False
-        self._offers, self._able, self._joining_since = {}, [], inf
+        self._offers, self._able, self._joining_since, self._is_needed = {}, [], inf, False
         self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
@@ -225,7 +227,7 @@ class Failover(Core):
 
     def leader_heartbeat(self, heartbeat: f.LeaderHeartbeat, now: float) -> None:
         self.probation.merge(heartbeat.health, now)
-        self._reached_at = now
+        self._reached_at, self._is_needed = now, heartbeat.needs_spares
         del self._unmet[:-1]  # the leader has been told, and only a new failure earns another term
         if heartbeat.is_leaving:
             self._departure_at = now
@@ -337,7 +339,8 @@ class Failover(Core):
             self._stands_from = now + ABSTAIN_SECONDS  # that one may be riding out the outage
         if self._rides_outage:
             self.outage.shared_at = now
-        if self._leave_by < inf and (now >= self._leave_by or not self._is_member):
+        has_a_part = self._is_member or self._is_needed
+        if self._leave_by < inf and (now >= self._leave_by or not has_a_part):
             self._depart()
         if self.phase == "resting" and now >= self._due_at:
             self.phase = "campaigning"
@@ -372,7 +375,8 @@ class Failover(Core):
             if not (is_leaving := self._leave_by < inf):
                 self.probation.note_process(self.name, self._process, now)
             self.probation.keep_only(self.view.servers)
-            ours = f.LeaderHeartbeat(self._rides_outage, is_leaving, self.probation.records(now))
+            health = self.probation.records(now)
+            ours = f.LeaderHeartbeat(self._rides_outage, is_leaving, health, self._needs_spares)
             for server in sorted(self.lineup.linked):
                 self.emit(f.Tell(server, ours))
 
@@ -440,10 +444,21 @@ class Failover(Core):
         return too_few or self.replication.stuck_since < inf
 
     @property
+    def _needs_spares(self) -> bool:
+        """Whether it can save, but only with servers that sit out."""
+        return self.leader is not None and len(self._members) < COPIES and not self._is_short
+
+    @property
     def _is_hopeless(self) -> bool:
         """Whether copies are lacking, and no server that is starting could make up for that."""
         is_stuck = self.now - self.replication.stuck_since > STUCK_LEAVE_SECONDS
         return is_stuck and self.view.alive <= 1 + len(self.lineup.linked)
+
+    @property
+    def _cannot_save(self) -> bool:
+        """A save that is merely slow allows the next more time, so some drain gets through."""
+        is_late = self.replication.is_late(self.now, self.lineup.save_seconds)
+        return is_late or self.replication.stuck_since < inf or self.view.is_full
 
     def _keep_lease(self) -> None:
         # Perhaps only this server has lost the registry, and another could save.
@@ -537,13 +552,17 @@ class Failover(Core):
         leader.excuses_absence = is_alone or not knows_roster(view.seen_at, now)
         if view.stop_requested:
             leader.request("stopped")
+        else:
+            leader.lift_stop()
         if laggards := leader.laggards:
             self._leave_out(laggards, leader)
         if laggards or view.job != leader.job:
             self._regroup(leader)
         is_left = self._leave_by < inf or not lineup.leaving.isdisjoint(self._members)
         is_sick = self.name in self.probation.out(now) and len(self._members) > 1
-        if is_left or is_sick or lineup.must_go(now).keys() & self._members:
+        loses_spare = self._needs_spares and bool(lineup.leaving)
+        leader.puts_off_regrouping = self._cannot_save and not (is_left or loses_spare)
+        if is_left or loses_spare or is_sick or lineup.must_go(now).keys() & self._members:
             self._parting_since = min(self._parting_since, now)
             self._regroup(leader)
         if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
@@ -568,7 +587,7 @@ class Failover(Core):
             self._stand_down("a server that is needed for the copies cannot reach this one")
         elif is_left and self._is_hopeless:
             self.end("a server is leaving, and too few are up to save the tier's work", now)
-        elif self._draining and stuck and not view.stop_requested:
+        elif is_left and self._draining and stuck and not view.stop_requested:
             self.end("the checkpoint before a regrouping cannot be saved", now)
 
     def _join_is_urgent(self, leader: Leader) -> bool:
@@ -598,8 +617,6 @@ class Failover(Core):
                 self.emit(f.Tell(server, f.TooSlow(usual)))
 
     def _regroup(self, leader: Leader) -> None:
-        if self.replication.is_late(self.now) and self._parting_since == inf:
-            return  # a disk may hang, and only a member that is to go cannot wait for it
         if self.replication.stuck_since == inf and has_registry(self.view, self.now):
             self._draining = True
             leader.request("regroup", self.now - self._parting_since > SCORES_AWAITED_SECONDS)

@@ -56,11 +56,12 @@ class Outage:
         return bool(view.obstacle) and self._is_long(view.seen_at, now)
 
     def cannot_commit(self, view: View, now: float) -> bool:
-        """Tells whether commits have been failing for too long.
+        """Tells whether commits have been failing for too long, and another server's might not.
 
         Its reads and its small renewals of the lease may still get through.
         """
-        return view.unwritten_since is not None and self._is_long(view.unwritten_since, now)
+        since = view.unwritten_since
+        return since is not None and not view.is_full and self._is_long(since, now)
 
     def _is_long(self, since: float, now: float) -> bool:
         return now - max(since, self.shared_at) > REGISTRY_SILENCE_SECONDS

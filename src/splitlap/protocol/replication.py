@@ -98,8 +98,8 @@ class Replication:
     def is_done(self) -> bool:
         return len(self.holders) >= self._needed and not self._awaits_site
 
-    def is_late(self, now: float) -> bool:
-        return self.checkpoint is not None and now - self._began_at > LATE_SECONDS
+    def is_late(self, now: float, usual_seconds: float = 0) -> bool:
+        return self.checkpoint is not None and now - self._began_at > LATE_SECONDS + usual_seconds
 
     def whom_to_ask(
         self, servers: list[str], roster_size: int, sites: Mapping[str, str], now: float

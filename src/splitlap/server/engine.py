@@ -13,6 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job, require_resumable
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
+from splitlap.learning.model_files import has_digest
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.admission import Budget
@@ -44,7 +45,7 @@ class Engine:
         job: Job,
         device: str,
         lanes: Lanes,
-        start: Callable[[], Awaitable[Path | None]],
+        start: Callable[[bool], Awaitable[Path | None]],
     ) -> None:
         self.folder, self.fingerprint, self.device = folder, fingerprint, device
         self.lanes, self._start = lanes, start
@@ -67,7 +68,9 @@ class Engine:
         room.limit = Budget(int(job.server.memory_mib * 2**20), costs).checkpoints
         room.disk_to_spare = 2 * costs.checkpoint_bytes
 
-    async def starting_point(self, job: Job, files: dict[str, bytes] | None) -> Contents:
+    async def starting_point(
+        self, job: Job, files: dict[str, bytes] | None, patient: bool = True
+    ) -> Contents:
         require_resumable(self._loaded_for, job)
         gc.collect()  # the last generation is a cycle, and the collector cannot see its size
         layouts = (self.shape.client, self.shape.server)
@@ -75,10 +78,11 @@ class Engine:
             saved = await asyncio.to_thread(Contents.from_files, files)
             saved.require_layouts(*layouts)
             return saved
-        client, server = await asyncio.to_thread(
-            initial_weights, self.folder, job, await self._start()
-        )
-        return Contents(Record(), job, client, server, {}, layouts)
+        while True:
+            start, digest = await self._start(patient), job.model.start_digest
+            client, server = await asyncio.to_thread(initial_weights, self.folder, job, start)
+            if not (start and digest) or await asyncio.to_thread(has_digest, digest, start):
+                return Contents(Record(), job, client, server, {}, layouts)
 
     async def load(self, job: Job) -> None:
         sizes = self.sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)

@@ -54,6 +54,10 @@ T = TypeVar("T")
 _log = logging.getLogger(__name__)
 
 
+class NotSupplied(Exception):
+    """This server lacks those files, and cannot get them now."""
+
+
 class Supplies:
     def __init__(self, watch: Watch, folder: Path, given: Path | None) -> None:
         self._watch, self._kept, self._given = watch, folder / t.FILES_FOLDER, given
@@ -88,11 +92,19 @@ class Supplies:
         self._has_base.set()
         return self._found[self.model]
 
-    async def start(self) -> Path | None:
+    async def start(self, patient: bool = True) -> Path | None:
+        """Finds the starting adapter. Unless `patient`, raises `NotSupplied` rather than wait.
+
+        With no room for a copy it is the user's folder, so check the digest again after reading.
+        """
         model = self._watch.job.model
         if not (model.start_from and model.start_digest):
             return None
-        while not await self._find(model.start_digest, Path(model.start_from)):
+        while not await self._find(model.start_digest, own := Path(model.start_from)):
+            if await self._on_disk(has_digest, model.start_digest, own):
+                return own
+            if not (patient or await self._ask_each(model.start_digest)):
+                raise NotSupplied
             await self._ask_around(model.start_digest, "adapter that the job starts from")
         return self._found[model.start_digest]
 

@@ -35,6 +35,7 @@ from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
 from splitlap.server.salvaging import AtMerge, last_origin, lines_up_to, make_offer
+from splitlap.server.supplies import NotSupplied
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit, Kept
@@ -170,6 +171,7 @@ class Tier:
             obstacle=watch.obstacle,
             unwritten_since=watch.unwritten_since,
             sites=roster.sites,
+            is_full=watch.is_full,
         )
 
     def _poll(self, now: float) -> None:
@@ -548,7 +550,8 @@ class Tier:
     async def _earlier(self, begin: Begin, number: int) -> Contents | None:
         """Loads a kept checkpoint, or for 0 the weights before training. None if it has no copy."""
         if not number:
-            return await self._engine.starting_point(begin.job, None)
+            with suppress(NotSupplied):
+                return await self._engine.starting_point(begin.job, None, patient=False)
         for reference in (each.reference for each in self.watch.commit.checkpoints):
             if reference.number == number:
                 search = await self.copies.find(reference, self.sources(reference, begin.members))

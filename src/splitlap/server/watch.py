@@ -32,6 +32,7 @@ from splitlap.storage.commit import (
 )
 from splitlap.storage.declines import read_declines
 from splitlap.storage.files import encode_sealed, write_file
+from splitlap.storage.interface import RegistryFull
 from splitlap.storage.jobs import KeptJob, job_folder
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
@@ -71,6 +72,7 @@ class Watch:
         self.is_loading = True  # the model, so it cannot yet dial a leader
         self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.unwritten_since: float | None = None
+        self.is_full = False
         self.own_commit = Commit()  # as this server last read it to change it
         self._threads = ThreadPoolExecutor(3, "registry")
         self._looks = ThreadPoolExecutor(1, "registry-look")  # so that none undoes a later one
@@ -204,10 +206,11 @@ class Watch:
                     break
                 except RegistryUnavailable as error:
                     self.unwritten = UNWRITABLE.format(error)
+                    self.is_full |= isinstance(error, RegistryFull)
                     self.unwritten_since = self.unwritten_since or time.monotonic()
                     await asyncio.sleep(RETRY_SECONDS)
         finally:
-            self.unwritten, self.unwritten_since = "", None
+            self.unwritten, self.unwritten_since, self.is_full = "", None, False
         self.own_commit = commit
         self._witness.note_commit(commit, revision, asked_at)
         self._show_commit()

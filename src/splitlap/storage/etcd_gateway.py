@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.storage.interface import RegistrySettings, RegistryUnavailable
+from splitlap.storage.interface import RegistryFull, RegistrySettings, RegistryUnavailable
 from splitlap.wire.credentials import load_key_pair
 
 Answer = TypeVar("Answer")
@@ -115,7 +115,9 @@ class Gateway:
                 self._slow[endpoint] = seconds * (seconds > SLOW_SECONDS), time.monotonic()
                 self._first = endpoint
                 return decoded
-        raise RegistryUnavailable(f"no etcd member answered ({'; '.join(problems)})")
+        is_full = any("database space exceeded" in each for each in problems)
+        failure = RegistryFull if is_full else RegistryUnavailable
+        raise failure(f"no etcd member answered ({'; '.join(problems)})")
 
     @property
     def has_met_empty(self) -> bool:

@@ -10,6 +10,10 @@ class RegistryUnavailable(Exception):
     """No answer. A write that raised this may or may not have happened."""
 
 
+class RegistryFull(RegistryUnavailable):
+    """It is at its quota. Anyone can still read it and renew a lease, and nobody can write."""
+
+
 class Entry(Struct, frozen=True):
     value: bytes
     revision: int  # above 0, and never used again for this key

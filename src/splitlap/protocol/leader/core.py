@@ -55,6 +55,8 @@ ANCHORS_A_TRIP = 1 / 4  # an anchor's pass costs a server about as much as a tri
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
+Request = Literal["stopped", "regroup"]
+
 
 class Leader(Core):
     def __init__(
@@ -107,7 +109,8 @@ class Leader(Core):
         self.excuses_absence = False  # while the servers keep offices out
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
-        self._request: Literal["stopped", "regroup"] | None = None
+        self._requests: set[Request] = set()
+        self.puts_off_regrouping = False  # while its checkpoint could not be saved
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
@@ -237,14 +240,25 @@ class Leader(Core):
             self.measures.roster = clients
             self.measures.count_work()
 
-    def request(self, what: Literal["stopped", "regroup"], urgent: bool = False) -> None:
+    def request(self, what: Request, urgent: bool = False) -> None:
         """Asks for a stop or a regrouping.
 
         An `urgent` regrouping leaves a scoring under way to the next generation.
         """
         self._is_urgent |= urgent
-        self._request = "stopped" if self._request == "stopped" else what
+        self._requests.add(what)
         self.evaluator.is_stopping = self._request == "stopped"
+
+    def lift_stop(self) -> None:
+        if self._request == "stopped":
+            self._requests.remove("stopped")
+            self.evaluator.is_stopping, self.evaluator.moved = False, set()
+
+    @property
+    def _request(self) -> Request | None:
+        if "stopped" in self._requests:
+            return "stopped"
+        return "regroup" if self._requests and not self.puts_off_regrouping else None
 
     def committed(self, now: float) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
