@@ -31,6 +31,8 @@ class Numbering:
 
     def write_out(self, story: Any) -> None:
         for paragraph in list(story.iter("{*}p")):
+            if next(paragraph.iterancestors("{*}Fallback"), None) is not None:
+                continue  # Word saves each text box twice
             styles = list(chain(self._styles, _value(paragraph, "pPr/{*}pStyle")))
             name, written = (
                 next(
@@ -50,9 +52,12 @@ class Numbering:
                 if _value(levels[n], "pStyle") == get(x, "styleId")
             )
             depth = _integer(written, next(linked, 0))
-            if depth not in levels or _value(levels[depth], "numFmt") == "bullet":
+            if depth not in levels:
                 continue
-            if label := self._next(name, depth):
+            label = self._next(name, depth)  # a bullet too restarts the levels under it
+            if _value(levels[depth], "numFmt") == "bullet":
+                continue
+            if label:
                 is_emptied = any(
                     not len(run) or run.find("{*}delText") is not None
                     for run in paragraph.iter("{*}r")

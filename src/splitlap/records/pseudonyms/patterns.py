@@ -63,7 +63,8 @@ NAME_IN_STREET = rf"""(?:(?:st|mt|ft|dr|jr)\.|\d{{1,3}}(?:st|nd|rd|th)
 ROUTE = r"""(?:(?:old|state|county|township|ranch|farm|u\.?s\.?|(?-i:[A-Z]{2}))\ ){0,2}
     (?=(?-i:[A-Z]))(?:route|rte|rt|highway|hwy|road|rd|(?-i:FM|SR))\.?"""
 # Not a year, a day or a part of a document, to judge by the word before.
-LEADS_TO_OTHER = "in since until the a an section rule article chapter exhibit page form"
+LEADS_TO_OTHER = """in since until during the a an section rule article chapter exhibit page form
+    paragraph para clause count"""
 NO_OTHER = "".join(rf"(?<!\b{word}\ )" for word in [*LEADS_TO_OTHER.split(), *sorted(words.MONTHS)])
 HOUSE = rf"""(?=\d)(?<![\w$£€.,/-])(?<!\d:){NO_OTHER}
     (?P<NUMBER>\d{{1,6}}[a-z]?(?:-\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
@@ -73,6 +74,11 @@ TIME = r"\d\d?(?:[:.]\d\d\b|(?:[:.]\d\d)?\ ?[ap]\.?m\b)"
 PLACE_OF_BIRTH = rf"""(?:,?\s(?>(?:at|in|to|of|the|and|home|[ap]\.?m|st\.
     |{TIME}|{CAPITALISED})(?![\w'\u2019-]))
     (?:(?<=\.m)\.)?)"""
+# What shows that the next date after a word of birth is of something else.
+OTHER_EVENT = r"""[ :]{1,3}(?:unknown|not\ (?:known|given|stated)|withheld|redacted|n/a)[.;]\s
+        (?:\w+\ ){1,2}date\b
+    |\ certificates?\ (?:was|were)\ (?:ordered|requested|sent|disclosed)\ on\b
+    |\ [^\d.:\n]{2,40}\ and\ (?:came|moved|emigrated|married|died)\ (?:\w+\ ){0,3}on\b"""
 POSTCODE = r"[a-z]{1,2}\d[a-z\d]?\ ?\d(?!st|nd|rd|th|am|pm)[abd-hjlnp-uw-z]{2}\b"
 CODE = r"(?=[\w/:.-]{0,20}\d)[a-z\d]+(?:[-/:.][a-z\d]+){0,8}"
 NUMBERED = """case|matter|file|claim|docket|account|acct|a/c|policy|ref|reference|invoice|inv|loan
@@ -84,7 +90,7 @@ MONEY = """offer|sum|award|damages|compensation|arrears|rent|salary|wage|fee|cos
 # By name, since "I.D. 4417-2" has the same shape.
 CODES = """ARS CCP CCR CFR CGS CPLR CRS DCMR HRS ILCS KAR KRS KSA MCA MCL MCLA MCR MGL MRSA NAC NCGS
     NDCC NJAC NJSA NMSA NRS NYCRR OAC OAR OCGA ORC ORS RC RCW RPAPL RSA RSMo SDCL TAC TCA USC USCA
-    VSA WAC"""
+    VSA WAC IRC UCC USCS"""
 CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
 LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
@@ -106,7 +112,7 @@ CERTAIN = [
             (?P<WEB>[^\s<>"')\]]*[\w/])""",
         r"(?<![\w@.-])(?P<WEB>[\w-]{2,63}\.(?:com|net|org|co\.uk|org\.uk))\b",
         r"(?<![\w@])@(?P<WEB>[a-z_]\w{2,30})",
-        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z])
+        rf"""(?<![a-z])(?:{BORN}|b(?=\.\ ?\d))(?![a-z]|{OTHER_EVENT})
             (?:[^\d\n]{{0,40}}?|(?:\ (?:is|was))?[ :*]*
                 (?:\n?[(\[][^\d\n]{{1,40}}[)\]][ :*]*)?\n\s{{0,20}}
             |(?<=born)(?:[^\d.:]{{0,40}}?|{PLACE_OF_BIRTH}{{1,20}},?\son\s(?:\w+day,?\s|the\s)?))
@@ -115,6 +121,10 @@ CERTAIN = [
             \ (?:\((?:date\ of\ )?(?:{BORN})\)
             |(?:is|was)\ \S+\ (?:date\ of\ birth|birth\ ?date|dob)\b)""",
         rf"(?:(?<=\()|(?<=[a-z,]\ ))(?-i:b)\.\ ?(?P<BIRTH>{YEAR})\b",
+        # A life's span.
+        rf"""\b(?:deceased|decedent|testat(?:or|rix)|the\ late(?:\ {CAPITALISED}){{1,4}}),?
+            \ \((?P<BIRTH>{DATE})\ ?(?:to|[-\u2014])\ ?{DATE}\)""",
+        rf"\b(?:baby|twins)\ (?:arrived|(?:was|were)\ delivered)\ on\s(?P<BIRTH>{DATE})",
         # The first date is a bound, so the birth itself may follow.
         rf"""\bborn\s(?:on\sor\s)?(?:before|after|between)\s{DATE}
             [^\d.]{{0,20}}?(?P<BIRTH>{DATE})""",
@@ -125,7 +135,7 @@ CERTAIN = [
             \ (?=(?-i:[A-Z]))(?:(?:{STREET}|{MAYBE_STREET})\b|{DIRECTION})""",
         rf"""{HOUSE}(?:{DIRECTION}\ )?(?={CAPITALISED})(?:avenue|avenida|calle|camino|paseo|rue|via)
             (?:\ (?:of|the|de|del|des|du|la|las|los)){{0,2}}
-            \ (?P<STREET>{CAPITALISED}(?:\ {CAPITALISED})?|(?-i:[A-Z])\b)""",
+            \ (?!\w*\d)(?P<STREET>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED})?|(?-i:[A-Z])\b)""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
@@ -135,7 +145,9 @@ CERTAIN = [
             \ (?!(?:rail|high|sub|motor|free|gate)way)(?P<STREET>(?-i:[A-Z][a-z]{{3,}}way))\b""",
         rf"""(?<![\w$£€.,/-])(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ (?P<STREET>{CAPITALISED})
             \ (?={CAPITALISED})(?:{STREET}|(?<=the\ )(?!court|dr\b)(?:{MAYBE_STREET}))\b""",
-        rf"""(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
+        # Many suffixes are surnames too, and a person may follow a date, which is passed over.
+        rf"""\b(?:{MONTH}\s(?:{DAY},?\s)?|(?:by|before|after)\ ){YEAR}\b
+            |(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
             (?P<STREET>{NAME_IN_STREET}(?:\ {NAME_IN_STREET}){{0,3}})
             \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
@@ -243,5 +255,5 @@ LIKELY = [
 def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
     for pattern in patterns:
         for match in pattern.finditer(text):
-            for name in pattern.groupindex:
+            for name in filter(match.group, pattern.groupindex):
                 yield Span(*match.span(name), Kind[name.removesuffix("_2")])
