@@ -175,8 +175,8 @@ def test_a_server_that_returns_while_nothing_can_be_saved_stops_no_training():
 def test_a_drain_whose_checkpoint_cannot_be_saved_is_given_up():
     full = [Fault("fill_disk", 30, 200, number) for number in range(3)]
     world = run(world_of(5, Fault("crash_server", 10, 20, 4), *full), 100)
-    assert longest_gap(world, "apply", since=20) < 40
-    assert len(members(world)) == 5
+    assert longest_gap(world, "apply", since=20) < 10
+    assert (len(members(run(world, 260))), world.tier.failures) == (5, 1)  # the crash
 
 
 @pytest.mark.parametrize("rank", [0, 1])

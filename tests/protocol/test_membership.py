@@ -1,14 +1,20 @@
 """Planned stops, sick servers, sites and outages: quick seeds, and each rule broken in turn."""
 
+from itertools import product
 from math import inf
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 from test_failover import members, notice, run, times, world_of
+from test_holding_up import job, offices
 
+from splitlap.job import Checkpoint
 from splitlap.lab.simulator import server as simulated
 from splitlap.lab.simulator.membership import simulate_membership
 from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import Scenario
+from splitlap.lab.simulator.world import World
 from splitlap.protocol import generation, outage, probation, replication
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import Outage
@@ -149,6 +155,20 @@ def test_nothing_is_called_saved_in_an_outage_and_training_ends_at_its_limit():
     assert not run(world, 335).tier.generation.serving
     assert 28 < times(run(world, 400), "apply")[-1] < 35
     assert times(world, "commit")[-1] < 21
+
+
+def test_servers_that_are_cut_from_etcd_and_from_the_others_give_up_their_offices():
+    unsaved = replace(job(), checkpoint=Checkpoint(every_seconds=1000))
+    world = run(World(Scenario(unsaved, offices(9999), 7)), 3)
+    cut_off, others = members(world)[:4], members(world)[4:]
+    for server in others:
+        world.tier.pause(server, 30)
+    assert members(run(world, 30)) == cut_off
+    for server, other in product(cut_off, others):
+        world.tier.lose_registry(server, 1000)
+        world.tier.cut_link(server, other, 1000)
+    assert members(run(world, 100)) == others
+    assert times(world, "apply", generation=world.tier.generation.number)
 
 
 def test_an_outage_uses_up_no_offices_grace():

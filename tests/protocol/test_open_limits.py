@@ -1,7 +1,5 @@
 """What the protocol does not do yet. Each has its line in the README's known issues."""
 
-from itertools import product
-
 import pytest
 from msgspec.structs import replace
 from test_failover import JOB, members, run, times, world_of
@@ -9,7 +7,7 @@ from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_salvage import merge
 
-from splitlap.job import Checkpoint, Train
+from splitlap.job import Train
 from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.ledger import Record
@@ -85,21 +83,6 @@ def test_survivors_keep_a_large_jobs_work_long_after_its_checkpoint():
 def test_stops_hold_few_checkpoints_though_no_server_can_load_them():
     *_, history = stopped_often(lambda *_: 3, lambda _: "abcdefg", can_load=False)
     expect(len(history.held) <= 4)
-
-
-@fails("they cannot tell that from an outage of etcd")
-def test_servers_that_are_cut_from_etcd_and_from_the_others_give_up_their_offices():
-    unsaved = replace(job(), checkpoint=Checkpoint(every_seconds=1000))
-    world = run(World(Scenario(unsaved, offices(9999), 7)), 3)
-    cut_off, others = members(world)[:4], members(world)[4:]
-    for server in others:
-        world.tier.pause(server, 30)
-    assert members(run(world, 30)) == cut_off
-    for server, other in product(cut_off, others):
-        world.tier.lose_registry(server, 1000)
-        world.tier.cut_link(server, other, 1000)
-    assert members(run(world, 100)) == others
-    expect(times(world, "apply", generation=world.tier.generation.number))
 
 
 @fails("a commit that a restore has undone leaves the same traces")

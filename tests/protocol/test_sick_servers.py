@@ -143,7 +143,6 @@ def test_a_server_that_sits_out_stays_for_the_last_save_if_that_needs_it():
     assert times(run(world, 120), "commit")[-1] > 100 and world.tier.failures == failures
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps the last K versions")
 def test_without_the_refresh_no_weights_are_kept_that_no_trip_needs():
     pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
     assert pipeline.oldest_weights > 990

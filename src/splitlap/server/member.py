@@ -53,6 +53,7 @@ from splitlap.storage.room import Room
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.codec import CodecError, first_layers
 from splitlap.wire.credentials import Credentials
+from splitlap.wire.spliced import Spliced
 
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
@@ -355,8 +356,9 @@ class Member:
             case s.ToClient(link, m.Block() as block) if link in self._channels:
                 self._channels[link].send(self._encode_once(block, self._layers_at(link)))
             case s.ToClient(link, m.Evaluate() as order) if link in self._channels:
-                payload = first_layers(order.payload, self._layers_at(link), self.job.model.cut)
-                self._channels[link].send(replace(order, payload=payload))
+                whole, layers = memoryview(order.payload), self._layers_at(link)
+                payload = first_layers(whole, layers, self.job.model.cut)
+                self._channels[link].send(Spliced(order, payload) if payload else order)
             case s.ToClient(link, message, report_flush) if link in self._channels:
                 if isinstance(message, m.Welcome):
                     message = replace(message, marks=self._marks)

@@ -23,6 +23,7 @@ from splitlap.wire.meter import LinkMeter
 from splitlap.wire.pipe import Pipe
 from splitlap.wire.sharing import Share
 from splitlap.wire.sockets import bbr_available
+from splitlap.wire.spliced import Spliced
 from splitlap.wire.tls import ChannelClosed, TlsStream
 
 __all__ = ["PIECE_BYTES", "Channel", "ChannelClosed", "Terms"]
@@ -73,7 +74,7 @@ class Channel:
         self._meter = LinkMeter(stream.handshake_rtt)
         self._share = Share() if terms.shares_link and bbr_available() else None
 
-        self._outbox: deque[tuple[memoryview, Callable[[], None] | None]] = deque()
+        self._outbox: deque[tuple[memoryview | Spliced, Callable[[], None] | None]] = deque()
         self._offset = 0  # into the first message of the outbox
         self._fragment = int(max(256, min(FRAGMENT_BYTES, terms.bytes_per_second * _BURST_SECONDS)))
         self._paid_until = 0.0  # when the bandwidth cap allows the next fragment
@@ -141,7 +142,9 @@ class Channel:
         return self._meter.download_rate
 
     def send(
-        self, message: msgspec.Struct | msgspec.Raw, on_flushed: Callable[[], None] | None = None
+        self,
+        message: msgspec.Struct | msgspec.Raw | Spliced,
+        on_flushed: Callable[[], None] | None = None,
     ) -> None:
         """`on_flushed` runs later, once the message has left the queue, unless we close first.
 
@@ -152,9 +155,9 @@ class Channel:
         if len(self._outbox) >= MAX_QUEUED_MESSAGES:
             self.close("the peer does not read what it is sent")
             return
-        data = message if isinstance(message, msgspec.Raw) else _encode(message)
+        data = message if isinstance(message, msgspec.Raw | Spliced) else _encode(message)
         self.queued += len(data)
-        self._outbox.append((memoryview(data), on_flushed))
+        self._outbox.append((data if isinstance(data, Spliced) else memoryview(data), on_flushed))
         if self.peer.role != "client":
             self._pump()
         elif not self._next_pump:

@@ -4,6 +4,7 @@ import hashlib
 import math
 import random
 from itertools import product
+from typing import TypeVar
 
 import numpy as np
 import torch
@@ -319,7 +320,10 @@ def decode_news(codec: Codec, held: Tensor, payload: bytes, layers: int) -> Tens
     return torch.cat([codec.decode_news(*pair) for pair in zip(pieces, parts, strict=True)])
 
 
-def first_layers(payload: bytes, cut: int, layers: int) -> bytes:
+_Bytes = TypeVar("_Bytes", bytes, memoryview)
+
+
+def first_layers(payload: _Bytes, cut: int, layers: int) -> _Bytes:
     """Of news, or of a whole block. Offices have their own cuts only if the layers are alike."""
     return payload[: len(payload) * cut // layers]
 

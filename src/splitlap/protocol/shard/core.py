@@ -309,7 +309,9 @@ class Shard(Core):
         pipeline = self.pipeline
         of_graphs = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
         recent = range(pipeline.oldest_weights, pipeline.weights_version + 1)
-        return of_graphs.union(recent, self.lending.versions)
+        of_passes = (each.version for each in self.running if isinstance(each, Pass))
+        corrected = () if pipeline.on_current_weights else of_passes  # even if its office has gone
+        return of_graphs.union(recent, corrected, self.lending.versions)
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())

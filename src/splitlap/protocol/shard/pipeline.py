@@ -109,7 +109,10 @@ class Pipeline:
     @property
     def oldest_weights(self) -> int:
         """The oldest version that a pass with no graph can run on."""
-        return self.weights_version - (0 if self.on_current_weights else self.bound)
+        first = next(iter(self.forwarded), None)
+        if self.on_current_weights or first is None:
+            return self.weights_version
+        return max(self.version - self.age(first), self.weights_version - self.bound)
 
     def age(self, trip: Trip) -> int:
         return 0 if trip.computed_at is None else self.version - trip.computed_at

@@ -1,0 +1,33 @@
+"""Offices that lack the scored block share one copy of it in the server's queues."""
+
+import os
+import tracemalloc
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.protocol import messages as m
+from splitlap.protocol.shard.effects import ToClient
+from splitlap.server.member import Member
+
+OFFICES, SIZE = 16, 2**20
+
+
+def test_each_office_gets_its_own_order_and_layers_from_one_copy_of_the_block():
+    block, queue = os.urandom(SIZE), []
+    channels = dict.fromkeys(range(OFFICES), SimpleNamespace(send=queue.append))
+    member = Mock(_channels=channels, _layers_at=lambda link: 1 + link % 2, **{"job.model.cut": 2})
+    orders = [m.Evaluate((1, 2), block, link, link / 4) for link in channels]
+    tracemalloc.start()
+    for link, order in enumerate(orders):
+        Member._carry_out(member, ToClient(link, order))
+    held = tracemalloc.get_traced_memory()[0]
+    tracemalloc.stop()
+    assert held < 2 * SIZE
+    for link, (order, sent) in enumerate(zip(orders, queue, strict=True)):
+        edges = [0, 3 * link, 5000, len(sent) - link, len(sent) + 1]
+        data = b"".join(sent[edges[at] : edges[at + 1]] for at in range(4))
+        expected = replace(order, payload=block[: SIZE // 2 * (1 + link % 2)])
+        assert msgspec.msgpack.decode(data, type=m.Evaluate) == expected
