@@ -1,5 +1,7 @@
 # An outage of etcd undid work and stopped training
 
+Training now [pauses in an outage](bugs/revoked-office-at-a-cut-off-server.md), and only the work is kept.
+
 **The problem.** Every server left its generation 12 s after it last read the registry, since it would miss a revocation. But training needs nothing else from it, and a commit is a compare-and-swap however late it comes.
 
 All three members of etcd were killed for 120 s, under 60 offices and 8 servers of a tiny model. These are single runs.

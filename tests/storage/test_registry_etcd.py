@@ -27,6 +27,7 @@ from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit, Kept, read_commit, swap_commit
 from splitlap.storage.etcd import PACKED, PAGE_KEYS, PART_BYTES, Answer
 from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.interface import RegistryFull
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
 from splitlap.wire.invite import MAX_NAME_BYTES
@@ -244,6 +245,7 @@ def test_status_says_that_etcd_is_full_when_no_server_can_lead(tmp_path, monkeyp
                 cluster.shared.put("another user's", bytes(2**18))
             except RegistryUnavailable as error:
                 if "space exceeded" in str(error):
+                    assert isinstance(error, RegistryFull)
                     break
         notice = with_fleet(cluster.folder, None, None).notice
         assert notice.startswith("Nothing is being saved") and "space exceeded" in notice

@@ -164,9 +164,10 @@ class Dialler:
             self._asker.cancel()
         while True:
             channel, settings = await self._keep_trying()
-            self._channel = channel
+            last, self._channel = self._channel, channel
             if time.monotonic() > self._asked_at + 2 * ASK_SECONDS or not self.trusts(channel):
-                await self.ask_around()
+                may_be_slow = last and last.why_closed == NO_WITNESS
+                await self.ask_around(LONGEST_GREETING_SECONDS if may_be_slow else None)
             if channel.peer.serial not in self.credentials.revoked:
                 self._asker = asyncio.create_task(self._keep_asking(channel))
                 return channel, settings

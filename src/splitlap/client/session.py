@@ -242,6 +242,7 @@ class Office:
             message = await channel.receive(FROM_SERVER)
             leads_to_work = isinstance(message, m.Welcome | m.Credit | m.Collect | m.Evaluate)
             if leads_to_work and not self.dialler.trusts(channel):
+                channel.close(NO_WITNESS)
                 raise ChannelClosed(NO_WITNESS)
             match message:
                 case m.Output(seq, payload):

@@ -1,0 +1,11 @@
+# An etcd at its quota stopped training
+
+**Found by** the project's own test of a full etcd.
+
+**Cause.** A leader that could not commit for 12 s made way. But nobody can take a lease in a full etcd, so no generation followed.
+
+**Fix.** etcd names this failure, and it holds for every server. The leader then stays, since it can still read the roster and renew its lease, and its commit waits.
+
+**Still open.** A generation that ends meanwhile has no successor until there is room.
+
+**Tests.** `test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone`. `test_status_says_that_etcd_is_full_when_no_server_can_lead` checks the error of a real etcd.
