@@ -12,6 +12,7 @@ from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_j
 from splitlap.lab.simulator.world import World
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.generation import Failover
+from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
@@ -146,6 +147,14 @@ def test_a_server_that_sits_out_stays_for_the_last_save_if_that_needs_it():
 def test_without_the_refresh_no_weights_are_kept_that_no_trip_needs():
     pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
     assert pipeline.oldest_weights > 990
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each later version is kept too")
+def test_without_the_refresh_one_slow_trip_keeps_few_copies_of_the_weights():
+    pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
+    pipeline.forwarded[Mock(computed_at=600, weights_at=None)] = None
+    shard = Mock(pipeline=pipeline, running=[], **{"lending.versions": set()})
+    assert len(Shard.versions_in_use(shard)) < 10
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,13 @@
+# A server held copies of weights outside its budget
+
+**Found by** the independent stress test: a copy of the shared block for each late office that scored, and K copies of the server's weights without the refresh.
+
+**Cause.** Each order to score was encoded whole, with the block in it. The last K versions were kept whether or not a trip had used them.
+
+**Fix.** The orders share one payload, which is spliced in as they are sent (`wire/spliced.py`). Weights are kept only back to the oldest open trip.
+
+**Cost.** Without the refresh, a server refuses a lent backward pass that is older than all its own trips. That was not timed.
+
+**Still open.** A trip that does take K versions keeps K copies, and no budget counts them.
+
+**Tests.** `tests/server/test_scoring_memory.py`, and the two tests of weights without the refresh in `tests/protocol/test_sick_servers.py`.
