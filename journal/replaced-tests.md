@@ -163,3 +163,7 @@ The independent tests of absences and of recovery read the later rows. They foun
 | 0.2.0's expected failures of pseudonyms and files | 0.3.0 had deleted them | They are back by kind in `test_still_wrong.py` and `test_unsettled_files.py`, or pass |
 | `test_an_office_consents_to_a_job_and_again...` | It asserted that a job ends while a consent is lacking | It asserts that the job waits, and then completes. Not yet checked independently. |
 | `test_all_decline.py` | The expected failure passes | `test_declines.py` |
+| The simulator's `--membership`, and `test_nothing_is_called_saved_in_an_outage...` | An outage now pauses training, so that no revoked office trains on | **Looser by design:** training is required in its first 10 s and within 20 s of its end. Nothing may be undone, and no office be kept 16 s into it. |
+| `test_a_drain_whose_checkpoint_cannot_be_saved_is_given_up` | It required a rollback | No rollback, a gap of under 10 s, and a join once there is room |
+| Seven expected failures of revocations and sick servers | They pass | Five are unmarked. The two of a server that nobody can tell and of etcd's quota are rewritten. |
+| `test_a_dealt_run_sees...`, `test_open_screens.py` | The expected failures pass | The first sets its file's time ahead, which is an easier case. The second has a real capped model. |

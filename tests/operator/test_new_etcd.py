@@ -78,7 +78,7 @@ def test_a_cluster_is_made_and_a_machine_shut_out_with_no_openssl(site, monkeypa
         assert site.status_once(lambda status: status.ending).ending == "complete"
 
 
-def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site):
+def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site, capsys):
     hosts = list(loopback_hosts("abc").values())
     site.cluster.mkdir()
     authority = EtcdAuthority.create(site.cluster)
@@ -113,6 +113,9 @@ def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site):
         serials["replaced"] = serials["kept"]
         invite("cluster", "kept")
         assert listed("cluster/etcd/crl.pem") == {"stolen", "retired", "replaced"}
+        assert "may still open etcd" not in capsys.readouterr().out
+        invite("before-the-invite", "kept")  # which never saw the last certificate
+        assert "may still open etcd" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize("words", ["", "--etcd http://127.0.0.1:1", "--etcd nowhere"])

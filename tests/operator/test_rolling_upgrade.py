@@ -281,8 +281,10 @@ def test_a_boxs_second_office_is_restarted_for_a_release_that_the_first_installe
     for office in first, second:
         office.state.mkdir()
         assert (office.is_told("9.1"), office.tick()) == (RESTART, SKIP)
-    assert (first.is_told("9.2"), ends_trial("9.2 trained")) == (RESTART, SKIP)
-    assert second.tick() == SKIP and (first.root / "releases/9.1").exists()  # which it still runs
+    older = first.root / "releases/9.1"
+    with subprocess.Popen([older / "bin/python", "-"], stdin=subprocess.PIPE):  # its client
+        assert (first.is_told("9.2"), ends_trial("9.2 trained")) == (RESTART, SKIP)
+        assert second.tick() == SKIP and (older / upgrader.REPORT_FILE).read_text() == "ready"
     assert (second.is_told("9.2"), second.tick()) == (RESTART, SKIP)
     assert (first.is_told("9.3"), second.is_told("9.3")) == (RESTART, RESTART)
     assert ends_trial("9.3 failed") == RESTART

@@ -123,3 +123,14 @@ def test_a_python_without_memfd_create_can_load_its_keys(monkeypatch):
     monkeypatch.delattr("os.memfd_create")
     own = credentials_of("here")
     load_key_pair(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), own.key + own.chain)
+
+
+def test_an_earlier_jobs_deleted_model_keeps_no_other_from_being_sent(tmp_path, monkeypatch):
+    cluster = Mock(folder=tmp_path)
+    cluster.shared.holders.return_value = ["wants/deleted/s0", "wants/kept/s0"]
+    monkeypatch.setattr(delivery, "all_jobs", lambda _: [Mock()])
+    monkeypatch.setattr(delivery, "resolve_model", Mock(return_value=tmp_path))
+    monkeypatch.setattr(delivery, "has_digest", lambda key, _: key == "kept")
+    monkeypatch.setattr(delivery, "deliver", Mock())
+    assert "deleted" in delivery.deliver_wanted(cluster)
+    assert [call.args[1] for call in delivery.deliver.mock_calls] == ["kept"]

@@ -100,7 +100,12 @@ def run(arguments: argparse.Namespace) -> int:
         stranded = before_replacing(cluster, name)
         cluster.invite_server(name, arguments.server, files[name], pair, arguments.site)
         if earlier and (listing := EtcdAuthority.of(cluster)):
-            print(f"Install {listing.revoked_file} on etcd's members, to end what it had before.")
+            print(f"Install {listing.revoked_file} on etcd's members again.")
+            if not listing.ends_earlier_invites(cluster, name):
+                print(
+                    "An earlier invite may still open etcd. If one was stolen, revoke this server "
+                    "and then invite it."
+                )
         if stranded:
             print(f"Start it with the folder that it had, which may have the only {stranded[0]}.")
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")

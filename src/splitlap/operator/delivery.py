@@ -81,10 +81,11 @@ def deliver(cluster: Cluster, key: str, folder: Path, path: str = "") -> None:
 def deliver_wanted(cluster: Cluster) -> str:
     """To servers that have started since. Returns a notice if this machine has no copy either."""
     wanted = {lease.split("/")[1] for lease in cluster.shared.holders(WANTS_LEASES)}
+    notices = [(-1, "")]  # that of the latest job is given
     for key in sorted(wanted):
         jobs = all_jobs(cluster.shared)
         needing = [x for x in jobs if key in (x.commit.model, x.job.model.start_digest)]
-        model = (needing or jobs)[-1].job.model
+        model = (last := (needing or jobs)[-1]).job.model
         places = [cluster.folder / t.FILES_FOLDER / key]
         places += filter(None, [given_folder(cluster.folder, key)])
         with suppress(UserError):  # the hub's, which `init` or `submit` downloaded
@@ -93,5 +94,6 @@ def deliver_wanted(cluster: Cluster) -> str:
             deliver(cluster, key, folder)
         else:
             what = model.start_from if key == model.start_digest else model.name
-            return f"A server has no copy of {what}. Put one in {places[0]}, and run this again."
-    return ""
+            notice = f"A server has no copy of {what}. Put one in {places[0]}, and run this again."
+            notices.append((jobs.index(last), notice))
+    return max(notices)[1]

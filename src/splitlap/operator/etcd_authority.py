@@ -103,6 +103,14 @@ class EtcdAuthority:
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
 
+    def ends_earlier_invites(self, cluster: Cluster, server: str) -> bool:
+        """Whether the list has the certificate of each invite that this server had before."""
+        earlier = {
+            _serial(x.certificate) for x in cluster.ways_into_etcd(server)[1:] if x.certificate
+        }
+        invites = {each.serial for each in cluster.roster.read().members[server].revocations}
+        return len(earlier & self._revoked()) >= len(invites)
+
     def _of_ended_invites(self, cluster: Cluster) -> set[int]:
         """A server that is invited again keeps only its new one, and those of etcd's members."""
         members = {x.read_text() for x in self.folder.glob(f"members/*/{MEMBER_FILES[0]}")}

@@ -10,6 +10,7 @@ Each release gets an environment under `releases`, which shares the unchanged pa
 A box may have several offices, so `offices` links each to the one that it was last restarted on.
 """
 
+import contextlib
 import hashlib
 import os
 import re
@@ -100,9 +101,16 @@ class Installation:
 
     def keep(self) -> None:
         self.previous.unlink()
-        running = map(Path.resolve, self.offices.glob("*"))
-        for home in set(self.releases.iterdir()) - {self.in_use, *running}:
+        for home in set(self.releases.iterdir()) - {self.in_use, *self.running()}:
             shutil.rmtree(home)
+
+    def running(self) -> set[Path]:
+        """Finds the releases that a process runs. After a reboot, no link shows those."""
+        programs = set()
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                programs.add(Path(os.fsdecode((process / "cmdline").read_bytes().split(b"\0")[0])))
+        return {each.parent.parent for each in programs} & {self.root, *self.releases.glob("*")}
 
     def go_back(self) -> None:
         release = self.in_use.name
@@ -131,6 +139,8 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
     if not (is_told and box.is_older_than(needed)):
         if not box.rejected():
             box.report(report)
+            for home in box.running() - {box.in_use}:  # so that those offices are still told
+                (home / REPORT_FILE).write_text("ready")
         own = box.release_of(state)  # another office's timer may have switched, or gone back
         must_leave = (is_told and needed != own.name) or own.name == box.rejected()
         return box.restarts(state) if must_leave and own != box.in_use else SKIP
