@@ -42,7 +42,7 @@ So a job costs 1.75 times what is new. That saves little in the second quarter, 
 ## The least replay
 
 A share of nothing [lost a quiet office's answers](bugs/new-text-forgot-a-quiet-office.md). So by default an office replays a quarter of its old text, and at least 64 excerpts' worth, since [a small office needs about that many steps](bugs/small-office-reaches-few-steps.md).
-Prose and answers are drawn apart, so a few hundred answers among much prose are all taught again. The quarter is what 0.75 gives an evenly growing office in its fourth quarter. Neither figure was tuned.
+Prose and answers are drawn apart, so a few hundred answers among much prose are all taught again. The quarter is what 0.75 gives an evenly growing office in its fourth quarter. Neither figure was tuned. The quarter alone also kept 72 of 72 fees in that case, where each fee has 150 chats. An answer that is given once and not drawn was not measured.
 
 ## Text that is changed back
 

@@ -34,4 +34,4 @@ A floor by the model's width would suit all three, but would add a constant for 
 
 `test_a_few_short_chats_teach_a_table_of_fees` scores answers. At three seeds it had 19, 38 and 24 of 100 right with the old rule, and 100, 100 and 90 with no cut.
 
-On real nodes the `tasks` scenario's fees rose from 31 to 54% at two offices, and from 37 to 71% at eight, where the weak label reached 100%. That is one run each. Both old and new stay below the runs in one process, and we did not find why.
+On real nodes the `tasks` scenario's fees rose from 31 to 54% at two offices, and from 37 to 71% at eight, where the weak label reached 100%. That is one run each. Both old and new stay below the runs in one process, which [later runs](bugs/few-chats-have-too-few-steps.md) looked into.
