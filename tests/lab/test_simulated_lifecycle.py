@@ -45,7 +45,7 @@ MUTATIONS = {
     ),
     "nothing is awaited": (retention.may_give_up, "commit.awaited", "()", 3429),
     "a dropped best is not lost": (Progress.leave_out_pruned, "in gone", "in ()", 2380),
-    "histories go by numbers": (Sources.safe, "TIMELINE_FILE in files", "False", 719),
+    "histories go by numbers": (Sources.safe, "self.timeline_in(kept.reference)", "None", 719),
     "listed copies are deleted": (retention.may_delete, "in commit.checkpoints", "in ()", 0),
     "strays are deleted": (retention.may_delete, "*state.strays", "", 2),
     "a fork leaves no strays": (
@@ -117,6 +117,6 @@ def test_breaking_a_rule_is_caught(monkeypatch, name):
     assert simulate(seed)  # which holds with the rule as it is
 
 
-@pytest.mark.parametrize("seed", [1616, 1932, 2035, 2706, 3211, 3306, 4476])
+@pytest.mark.parametrize("seed", [1616, 1932, 2035, 2706, 3211, 3306, 4476, 8426])
 def test_saved_work_outlives_restores_that_meet_hidden_disks_or_old_leaders(seed):
     assert simulate(seed)

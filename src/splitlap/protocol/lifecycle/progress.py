@@ -84,7 +84,7 @@ class Progress:
                 whole.setdefault(number, (history.checkpoints[-1], history))
         lasts = [x.commit.newest for x in self.others if x.commit.newest]
         if number in whole:
-            self.commit = self._back(self.commit, at, *whole[number])
+            self.commit = self._lost_again(self._back(self.commit, at, *whole[number]))
         elif not whole and any(x.number == number and self._sources.has(x) for x in lasts):
             self.commit = self._back(self.commit, at)
         else:
@@ -156,6 +156,14 @@ class Progress:
             if left := [x for x in kept if x == to or self._is_left(x.reference)]:
                 return replace(job, lineage=each.lineage).gone_back(left, at)
         return job.gone_back((), at)
+
+    def _lost_again(self, back: Commit) -> Commit:
+        """Marks pinned ones that were lost as its newest was saved: its scores omit them."""
+        if not (back.newest and (timeline := self._sources.timeline_in(back.newest))):
+            return back
+        known, pinned = {x.reference for x in timeline.checkpoints}, self.commit.spared
+        older = (each.reference for each in back.checkpoints[:-1])
+        return back.without([x for x in older if x.number in pinned and x not in known])
 
     def _taken_back(self, earlier: KeptJob, at: float) -> KeptJob:
         before = earlier.commit

@@ -77,6 +77,10 @@ class Sources(ABC):
         files = self.files(reference)
         return msgspec.json.decode(files[JOB_FILE], type=Job) if files else None
 
+    def timeline_in(self, reference: Reference) -> Timeline | None:
+        stored = (self.files(reference) or {}).get(TIMELINE_FILE)
+        return msgspec.json.decode(stored, type=Timeline) if stored else None
+
     def newest_commit(self, *others: Commit) -> Commit:
         """Picks the most recent of the folders' records and these.
 
@@ -111,9 +115,7 @@ class Sources(ABC):
         """Adds later checkpoints. Those that it lists or servers `told` of need not be here."""
         later = self._later(commit, told)
         for at, kept in reversed([*enumerate(later)]):
-            files = self.files(kept.reference) or {}
-            if TIMELINE_FILE in files:
-                timeline = msgspec.json.decode(files[TIMELINE_FILE], type=Timeline)
+            if timeline := self.timeline_in(kept.reference):
                 base = commit.adopting(kept, timeline)
                 whole = replace(base, checkpoints=(*base.checkpoints, *later[at + 1 :]))
                 return whole.after(replace(base, next_checkpoint=kept.number + 1))
@@ -166,8 +168,7 @@ class Sources(ABC):
         known = {x for each in (commit, *self.histories(commit.job)) for x in each.lineage}
         histories = []
         for copy in sorted(copies, key=partial(self._rank, [*copies])):
-            if stored := (self.files(copy) or {}).get(TIMELINE_FILE):
-                timeline = msgspec.json.decode(stored, type=Timeline)
+            if timeline := self.timeline_in(copy):
                 histories.append(Commit(job=commit.job).adopting(Kept(copy, ()), timeline))
         return [each for each in histories if known.intersection(each.lineage)]
 
