@@ -158,7 +158,9 @@ def test_a_label_is_replaced_in_the_first_part_if_any_part_has_it_as_a_name(offi
         assert first.manifest.pending and "Hill" not in " ".join(office.texts(first))
 
 
-def test_replayed_text_that_a_restart_left_unprepared_is_still_taught(office):
+def test_replayed_text_that_a_restart_left_unprepared_is_still_taught(office, monkeypatch):
+    monkeypatch.setattr("splitlap.records.learnt.LEAST_CHARACTERS", 0)
+    monkeypatch.setattr("splitlap.records.learnt.LEAST_SHARE", 0.7)
     first, node = start(office, map(document, MATTERS)), office.folder / "node"
     first.note_accepted(node)
     account = Taught("a", "", first.digest, first.manifest.rereads[-1], saved=(0, 10**6))
@@ -168,7 +170,8 @@ def test_replayed_text_that_a_restart_left_unprepared_is_still_taught(office):
     with closing(rest := Rest()):
         assert start(office, map(document, MATTERS), job_dir=own, rest=rest).manifest.pending
     second = start(office, map(document, MATTERS), job_dir=own)
-    assert taught(office, second) == taught(office, first)
+    unbroken = start(office, map(document, MATTERS), job_dir=job_folder(node, "3-abcdef"))
+    assert taught(office, second) == taught(office, unbroken)
 
 
 def test_new_text_is_prepared_in_parts_after_old_text_that_was(office):
