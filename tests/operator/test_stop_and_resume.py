@@ -306,6 +306,7 @@ def gather(registry, meanwhile):
     gathering._note_speed = noted
     gathering._end = AsyncMock(side_effect=lambda _: gathering.over.set())
     asyncio.run(gathering.run(Path("base"), 1, "cuda"))
+    assert all(call.args == ("stopped",) for call in gathering._end.await_args_list)
     return read_job(registry)
 
 

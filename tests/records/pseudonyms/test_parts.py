@@ -168,7 +168,9 @@ def test_replayed_text_that_a_restart_left_unprepared_is_still_taught(office, mo
     office.job = replace(office.job, model=model, train=replace(office.job.train, text="new"))
     own = job_folder(node, "2-abcdef")
     with closing(rest := Rest()):
-        assert start(office, map(document, MATTERS), job_dir=own, rest=rest).manifest.pending
+        begun = start(office, map(document, MATTERS), job_dir=own, rest=rest)
+    assert begun.manifest.pending
+    begun.note_accepted(own)
     second = start(office, map(document, MATTERS), job_dir=own)
     unbroken = start(office, map(document, MATTERS), job_dir=job_folder(node, "3-abcdef"))
     assert taught(office, second) == taught(office, unbroken)
