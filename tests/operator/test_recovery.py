@@ -666,16 +666,34 @@ def test_an_old_folder_brings_back_no_upgrade_that_was_called_off(cluster):
     assert read_rollout(cluster.shared).to == "8.0.0"
 
 
-def test_a_recovery_restores_a_decline_unless_a_server_saw_it_withdrawn(cluster):
+NOBODY_VOUCHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be lifted")
+
+
+@pytest.mark.parametrize(
+    ("running", "office", "declines"),
+    [
+        (2, "firm", True),
+        (2, "won over", False),
+        (1, "won over", False),
+        (0, "won over", False),
+        pytest.param(0, "firm", True, marks=NOBODY_VOUCHES),
+    ],
+)
+def test_a_recovery_restores_a_decline_unless_it_was_lifted(cluster, running, office, declines):
     commit(cluster, write(S0, 1))
-    for office in "ab":
-        add_decline(cluster.registry, office, Decline("consent", 1))
-    look(S0)
-    remove_decline(cluster.registry, "b")
-    look(S1)
+    for name in "firm", "won over":
+        add_decline(cluster.registry, name, Decline("consent", 1))
+    watches = []
+    for server in S0, S1:
+        look(server)
+        watches.append(Watch(open_server(server.with_suffix(".invite")), server.resolve()))
+        remove_decline(cluster.registry, "won over")
     lose(cluster)
-    recovered(S0, S1)
-    assert read_declines(cluster.registry, JOB) == {"a": "consent"}
+    for watch in watches[:running]:
+        with suppress(RegistryUnavailable):
+            asyncio.run(watch.look())
+    recovered(S0)
+    assert (office in read_declines(cluster.registry, JOB)) == declines
 
 
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):

@@ -202,7 +202,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         cluster.refresh()
         restore_rollout(shared, evidence, folders.copies.values())
         if not evidence.stored:
-            restore_declines(shared, plan.current.commit, folders.copies.values())
+            restore_declines(shared, plan.current.commit.job, evidence)
         rebuild(shared, evidence, revision, plan)
     commit = plan.current.commit
     _name_forgotten_offices(

@@ -180,7 +180,7 @@ class Witness:
 
     def _publish_report(self, seen: Commit, is_earlier: bool = False) -> None:
         jobs = self._latest.jobs if self._latest else ()
-        publish_report(self._server, self._folder, seen, jobs, is_earlier)
+        publish_report(self._server, self._folder, seen, jobs, is_earlier, self._declines)
 
     def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
         """Keeps the newest. Revisions order only overlapping calls: a new registry has others."""
@@ -201,7 +201,6 @@ class Witness:
             endpoints=self._endpoints,
             invite=self._invite,
             rollout=self._rollout,
-            declines=self._declines,
         )
         self._disk.submit(self._write)
 
@@ -230,9 +229,10 @@ def publish_report(
     seen: Commit,
     jobs: Sequence[KeptJob],
     is_earlier: bool = False,
+    declines: dict[str, Decline] | None = None,
 ) -> None:
     """Publishes, under a short lease, the newest commit that a server has seen, and its copies."""
-    ahead = report_of(seen, jobs, copy_names(folder), is_earlier)
+    ahead = replace(report_of(seen, jobs, copy_names(folder), is_earlier), declines=declines or {})
     text = msgspec.json.encode(ahead, order="deterministic").decode()
     key = AHEAD_LEASES + server.name
     held = server.registry.hold(key, text, AHEAD_SECONDS)  # only the same text renews it

@@ -63,20 +63,16 @@ def restore_rollout(shared: Registry, evidence: Evidence, copies: Collection[Reg
         write_rollout(shared, latest)
 
 
-def restore_declines(shared: Registry, commit: Commit, copies: Collection[RegistryCopy]) -> None:
-    """Gives an empty registry the declines on which all up-to-date servers' folders agree.
+def restore_declines(shared: Registry, job: str, evidence: Evidence) -> None:
+    """Stores the declines for which every server vouches, having run since it read them.
 
-    An office may have consented since an older copy, and the job would then not wait for it.
+    An office may have consented through any other, or since a folder was copied.
     """
-    known = [
-        each.declines
-        for each in copies
-        if each.declines is not None
-        and (each.commit.job, each.commit.next_checkpoint) == (commit.job, commit.next_checkpoint)
-    ]
+    reports = [evidence.reports.get(name) for name in evidence.servers]
+    known = [each.declines if each and each.job == job else {} for each in reports]
     for office, decline in known[0].items() if known else ():
         if all(each.get(office) == decline for each in known):
-            add_decline(JobRegistry(shared, commit.job), office, decline)
+            add_decline(JobRegistry(shared, job), office, decline)
 
 
 def _undo(shared: Registry, evidence: Evidence, plan: Plan) -> None:

@@ -11,7 +11,6 @@ from msgspec import Struct
 
 from splitlap.job import Job
 from splitlap.protocol.rollout import Rollout
-from splitlap.protocol.terms import Decline
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
@@ -34,7 +33,6 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     invite: str = ""  # the serial of the invite from which they were learnt
     all_kept: dict[str, tuple[int, ...]] = {}  # by job, since a backup's commits list only some
     rollout: Rollout = Rollout()
-    declines: dict[str, Decline] | None = None  # of the current job, and only in a server's folder
 
     @property
     def jobs(self) -> tuple[KeptJob, ...]:

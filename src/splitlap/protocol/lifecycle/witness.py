@@ -11,6 +11,7 @@ from msgspec import Struct
 from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Position
+from splitlap.protocol.terms import Decline
 
 
 class Seen(Struct, frozen=True):
@@ -35,6 +36,7 @@ class Ahead(Struct, frozen=True):
     is_stopped: bool = False
     jobs: dict[str, Seen] = {}  # all that it knows
     copies: frozenset[str] | None = None  # in its folder, since it may not listen yet
+    declines: dict[str, Decline] = {}  # as this very process last read them
 
     @property
     def orders(self) -> Orders:
