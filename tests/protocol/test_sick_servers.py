@@ -123,13 +123,11 @@ def test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone(monke
 
 def test_a_server_whose_disk_proves_full_only_after_its_return_undoes_nothing():
     world = run(world_of(3), 20)
-    world.tier.restart(third := members(world)[-1], 20)
-    while len(members(world)) == 3:
-        run(world, world.clock.now + 1)
-    world.tier.busy_disk(third, 28)
+    world.tier.crash(third := members(world)[-1], 8)
+    world.tier.busy_disk(third, 16)
     world.tier.fill_disk(third, 100)
     assert longest_gap(run(world, 120), "apply", since=30) < 20
-    assert (len(members(run(world, 160))), world.tier.failures) == (3, 0)
+    assert (len(members(run(world, 160))), world.tier.failures) == (3, 1)  # the crash
 
 
 def test_a_server_that_sits_out_stays_for_the_last_save_if_that_needs_it():
