@@ -9,3 +9,5 @@
 Two cases stayed at first. A paragraph that shares its line with other words now gets a line of its own, so only those are learnt. And when the test folder changes during a job, the listed files are searched once more, which costs one reading of them.
 
 **Test.** `tests/records/test_copies_of_tests.py`.
+
+**Later.** The independent test of this fix renamed a file before it gave `--test-data`, and its copy stayed. Only the snapshot's own list of files had been searched. Now today's files are searched too (`test_a_copy_is_withdrawn_from_a_file_that_was_renamed_since`).

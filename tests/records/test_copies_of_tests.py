@@ -73,3 +73,9 @@ def test_a_test_folder_whose_only_file_is_excluded_is_erased_and_not_scored(tmp_
     (tests / ".splitlapignore").write_text("a.txt")
     assert not open_fixed_text(node, node, model, JOB, 1, privacy).batches
     assert not any(node.rglob("tokens.bin"))
+
+
+def test_a_copy_is_withdrawn_from_a_file_that_was_renamed_since(learnt, tmp_path):
+    learnt(FORM, f"Enclosure\n\n{FORM}", is_given=False)
+    (tmp_path / "data/a.txt").unlink()
+    assert learnt(FORM, f"Enclosure\n\n{FORM}", "b.txt") == {99}

@@ -35,11 +35,12 @@ from splitlap.records.lines import KEY_BYTES, Piece, settings
 from splitlap.records.presence import (
     Look,
     Stamp,
+    changed_at,
     folders_of,
     is_shut,
+    is_stale_link,
     is_within,
     path_of,
-    size_and_time,
 )
 from splitlap.records.report import Report, some
 from splitlap.records.tree import Marks
@@ -269,12 +270,14 @@ class Contents(msgspec.Struct):
     def await_shares(self, last: Listing, data: Path, report: Report) -> None:
         """Notes the places that gave the `last` job its files, and are now out of sight."""
         places = {x for name in (*last.held, *last.unread) for x in (name, *folders_of(name))}
-        read_at = max((each.read for each in last.files.values()), default=0)
         failed = (name for name in places.difference(last.held) if has_failed(name, report))
         away = {name for name in failed if not is_shut(path_of(name, data))}
+        away = {name for name in away if not is_stale_link(path_of(name, data), data)}
+        latest = max((each.read for each in last.files.values()), default=0)
+        newest_first = sorted(last.files.items(), key=lambda each: -each[1].read)
+        read_at = {x: own.read for name, own in newest_first if own.read for x in folders_of(name)}
         for name in sorted(places.intersection(report.bare_folders)):
-            now = size_and_time(path_of(name, data))
-            was_emptied = now and now[1] > read_at
+            was_emptied = changed_at(path_of(name, data)) > read_at.get(name, latest)
             if not was_emptied or (name in last.mounts and name not in report.mounts):
                 report.skip(name, UNMOUNTED)
                 self.mounts.add(name)

@@ -27,6 +27,7 @@ from splitlap.records.kept_files import KeptFiles
 from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import PLACES_NAMED, Report, some
 from splitlap.records.snapshot_file import Manifest
+from splitlap.records.statx import birth
 from splitlap.records.tree import Seen, Tree
 from splitlap.text import printable
 
@@ -232,14 +233,18 @@ class _Search:
         new = {path: x.stamp for path, x in self._newly_closed().items() if x.inode not in kept}
         stamps = {(reader(path.name), stamp) for path, stamp in new.items()}
         edited = [path for path, stamp in new.items() if stamp not in self._known]
+        edited = [path for path in edited if tree.identity(path) not in (marks or ())]
         names = {path.name for path in edited}
+        births = [(reader(path.name), birth(str(path))) for path in edited]
         come = {reader(x.name) for x in edited if marks is not None and tree.mark(x) not in marks}
         for name in self.altered:
             path, stamp = self._paths[name], self._stamps[name]
             if size_and_time(path.with_suffix(".bak")) == stamp:
                 continue  # an editor's backup shows that it was edited in its place
-            may_be_edited = path.name in names or reader(path.name) in come
-            if (reader(path.name), stamp) in stamps or (
+            kind = reader(path.name)
+            was_here = (tree.mark(path, born) in (marks or ()) for x, born in births if x == kind)
+            may_be_edited = path.name in names or kind in come or any(was_here)
+            if (kind, stamp) in stamps or (
                 may_be_edited and tree.identity(path) not in (marks or ())
             ):
                 yield name

@@ -17,6 +17,7 @@ from pathlib import Path
 from pathspec.patterns.gitignore.spec import GitIgnoreSpecPattern as Pattern
 
 from splitlap.errors import UserError
+from splitlap.records.formats.readers import reader
 from splitlap.text import printable
 
 IGNORE_FILE = ".splitlapignore"
@@ -57,7 +58,7 @@ class Exclusions:
 
     def excludes(self, path: Path) -> bool:
         """The path need not exist, and is never opened."""
-        is_folder = os.path.isdir(path)
+        is_folder = os.path.isdir(path) or _may_lead_to_a_share(path)
         own, *led_to = _places(path)
         if any(self._matches(x, is_folder) for x in (own, *led_to)):
             return True
@@ -137,6 +138,11 @@ class Exclusions:
         self._slashed += [(folder, *x) for x in _with_slashes(lines)]
         self._own += own if any(map(folder.is_relative_to, self._roots)) else []
         return [(folder, own), *above] if own else above
+
+
+def _may_lead_to_a_share(path: Path) -> bool:
+    """Tells whether it is a broken link whose name is no document's."""
+    return not reader(path.name) and os.path.islink(path) and not os.path.exists(path)
 
 
 def _places(path: Path) -> list[Path]:

@@ -94,6 +94,26 @@ def size_and_time(path: Path) -> tuple[int, int] | None:
     return seen.st_size, seen.st_mtime_ns
 
 
+def changed_at(folder: Path) -> int:
+    """Returns when it was last changed or put there. Mounting over it does neither."""
+    try:
+        return max(folder.stat().st_mtime_ns, folder.lstat().st_ctime_ns)
+    except OSError:
+        return 0
+
+
+def is_stale_link(path: Path, data: Path) -> bool:
+    """Tells whether it leads into a folder of `data` that is in sight, and has no such entry."""
+    try:
+        path.resolve(strict=True)
+    except FileNotFoundError as error:
+        folder = Path(error.filename).absolute().parent
+        return folder.resolve().is_relative_to(data.resolve()) and not _is_bare(folder)
+    except (OSError, RuntimeError):
+        pass
+    return False
+
+
 def is_shut(folder: Path) -> bool:
     """Tells whether it is there, and this user may not read it."""
     return os.path.isdir(folder) and not os.access(folder, os.R_OK | os.X_OK)

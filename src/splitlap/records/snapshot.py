@@ -4,7 +4,7 @@ import hashlib
 import logging
 import os
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from itertools import chain
@@ -125,7 +125,8 @@ def open_snapshot(
                     kept = _without_files(kept, change, path, loaded(), keep)
                 if privacy.test_data and not is_away(privacy.test_data):
                     tested = withheld(privacy, columns, loaded().without_controls)
-                    kept = _without_tested(kept, tested, data, path, loaded(), keep)
+                    listed = partial(list_files, data, Report(), node_dir, privacy.exclude)
+                    kept = _without_tested(kept, tested, data, listed, path, loaded(), keep)
                 if kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)) and privacy.names:
                     kept = _without_names(kept, privacy, path, loaded(), keep)
             elif not reread and (
@@ -212,11 +213,19 @@ def _without_files(
 
 
 def _without_tested(
-    kept: Snapshot, tested: Tested, data: Path, path: Path, tokeniser: Tokeniser, keep: bool
+    kept: Snapshot,
+    tested: Tested,
+    data: Path,
+    listed: Callable[[], Iterable[tuple[str, Path]]],
+    path: Path,
+    tokeniser: Tokeniser,
+    keep: bool,
 ) -> Snapshot:
     (earlier := kept.as_earlier()).tested = tested
     if is_new := (contents := earlier.contents).tested != tested.mark:
         files = {name: path_of(name, data) for name in contents.held}
+        with suppress(UserError):  # the folder is out of reach, and is searched at a later start
+            files.update(listed())  # text may have moved since it was read
         deque(tested.noting_copies(read_listed(files.items(), Report(), contents.columns, 1)), 0)
         if not any(map(Look(data, contents.files, contents.mounts).hider, files)):
             contents.tested = tested.mark

@@ -27,7 +27,7 @@ class Seen(NamedTuple):
 
 
 class Marks(NamedTuple):
-    closed: set[bytes]  # the place and the version of each closed file
+    closed: set[bytes]  # the place, version and identity of each closed file
     kept: set[bytes]  # the identity of each other one
 
 
@@ -101,6 +101,7 @@ class Tree:
 def marks_of(data: Path, patterns: Sequence[str]) -> Marks:
     (tree := Tree(data)).update([tree.top], Exclusions(data, patterns, to_read=False))
     closed = {x for path, seen in tree.files(closed=True) for x in (tree.mark(path), seen.version)}
+    closed |= {x for path, _ in tree.files(closed=True) if (x := tree.identity(path))}
     kept = {x for path, _ in tree.files(closed=False) if (x := tree.identity(path))}
     return Marks(closed, kept)
 

@@ -9,6 +9,7 @@ import sys
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
+from time import sleep
 from unittest.mock import patch
 
 import pytest
@@ -29,6 +30,7 @@ from splitlap.storage.jobs import job_folder
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling"]
 MATTERS = [f"<{a} {b}>" for a in NOUNS for b in NOUNS]
 LOCAL, SHARED, LATER = MATTERS[:10], MATTERS[10:40], MATTERS[40:]
+TICK = 0.02  # seconds by which the times of files may lag
 
 
 class Site:
@@ -409,3 +411,77 @@ def test_a_bind_mount_is_a_mount(tmp_path):
     script = 'mkdir a && mount --bind a a && exec "$0" -c "$1"'
     command = ["unshare", "-Urm", "sh", "-c", script, sys.executable, ask]
     assert subprocess.check_output(command, cwd=tmp_path).split() == [b"True", b"False"]
+
+
+def later_job(site, *how):
+    return site.open(*how, job_dir=job_folder(site.node, "2-abcdef"))
+
+
+def test_a_later_job_awaits_no_folder_that_was_emptied_before_a_withdrawal(site):
+    site.write("inbox/a.txt", LATER[0])
+    site.write("inbox/b.txt", LATER[1])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    sleep(TICK)
+    (site.data / "inbox/a.txt").rename(site.data / "local/a.txt")
+    (site.data / "inbox/b.txt").unlink()
+    site.write("SEALED/b.txt", *LATER[1:3])
+    site.open(privacy).note_accepted(site.node)
+    assert not later_job(site, privacy).manifest.pending
+
+
+def test_a_later_job_awaits_no_blank_folder_that_was_copied_with_its_time(site):
+    site.open().note_accepted(site.node)
+    sleep(TICK)
+    (site.data / "local").rename(site.data / "closed")
+    (site.data / "local").mkdir()
+    os.utime(site.data / "local", (1, 1))
+    assert not later_job(site).manifest.pending
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_later_job_awaits_a_shortcut_only_if_its_folder_may_be_unmounted(site, is_renamed):
+    (site.data / "years").mkdir()
+    year = (site.data / "local").rename(site.data / "years/2025")
+    (site.data / "current").symlink_to("years/2025")
+    site.open().note_accepted(site.node)
+    year.rename(year.with_name("closed") if is_renamed else site.data.with_name("down"))
+    assert bool(later_job(site).manifest.pending) != is_renamed
+
+
+def test_a_pattern_for_folders_gives_up_the_link_to_a_share_that_is_gone(site):
+    site.open().note_accepted(site.node)
+    site.toggle_share()
+    assert not later_job(site, Privacy(exclude=("share/",))).manifest.pending
+
+
+def test_a_note_that_is_saved_anew_stays_though_its_closed_namesake_is_written_over(site):
+    if not birth(str(site.data)):
+        pytest.skip("this file system keeps no times of birth")
+    site.write("SEALED/0.txt", LATER[0])
+    before = site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/new.txt", LATER[1])
+    (site.data / "local/new.txt").replace(site.data / "local/0.txt")
+    site.write("SEALED/0.txt", *LATER[2:4])
+    assert site.open(privacy).manifest == before.manifest
+
+
+def test_a_file_that_is_edited_and_moved_over_a_closed_one_is_withdrawn(site):
+    if not birth(str(site.data)):
+        pytest.skip("this file system keeps no times of birth")
+    site.write("SEALED/old.txt", LATER[0])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/0.txt", LOCAL[0], LATER[1])
+    (site.data / "local/0.txt").replace(site.data / "SEALED/old.txt")
+    site.write("local/0.txt", LATER[2])
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like two editors' saves")
+def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site):
+    site.write("SEALED/old.txt", LATER[0])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/new.txt", LOCAL[0], LATER[1])
+    saved = (site.data / "local/new.txt").replace(site.data / "local/0.txt")
+    saved.replace(site.data / "SEALED/old.txt")
+    site.write("local/0.txt", LATER[2])
+    assert LOCAL[0] not in site.taught(site.open(privacy))
