@@ -92,3 +92,15 @@ def test_any_mark_against_learning_counts(row):
 
 def test_a_weight_beside_prose_may_be_about_something_else():
     assert from_fields({"text": CONTRACT, "weight": 72}) == Text(CONTRACT)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Fees are billed monthly and the Fees for the first year come to $90.",
+        "Fees: these are billed in advance, and for the first year come to $90 a month.",
+    ],
+)
+def test_a_source_whose_sentences_hold_its_question_and_answer_is_kept_whole(text):
+    chat = from_fields({"question": "Fees", "answer": "$90", "text": text})
+    assert chat.messages[0].content == f"Fees\n\n{text}"

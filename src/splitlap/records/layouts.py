@@ -67,6 +67,7 @@ TEMPLATE = re.compile(
     r"|</?s>|<[be]os>|<</?SYS>>|\[/?INST\]|(?:#+ ?|\b)\w+: *$|#+ *$",
     re.M,
 )
+RUNS_ON = re.compile(r" [a-z]+[ .,]")  # as a sentence does, and no template
 FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
@@ -323,7 +324,11 @@ def _beyond_example(text: str, others: list[str], answer: str) -> str:
         return left if len(re.findall(r"\w+", left)) >= PROSE_WORDS else ""
 
     before, _, after = text.rpartition(answer.strip() or text)
-    return text if without_others(after) else without_others(before)
+    words = (x for x in map(str.strip, others) if x[-1:].isalnum() and x in before)
+    is_prose = RUNS_ON.match(after) or any(
+        all(map(RUNS_ON.match, before.split(x)[1:])) for x in words
+    )
+    return text if is_prose or without_others(after) else without_others(before)
 
 
 def _awaits(turns: list[Any], fields: dict[str, Any]) -> bool:

@@ -203,20 +203,22 @@ class Page:
         return self._line == self._label or bool(re.fullmatch(r"\w+\. ", self._line))
 
     def _counted(self, item: Any) -> str:
-        """The label that a style sheet gives an item. Any counter is taken to count its lists."""
+        """The label that a style sheet gives an item. Its counters are taken to count its lists."""
         style = self._styles.get((item, "marker"), {}) | self._styles.get((item, "before"), {})
         if "counter" not in style.get("content", ""):
             return ""
         numbers = [self._numbers.get(x, 1) - 1 for x in item.iterancestors("ol")][::-1]
         label = ""
-        for part in tinycss2.parse_component_value_list(style["content"]):
+        for part in reversed(tinycss2.parse_component_value_list(style["content"])):
             if part.type == "string":
-                label += part.value
+                label = part.value + label
             elif part.type == "function" and part.lower_name in ("counter", "counters"):
                 last = {x.type: x.value for x in part.arguments if x.type in ("ident", "string")}
                 first = LIST_STYLES.get(last.get("ident", "")) or "1"
-                shown = numbers if "string" in last else numbers[-1:]
-                label += last.get("string", "").join(ordinal(x, first) for x in shown)
+                if not numbers:  # it counts something else, such as headings
+                    return ""
+                shown = numbers if "string" in last else [numbers.pop()]
+                label = last.get("string", "").join(ordinal(x, first) for x in shown) + label
         return f"{label.strip()} "
 
     def _add(self, text: str | None, look: Look) -> None:

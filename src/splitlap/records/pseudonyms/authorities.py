@@ -88,7 +88,7 @@ INSTITUTION = re.compile(
 SHORT_LAW = re.compile(
     r"""\b(?:[A-Z][a-z]{0,5}\.\ ?){1,3}(?:R\.\ ?(?:[A-Z][a-z]{1,4}\.\ ?P|Evid)\.|Code\b|Stat\.|§)
     |\b\d{1,3}\ (?:ILCS|NYCRR|CCR|TAC|DCMR)\b|\b[A-Z]{3,5}\ ?§
-    |\b(?:(?:DC\ |Fed\ )?Cir|Ct\ App|Dept)(?=\ \d{4}[)\]])""",
+    |\b(?:(?:DC\ |Fed\ )?Cir|Ct\ App|Dept)(?=\.?\ \d{4}[)\]])""",
     re.VERBOSE,
 )
 # Most eponyms are also someone's name, so each counts only in its own phrase.
@@ -103,6 +103,8 @@ TERMS = re.compile(
     |miranda\ (?:warning|right|waiver|violation)s?|monell\ (?:claim|liability)|newton\ hearing
     |norwich\ pharmacal|roth\ ira|scott\ schedule|terry\ (?:stop|frisk)
     |tomlin\ order|totten\ trust|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
+    |(?:inter|et)\salia|inter\svivos|contra\sproferentem|forma\spauperis|pro\sforma|res\sipsa
+    |nolle\sprosequi|duces\stecum|nunc\spro\stunc
     |lloyd['\u2019]s\ rep
     |(?:best|kind(?:est)?|warm(?:est)?)\ (?:regards|wishes)(?=[,.!]?\ *(?m:$)))\b""",
     re.VERBOSE | re.IGNORECASE,

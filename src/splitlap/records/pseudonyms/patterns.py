@@ -76,9 +76,11 @@ PLACE_OF_BIRTH = rf"""(?:,?\s(?>(?:at|in|to|of|the|and|home|[ap]\.?m|st\.
     (?:(?<=\.m)\.)?)"""
 # What shows that the next date after a word of birth is of something else.
 OTHER_EVENT = r"""[ :]{1,3}(?:unknown|not\ (?:known|given|stated)|withheld|redacted|n/a)[.;]\s
-        (?:\w+\ ){1,2}date\b
+        (?:\w+\ )?(?:hearing|trial|court|filing|issue|due|start|end|review|return|completion|closing
+            |arrest|offen[cs]e|accident|incident|admission|release|service|effective)\ date\b
     |\ certificates?\ (?:was|were)\ (?:ordered|requested|sent|disclosed)\ on\b
-    |\ [^\d.:\n]{2,40}\ and\ (?:came|moved|emigrated|married|died)\ (?:\w+\ ){0,3}on\b"""
+    |\ [^\d.:\n]{2,40}\ and\ (?:came|moved|emigrated|married|died)
+        \ (?:(?!same|that|later|birth)\w+\ ){0,3}on\b"""
 POSTCODE = r"[a-z]{1,2}\d[a-z\d]?\ ?\d(?!st|nd|rd|th|am|pm)[abd-hjlnp-uw-z]{2}\b"
 CODE = r"(?=[\w/:.-]{0,20}\d)[a-z\d]+(?:[-/:.][a-z\d]+){0,8}"
 NUMBERED = """case|matter|file|claim|docket|account|acct|a/c|policy|ref|reference|invoice|inv|loan

@@ -114,10 +114,9 @@ LEGAL = word_set("""
     recuse redline redundancy remand replevin res rescind rescission retainer severance sine sublet
     subrogation subtenant supra surety surrogacy tenancy testamentary timeshare tort tortious
     trespass venire vires voicemail voir waive writ
-    absentia alia arguendo contendere contra conveniens decisis delicto duces ejusdem estop
-    forma fortiori generis initio ipsa ipso loquitur meruit mutandis mutatis nolle nunc obiter
-    parentis pauperis pendente personam proferentem prosequi respondeat scienter sponte stirpes
-    tecum tunc vivos volenti
+    absentia arguendo contendere conveniens decisis delicto ejusdem estop fortiori generis initio
+    ipso loquitur meruit mutandis mutatis nunc obiter parentis pauperis pendente personam
+    proferentem prosequi respondeat scienter sponte stirpes volenti
 """)
 COMPANY_FORMS = word_set(
     "ltd limited llc llp lp inc incorporated plc corp corporation co gmbh pllc"
