@@ -132,7 +132,7 @@ That was reproduced, and it now replaces only the recovery's clock. The new test
 
 The independent test of the fixes read these differences. Of the first six rows, it found that a change to `test_a_file_is_not_withdrawn_as_it_is_being_saved` hid a regression, and that `test_kills_wipes_and_edits...` was weaker in part. The first is 0.3.0's again, and the second runs all its seeds without a reread, and asserts the exact set of files.
 
-The independent tests of absences and of recovery read the later rows. They found them as strict, but where a row says otherwise.
+The independent tests of each group of fixes read the later rows. They found them as strict, but where a row says otherwise.
 
 | test | why it changed | what replaces it |
 |---|---|---|
@@ -161,9 +161,10 @@ The independent tests of absences and of recovery read the later rows. They foun
 | `test_system_lag.py`, `test_a_small_office_that_never_comes...`, the life cycle's referee | They follow the fixes | The reference steps with all its weight, the reserve is 0, and no checkpoint worse than the base is the best |
 | The cases of "Bundle 2001" and "orla venn wrote:" | 0.3.0 had inverted them | They assert again that the line is dropped |
 | 0.2.0's expected failures of pseudonyms and files | 0.3.0 had deleted them | They are back by kind in `test_still_wrong.py` and `test_unsettled_files.py`, or pass |
-| `test_an_office_consents_to_a_job_and_again...` | It asserted that a job ends while a consent is lacking | It asserts that the job waits, and then completes. Not yet checked independently. |
+| `test_an_office_consents_to_a_job_and_again...` | It asserted that a job ends while a consent is lacking | It asserts that the job waits, and then completes. |
 | `test_all_decline.py` | The expected failure passes | `test_declines.py` |
 | The simulator's `--membership`, and `test_nothing_is_called_saved_in_an_outage...` | An outage now pauses training, so that no revoked office trains on | **Looser by design:** training is required in its first 10 s and within 20 s of its end. Nothing may be undone, and no office be kept 16 s into it. |
 | `test_a_drain_whose_checkpoint_cannot_be_saved_is_given_up` | It required a rollback | No rollback, a gap of under 10 s, and a join once there is room |
 | Seven expected failures of revocations and sick servers | They pass | Five are unmarked. The two of a server that nobody can tell and of etcd's quota are rewritten. |
 | `test_a_dealt_run_sees...`, `test_open_screens.py` | The expected failures pass | The first sets its file's time ahead, which is an easier case. The second has a real capped model. |
+| `test_a_disk_that_hangs_stops_neither_training_nor_saving` | It failed a full run, and 1 of 25 under load. It forbade "regrouping" at the end by searching the whole log, where an office that calls before its server is ready has that word. | The same search, from the office's first training on. Not checked independently. |

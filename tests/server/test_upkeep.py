@@ -76,7 +76,7 @@ class Tier:
         for name in names:
             if not (invite := Path(f"{name}.invite")).exists():
                 self.cluster.invite_server(name, reserved_address(), invite)
-            server, folder = open_server(invite), Path(name)
+            server, folder = open_server(invite), Path(name).absolute()
             server.note_start()
             server.sightings.write()
             view = watch.Watch(server, folder)
@@ -176,12 +176,12 @@ def test_of_two_machines_with_one_invite_only_one_serves(story):
         await tier.start("a")
         first = tier.nodes["a"].watch
         with pytest.raises(RegistryUnavailable, match="'a' also runs in"):
-            watch.Watch(open_server(Path("a.invite")), Path("spare"))
-        watch.Watch(open_server(Path("a.invite")), Path("a"))  # a restart need not wait
+            watch.Watch(open_server(Path("a.invite")), Path("spare").absolute())
+        watch.Watch(open_server(Path("a.invite")), Path("a").absolute())  # a restart need not wait
 
         ((lease, holder),) = first.registry.holders(ALIVE_LEASES).items()
         first.registry.release(lease, holder)  # as when it has been cut off for a while
-        spare = watch.Watch(open_server(Path("a.invite")), Path("spare"))
+        spare = watch.Watch(open_server(Path("a.invite")), Path("spare").absolute())
         with pytest.raises(watch.NameTaken, match="spare"):
             await first.look()
         await spare.look()

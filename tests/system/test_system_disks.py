@@ -109,4 +109,5 @@ def test_a_disk_that_hangs_stops_neither_training_nor_saving(lab):
     assert {line["source"] for line in lab.events("server-*", "repair")} <= {"upkeep"}
     assert audit_folder(lab.out).violations == []
     said = [log.read_text() for log in lab.out.glob(f"nodes/client-*/{LOG}")]
+    said = [each[each.index("Training with") :] for each in said]  # one may come before its server
     assert said and not any("regrouping" in each for each in said)  # they are told of the end
