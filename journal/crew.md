@@ -30,5 +30,25 @@ Anchors at their whole weight, 30 times the trips', left the late office 58%, so
 ## Costs
 
 Every job now keeps anchors. A laggard's text is added to the job's end, at its own link's speed. An office that falls idle costs a server 24 forward passes. None of this was timed.
-The offices' layers still learn at a 64th in a turn: a server has no tokens, so it cannot anchor them. If a minority ends a job of turns, the ending waits for the others to score it, for up to half a grace.
-Drift steers the draw only within a server. Deep cuts, large tiers and larger models were not measured.
+The offices' layers still learn at a 64th in a turn: a server has no tokens, so it cannot anchor them. A job of turns waits for those who missed one to score its model, for up to half a grace.
+In a turn the servers also exchange three numbers a step, to share the anchors' weight by drift. Large tiers and larger models were not measured.
+
+## On real nodes
+
+pythia-14m, with three offices of prose and small ones of 3% each. Answers are of 72, in stock `transformers`. Each figure is one run.
+
+| case | the laggards | the rival | gain on prose |
+|---|---|---|---|
+| All present, with four small offices | 64, 72, 72 | 72 | 0.220 |
+| One laggard, sync | 72 | 72 | 0.221 |
+| All servers restart in its absence, two seeds | 72; 72 | 72; 72 | 0.223; 0.222 |
+| Two laggards, three seeds, drift within each server | 63 to 72 | 72 | 0.221 to 0.228 |
+| Three laggards, likewise | 59 to 72 | **34**; 71; 72 | 0.214 to 0.221 |
+| Two or three, three runs, drift over the tier | 60 to 72 | 72 | 0.213 to 0.227 |
+| Three that return 12 s apart, two seeds, drift within each server | 60 to 72 | 70; 67 | **0.201; 0.151** |
+| The same, drift over the tier | 61 to 72 | 72; 72 | **0.172; 0.161** |
+| The same, with half of the draws shared equally | 72 | **57** | **0.183** |
+| One laggard at a cut of 4 of 6 layers | **42**, against 68 | 69 | 0.215 |
+| Plain SGD | 0, as with all present | 0, likewise | **-0.086**, against 0.076 |
+
+The last five are open. Why laggards that return apart cost the prose so much was not found.

@@ -53,7 +53,7 @@ class Crew:
         self._was_anchored = False
         self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
         self._overtaken: set[str] = set()  # they had finished before the crew came
-        self._lacks_much = False  # the crew trains without anchors that were worth a wait
+        self._forgone: set[str] = set()  # finished, and the crew trains without their anchors
 
     @property
     def takes_turns(self) -> bool:
@@ -77,7 +77,7 @@ class Crew:
         self._was_anchored = self.slows_offices
         for office, is_held in self._missing_turn.items():
             own, steps = self._turns_of(office), self._steps[office]
-            self.turns[office] = own.missing_one(steps, is_held, self._lacks_much)
+            self.turns[office] = own.missing_one(steps, is_held, office in self._forgone)
         return self._members
 
     def follow(
@@ -145,8 +145,9 @@ class Crew:
             self.resting |= {x for x in crew if self._steps[x]}  # or each would wait for the other
         is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn - roomless)
         self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
-        unheld = sum(stakes[office] for office in missing & lacking)
-        self._lacks_much = self.has_anchors and not self.is_held and unheld > LITTLE * text
+        unheld = missing & lacking & finished
+        is_much = sum(stakes[office] for office in unheld) > LITTLE * text
+        self._forgone = unheld if is_much and not self.is_held else set()
 
     def _choose(self, lefts: dict[str, int], sizes: dict[str, int], closing: set[str]) -> set[str]:
         """Applies rule 4, and returns the crew."""
