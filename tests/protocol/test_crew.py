@@ -506,3 +506,16 @@ def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():
     faults = Fault("crash", 1.5, 100, 1), Fault("crash", 80, WEEK, 0)
     status = run([20, 20, 400], *faults, *(Fault("crash_server", 90, 1, x) for x in (0, 1))).status
     assert status.is_doubted and "forgotten what client-0 taught" in status.notice
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor holds an office's layers")
+def test_the_offices_layers_learn_from_a_laggard(versions):
+    run([300, 300, 20], Fault("crash", 1.5, 100, 2))
+    assert not versions()[-1].close.slows_offices
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain SGD has no anchors")
+def test_the_others_are_held_while_a_laggard_trains_with_plain_sgd(versions):
+    job, away = make_job(train(batch=2, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
+    simulate(Scenario(job, offices(300, 300, 20), 2, away))
+    assert versions()[-1].held

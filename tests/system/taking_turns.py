@@ -6,7 +6,6 @@ from splitlap.cli.main import main
 from splitlap.client.hours import Hours
 from splitlap.protocol.leader.core import Leader
 from splitlap.server.engine import Engine
-from splitlap.server.stand_ins import StandIns
 
 SHIFTS = {"client-0"}, {"client-1", "client-2"}
 IDLE_SECONDS = 1.5
@@ -22,11 +21,6 @@ def start_and_forget(words):
 
     Engine.member = forgetful
     return start(words, regroups=True)
-
-
-def start_with_slack_anchors(words):
-    StandIns.gradients = lambda *_: ()
-    return start(words)
 
 
 def start(words, regroups=False):

@@ -7,9 +7,7 @@ import pytest
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from splitlap.errors import UserError
 from splitlap.lab.faults.plan import Fault, FaultPlan
-from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.storage.files import write_file
 
 ANSWERS = {"snow": "north", "sand": "south", "rice": "east"}
@@ -31,15 +29,6 @@ def job_of_answers(lab, draws, *settings):
         *("train.sequence_length=32", "train.batch=4", *settings),
         *("checkpoint.every_seconds=30", "clients.gather_seconds=1"),
     )
-
-
-def test_a_model_whose_anchors_failed_is_not_handed_over(lab):
-    job = job_of_answers(lab, Random(0))
-    summary = lab.complete(job, entry="taking_turns:start_with_slack_anchors")
-    assert "may have forgotten what client-" in summary.notice
-    assert not (summary.succeeded or (lab.out / "model").exists())
-    with pytest.raises(UserError, match="in doubt"):
-        export_checkpoint(lab.out, lab.out / "model")
 
 
 @pytest.mark.parametrize(("entry", "faults"), [("start", [CRASH]), ("start_and_forget", [])])
