@@ -6,12 +6,12 @@
 
 **Cause.** An office that had yet to consent was taken to have refused. And only a leader ended jobs, but none leads before an office has joined.
 
-**Fix.** An undecided office is awaited like a late one, and counted in the job's size. People consent over days, so the gathering also lasts until more are ready than undecided, or a grace has passed with no arrival.
+**Fix.** An undecided office is awaited like a late one, and counted in the job's size. People consent over days, so the gathering also lasts until as many are ready as undecided, or a grace has passed with no arrival.
 A gathering with declines and no office ends the job as incomplete: after `gather_seconds` if all have refused, and otherwise after the grace. `resume` offers it again.
 
-**Not chosen.** Asking an undecided office for its size, which reads its files without consent. Gathering until all have consented, since one of 400 would hold up the rest for a week.
+**Not chosen.** Asking an undecided office for its size, which reads its files without consent. Gathering until all have consented, since one of 400 would hold up the rest for a week. At first a tie waited too, and the retest found that one office of two then kept the other from starting.
 
-**Cost.** An office that never consents delays the ending by its grace, unless it is dismissed. If half never do, they delay the start by a grace too. A server's restart renews its own count of the gathering's wait.
+**Cost.** An office that never consents delays the ending by its grace, unless it is dismissed. If most never do, they delay the start by a grace too. A server's restart renews its own count of the gathering's wait.
 
 **Left.** An office that has not come is still taken to be like those that have, so a late one that is far larger leaves the job sized too small.
 

@@ -9,6 +9,8 @@
 **Fix.** Unless the job sets `train.replay`, an office replays [at least a part](../new-text.md#the-least-replay) of its old prose, and of its old answers. The same case then gave 72 of 72.
 A restart among an office's parts also drew the replay again, from the new text that was left. What was drawn is now owed like new text.
 
+**What failed.** At first each reread drew that part again, so three rereads replayed nearly everything. The independent retest found it. Now only a file's first reading in the job counts.
+
 **Not chosen.** Anchors for the quiet office. They have no labels, do not hold the offices' layers, and do nothing for an office with one new line.
 
 **Cost.** A job of new text costs at least a quarter of a whole one, and saves nothing at an office with under 130,000 characters. A job that 0.3.0 stored has `replay = 0.75`, and keeps the old rule.

@@ -66,13 +66,13 @@ def test_the_first_consent_does_not_size_the_job_and_the_last_is_awaited(site):
 
 def test_dismissals_end_the_waits_for_consents_before_and_after_the_start(site):
     site.run("init job.toml --out cluster --set clients.gather_seconds=0")
-    site.invite(["s0"], ["a", "b", "c", "d"])
+    site.invite(["s0"], ["a", "c", "d"])
     site.start("s0")
     ask(site, "c", "d")
-    site.start("a", "b", more=["--keep-names"])
-    site.status_once(lambda status: states(status).count("ready") == 2)
+    site.start("a", more=["--keep-names"])
+    site.status_once(lambda status: "ready" in states(status))
     site.run("dismiss cluster c")
     assert not site.status_once(lambda status: status.saved).ending
     site.run("dismiss cluster d")
     ended = whole_status_once(site, lambda status: status.ending)
-    assert (ended.ending, states(ended)) == ("incomplete", ["done"] * 2 + ["declined"] * 2)
+    assert (ended.ending, states(ended)) == ("incomplete", ["done", "declined", "declined"])

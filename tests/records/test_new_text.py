@@ -191,6 +191,10 @@ def test_by_default_a_large_office_replays_a_share_of_its_prose_and_its_few_answ
     )
     assert set() < answers <= office.taught().keys()
     assert 0.15 < len(lines & office.taught().keys()) / len(lines) < 0.35
+    for _ in range(3):
+        office.files[f"note{next(office.marks)}"] = [next(office.marks)]
+        office.read()
+    assert len(lines & office.taught().keys()) / len(lines) < 0.35, "a reread drew that share again"
 
 
 def test_a_job_that_began_with_a_share_of_replay_keeps_it():

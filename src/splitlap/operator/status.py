@@ -94,7 +94,7 @@ def _gathering_status(cluster: Cluster, commit: Commit) -> Status:
     when = f"all are, or {job.clients.gather_seconds:g} s after the last arrival"
     asked = undecided(read_declines(cluster.registry, job)) - ready.keys() - commit.orders.dismissed
     if awaits_consents(len(here), sum(office.name in asked for office in offices)):
-        when = "more are ready than have yet to consent"
+        when = "as many are ready as have yet to consent. `splitlap dismiss` ends that wait"
     return Status(
         mode=job.train.mode,
         model=job.model.name,

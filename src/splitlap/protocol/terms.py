@@ -59,4 +59,4 @@ def awaits_consents(ready: int, undecided: int) -> bool:
 
     Boxes come within moments of each other, but people consent over days.
     """
-    return undecided >= max(1, ready)
+    return undecided > ready

@@ -75,12 +75,12 @@ def unlearnt(
     learnt: set[bytes],
     replay: float,
     seed: str,
-    keeps_old: bool,
+    to_keep: Container[bytes],
 ) -> tuple[list[Entry], tuple[int, int, int]]:
     """Cuts the documents down to what is new, and old excerpts of `replay` times its size.
 
-    The others' new text wears away what this office taught, however little it adds itself. One
-    that `keeps_old` therefore replays at least enough of each kind to teach that again.
+    The others' new text wears away what this office taught, however little it adds itself. So of
+    the documents `to_keep`, it replays at least enough of each kind to teach that again.
 
     Also returns the characters that are new, replayed and left out.
     """
@@ -97,8 +97,8 @@ def unlearnt(
             size = sum(sizes[at] for at in places)
             old.append(_Excerpt(lot, entry.digest, places, size, entry.is_chat))
     drawn = _first(old, replay * new)
-    for is_chat in (False, True) if keeps_old else ():
-        kind = [each for each in old if each.is_chat == is_chat]
+    for is_chat in False, True:
+        kind = [each for each in old if each.is_chat == is_chat and each.document in to_keep]
         drawn |= _first(kind, max(LEAST_CHARACTERS, LEAST_SHARE * sum(x.size for x in kind)))
     for each in drawn.values():
         kept[each.document].update(each.places)

@@ -96,7 +96,7 @@ class Reading:
     privacy: Privacy
     columns: Sequence[str]
     on_progress: Callable[[], object]
-    keeps_old: bool = False  # see `unlearnt`
+    keeps_old: bool = False  # however little is new, when a file is first read in the job
     lots: list[bytes] = field(default_factory=list)  # of each added document's family
     replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
 
@@ -148,7 +148,6 @@ class Reading:
             )
             owed = contents.owed or set()  # which includes old text that was drawn for replay
             unread, finds = contents.unread, (segment.held, segment.unread)
-            owed = contents.owed or set()
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
             if is_first:
                 contents.await_shares(history.last, self.data, report)
@@ -176,7 +175,8 @@ class Reading:
                 split = split if had else choose(entries)
                 held = [each for each in entries if split and split.holds_out(each)]
                 rest = [each for each in entries if not (split and split.holds_out(each))]
-                how = replay, history.start, self.keeps_old
+                firsts = {x.digest for x in rest if is_first or is_within(x.file, unread)}
+                how = replay, history.start, firsts if self.keeps_old else ()
                 taught, sizes = unlearnt(segment, rest, contents.learnt - owed, *how)
                 entries, report.novelty = taught + held, report.novelty if had else sizes
                 contents.common |= set(said(segment, held)).intersection(said(segment, rest))

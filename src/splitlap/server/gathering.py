@@ -8,7 +8,6 @@ import asyncio
 import time
 from collections.abc import Callable, Container, Set
 from contextlib import suppress
-from math import inf
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -27,7 +26,7 @@ from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
 from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.status import ClientLoad, ClientStatus, Ending, Sighting, Status
-from splitlap.protocol.terms import Objection, awaits_consents, undecided
+from splitlap.protocol.terms import awaits_consents, undecided
 from splitlap.protocol.turns import LITTLE
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
@@ -51,6 +50,7 @@ class Gathering:
         self._news: object = None
         self._news_at = self._looked_at = time.monotonic()
         self._is_deserted = False  # offices have declined, none has joined, and the wait is over
+        self._asked: set[str] = set()  # for consent: those that gave it count until they are ready
         # What this server has stored, in case the registry loses it.
         self._offices: dict[str, OfficeProfile] = {}
         self._speed: Speed | None = None
@@ -157,7 +157,9 @@ class Gathering:
         declines = {x: why for x, why in self.watch.declines.items() if x in self.watch.offices}
         if (news := len(known) or (declines, self.watch.commit.orders.resume)) != self._news:
             self._news, self._news_at = news, time.monotonic()
-        if time.monotonic() < self._news_at + _patience(job, len(known), awaited, declines):
+        self._asked |= undecided(declines)
+        patience = _patience(job, len(known), awaited, self._asked)
+        if not (known or declines) or time.monotonic() < self._news_at + patience:
             return False
         if not known:
             self._is_deserted = True
@@ -205,11 +207,9 @@ class Gathering:
         return bool(lost)
 
 
-def _patience(job: Job, ready: int, awaited: Set[str], declines: dict[str, Objection]) -> float:
+def _patience(job: Job, ready: int, awaited: Set[str], asked: Set[str]) -> float:
     """Returns how long the gathering lasts after its last news."""
-    if not (ready or declines):
-        return inf
-    if awaits_consents(ready, len(awaited & undecided(declines))) or (awaited and not ready):
+    if awaits_consents(ready, len(awaited & asked)) or (awaited and not ready):
         return max(job.clients.grace_seconds, job.clients.gather_seconds)
     return job.clients.gather_seconds if awaited or not ready else 0
 

@@ -171,7 +171,7 @@ def test_replayed_text_that_a_restart_left_unprepared_is_still_taught(office, mo
         begun = start(office, map(document, MATTERS), job_dir=own, rest=rest)
     assert begun.manifest.pending
     begun.note_accepted(own)
-    second = start(office, map(document, MATTERS), job_dir=own)
+    second = start(office, [*map(document, MATTERS), "Filed meanwhile."], job_dir=own)
     unbroken = start(office, map(document, MATTERS), job_dir=job_folder(node, "3-abcdef"))
     assert taught(office, second) == taught(office, unbroken)
 
