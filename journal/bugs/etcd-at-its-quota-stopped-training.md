@@ -6,6 +6,6 @@
 
 **Fix.** etcd names this failure, and it holds for every server. The leader then stays, since it can still read the roster and renew its lease, and its commit waits.
 
-**Still open.** A generation that ends meanwhile has no successor until there is room.
+**Still open.** A generation that ends meanwhile has no successor until there is room. A registry that refuses all writes for another reason, such as a full disk under SQLite, still stops training.
 
 **Tests.** `test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone`. `test_status_says_that_etcd_is_full_when_no_server_can_lead` checks the error of a real etcd.

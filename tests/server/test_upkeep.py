@@ -45,6 +45,7 @@ from splitlap.storage.commit import ALIVE_LEASES, HEAD_KEY, WANTS_LEASES, Commit
 from splitlap.storage.contents import WEIGHTS_FILE
 from splitlap.storage.events import BackgroundLog
 from splitlap.storage.files import locked
+from splitlap.storage.interface import RegistryFull
 from splitlap.storage.ownership import store_of
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import read_copy, write_copy
@@ -913,3 +914,22 @@ def test_the_only_server_saves_its_work_before_its_invite_is_replaced(story):
         node.tier.leave = leave
         assert await tier.run(f"invite cluster a --replace --server {server.address}") == 0
         assert was_member == [True]
+
+
+@pytest.mark.parametrize("failure", [RegistryFull, RegistryUnavailable])
+def test_the_rules_are_told_while_a_commit_waits_for_room(story, monkeypatch, failure):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        node, seen = tier.nodes["a"], []
+
+        def change(command, real=node.watch._change):
+            seen.append(node.tier._view().is_full)
+            if len(seen) == 1:
+                raise failure("no")
+            return real(command)
+
+        monkeypatch.setattr(node.watch, "_change", change)
+        await node.watch.take_commit()
+        await node.watch.apply(opening("a"))
+        assert [*seen, node.tier._view().is_full] == [False, failure is RegistryFull, False]
