@@ -9,3 +9,7 @@
 **Tests.** `test_a_note_that_is_saved_anew_stays_though_its_closed_namesake_is_written_over` and the next.
 
 **Cost.** One more `statx` for each closed file. If both namesakes are saved by replacing, the note's edited lines are still withdrawn. A file that is saved by replacing, and then moved over a closed one of another name, is missed if another takes its place.
+
+**A failed attempt at the `.bak` case.** Without the rule that a backup shows an edit, `test_a_replaced_file_is_withdrawn_though_its_backup_lies_beside_it` passes.
+But a file that never moved then loses its text, in `test_a_file_that_is_shortened_stays_though_its_backup_is_excluded`.
+Births cannot tell the two apart: in both, the old inode is the backup's, and the kept and the closed file are new.
