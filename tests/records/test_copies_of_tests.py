@@ -79,10 +79,3 @@ def test_a_copy_is_withdrawn_from_a_file_that_was_renamed_since(learnt, tmp_path
     learnt(FORM, f"Enclosure\n\n{FORM}", is_given=False)
     (tmp_path / "data/a.txt").unlink()
     assert learnt(FORM, f"Enclosure\n\n{FORM}", "b.txt") == {99}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line is only withdrawn whole")
-def test_the_words_around_a_copy_stay_if_the_test_folder_is_given_later(learnt):
-    quoting = f"She wrote on <50>: {PARAGRAPH}"
-    learnt(PARAGRAPH, quoting, is_given=False)
-    assert 50 in learnt(PARAGRAPH, quoting)

@@ -40,6 +40,7 @@ from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
 from splitlap.records.snapshot_file import Recipe
+from splitlap.records.withheld import Tested
 from splitlap.text import printable
 
 NOT_ENGLISH = (
@@ -93,7 +94,7 @@ class Segment:
         screen: Callable[[Document], Document] = lambda document: document,
         on_progress: Callable[[], object] = lambda: None,
         indents: dict[bytes, str] | None = None,
-        tested: Collection[bytes] = (),
+        tested: Tested | None = None,
         is_as_listed: Callable[[str], bool] | None = None,
         unlearnt: Collection[bytes] = (),
     ) -> None:
@@ -121,7 +122,8 @@ class Segment:
         self._spellings = earlier.spellings
 
         def unwrap(text: str) -> str:
-            return wrappings.undo(old.undo(text))
+            text = wrappings.undo(old.undo(text))
+            return tested.set_apart(text) if tested else text
 
         self.families, skipped = Families(), SkippedRows(earlier, unwrap)
         for file, place, document in found:
@@ -174,7 +176,7 @@ class Segment:
             whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
             only, self._listed = owed & present | whole - present, present | whole
         self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
-        seen = (seen - self.corrected).union(tested)
+        seen = (seen - self.corrected).union(tested or ())
         earlier.withdrawn -= self.corrected
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, unlearnt)
         self._searched: list[Entry] = []  # for names that recur

@@ -237,7 +237,8 @@ def _without_tested(
             "the test scores may flatter.",
             counted(copies, "document"),
         )
-    write = partial(earlier.write_without, Withdrawal(set(), set(), {}), tokeniser=tokeniser)
+    change = Withdrawal(set(), set(), {}, tested.parted)
+    write = partial(earlier.write_without, change, tokeniser=tokeniser)
     return _written(path, tokeniser, lambda _: keep, write)
 
 

@@ -43,6 +43,7 @@ class Tested(set[bytes]):
         # The words of its documents, paragraphs and long lines: by their opening, then by length.
         self._runs: dict[Words, dict[int, set[Words]]] = {}
         self._paragraphs: set[Words] = set()  # those of them that no margin has cut short
+        self.parted: set[bytes] = set()  # the lines that have other words too
         self.mark = b""  # of its documents
 
     def take(self, document: Document) -> None:
@@ -69,10 +70,11 @@ class Tested(set[bytes]):
         """
         for file, place, document in found:
             if self._runs and isinstance(document, Text):
-                document = Text(self._noting(document.text))
+                document = Text(self.set_apart(document.text))
             yield file, place, document
 
-    def _noting(self, text: str) -> str:
+    def set_apart(self, text: str) -> str:
+        """Does that for one text."""
         by_line = [*map(_words, texts := split_lines(text))]
         words, copied, edges = tuple(chain.from_iterable(by_line)), set[int](), set[int]()
         for at in range(len(words)):
@@ -90,7 +92,9 @@ class Tested(set[bytes]):
             parted += (broken := _broken(own, cuts))
             if is_copy or broken != own:
                 self.add(line.piece.digest)
-        return text if parted == "".join(texts) else self._noting(parted)
+            if broken != own:
+                self.parted.add(line.piece.digest)
+        return text if parted == "".join(texts) else self.set_apart(parted)
 
 
 def _broken(line: str, cuts: Iterable[int]) -> str:

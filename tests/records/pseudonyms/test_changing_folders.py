@@ -9,6 +9,7 @@ import sys
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
+from textwrap import fill
 from time import sleep
 from unittest.mock import patch
 
@@ -485,3 +486,20 @@ def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site
     saved.replace(site.data / "SEALED/old.txt")
     site.write("local/0.txt", LATER[2])
     assert LOCAL[0] not in site.taught(site.open(privacy))
+
+
+@pytest.mark.parametrize("change", ["none", "reread", "renamed"])
+@pytest.mark.parametrize("width", [100, 1000])
+def test_a_later_test_folder_takes_only_its_own_words_from_a_line(site, width, change):
+    site.write("../tests/one.txt", LATER[1])
+    site.write("a.txt", *LATER[:3])
+    path = site.data / "a.txt"
+    path.write_text(fill(path.read_text().replace("\n\n", " "), width))
+    site.open(KEEP_NAMES)
+    if change == "renamed":
+        path.rename(site.data / "b.txt")
+    privacy = Privacy(True, test_data=site.data.with_name("tests"))
+    site.join(without := site.open(privacy, reread="changes" * (change == "reread")))
+    assert LATER[1] not in site.taught(without) and not site.open(privacy).manifest.pending
+    whole = site.open(privacy, reread="changes" * (change == "renamed"))
+    assert site.taught(whole) == Counter([*LOCAL, *SHARED, LATER[0], LATER[2]])
