@@ -216,6 +216,12 @@ def test_a_tables_column_is_no_pane_of_balloons():
     assert "consent" in read_back("a.pdf", pdf(page))[0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a printed balloon")
+def test_a_column_in_small_letters_is_no_pane_of_balloons():
+    page = words(b"Clause 4", size=9) + words(b"Deleted: by consent", 400, size=6)
+    assert "consent" in read_back("a.pdf", pdf(page))[0]
+
+
 def test_an_attribution_with_a_name_in_lower_case_is_dropped():
     mail = b"Subject: Costs\n\nOn 03/05/2021 10:30, john smith wrote:\n> No order.\n\nAppeal."
     assert "wrote" not in read_back("a.eml", mail)[0]

@@ -26,7 +26,7 @@ MOST_LINKS = 40  # in one path, as in Linux
 # Git would take these as part of a name, and so match nothing.
 QUOTE = "[\"'`\u00ab\u00bb\u2018-\u201f]"
 MISTYPED = re.compile(
-    r"\\\w|^!?\s+\S|\S\s*[^\S ]\s*$|\ufeff" rf"|(^!?|/){QUOTE}.*{QUOTE}\s*(/|,?\s*$)"
+    r"\\\w|^\.\\[*?]|^!?\s+\S|\S\s*[^\S ]\s*$|\ufeff" rf"|(^!?|/){QUOTE}.*{QUOTE}\s*(/|,?\s*$)"
 )
 MISNAMED = re.compile(r"[\s._]*splitlap[\s._-]?ignore(\.(txt|text|rtf|docx?|odt))*[\s.]*", re.I)
 REWRITE = (
@@ -188,7 +188,7 @@ def _with_slashes(lines: Iterable[str]) -> Iterator[tuple[str, Pattern]]:
     for line in (each for each in lines if not each.lstrip().startswith(("#", "!"))):
         for found in re.finditer(r"(?<=[^/\\])\\(?=.)", line):
             head, tail = line[: found.start()], line[found.end() :]
-            is_usual = head.endswith("*") or tail[0] in "[]#! "  # then a folder alone shows nothing
+            is_usual = head.endswith("*") or tail[0] in "[]#!' "  # then a folder shows nothing
             with suppress(ValueError, re.error):
                 yield line, Pattern(_composed(f"**/{head.lstrip('/')}/{tail if is_usual else ''}"))
 

@@ -34,6 +34,7 @@ from splitlap.records.folder import Placed
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
 from splitlap.records.old_lines import OldLines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
+from splitlap.records.presence import is_within
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
@@ -176,6 +177,10 @@ class Segment:
             whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
             only, self._listed = owed & present | whole - present, present | whole
         self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
+        unread = report.skipped.keys() | earlier.mounts.intersection(report.bare_folders)
+        for name in earlier.held.keys() - self.held.keys():
+            if is_within(name, unread):  # it may still spell them as they were taught
+                self.corrected -= earlier.held[name]
         seen = (seen - self.corrected).union(tested or ())
         earlier.withdrawn -= self.corrected
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, unlearnt)

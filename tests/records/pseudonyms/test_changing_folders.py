@@ -17,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.client import parts
+from splitlap.errors import UserError
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
@@ -503,3 +504,20 @@ def test_a_later_test_folder_takes_only_its_own_words_from_a_line(site, width, c
     assert LATER[1] not in site.taught(without) and not site.open(privacy).manifest.pending
     whole = site.open(privacy, reread="changes" * (change == "renamed"))
     assert site.taught(whole) == Counter([*LOCAL, *SHARED, LATER[0], LATER[2]])
+
+
+def test_a_copy_in_capitals_corrects_no_line_of_a_share_that_is_down(site):
+    site.open(KEEP_NAMES)
+    (site.data / "copy.txt").write_text((site.share / "10.txt").read_text().upper())
+    site.toggle_share()
+    assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
+
+
+def test_a_pattern_that_starts_as_a_windows_path_is_refused(site):
+    with pytest.raises(UserError, match="/ between folders"):
+        site.open(Privacy(True, exclude=(r".\*.txt",)))
+
+
+def test_an_escaped_apostrophe_is_no_windows_path(site):
+    site.write("local's/a.txt", LATER[0])
+    assert site.taught(site.open(Privacy(True, exclude=(r"local\'s",)))) == Counter(LOCAL + SHARED)

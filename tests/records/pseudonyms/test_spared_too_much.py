@@ -31,3 +31,10 @@ def test_a_birth_is_found_behind_words_that_lead_to_no_other_day(lead):
 
 def test_a_numbered_circuit_is_no_name():
     assert not found("See Zyx v. Hill, 93 F.3d 101 (9th Cir. 1999).", "Cir")
+
+
+@pytest.mark.parametrize(
+    "text", ["The last four of his Visa are 3958.", "We found the account ending 3958 in arrears."]
+)
+def test_the_end_of_a_number_is_no_sum(text):
+    assert found(text) == ["3958"]

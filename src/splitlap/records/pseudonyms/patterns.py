@@ -184,9 +184,10 @@ LABELLED = [
     compiled(rf"""\b(?:(?:card|account(?!\ ended)|number|ssn)\ end(?:s|ing|ed)(?:\ in|\ with)?\s
         |(?:end(?:s|ing)\ (?:in|with)|ended\ in|account\ ended\ with)\s(?!{YEAR})
         |(?:last|final)\ (?:(?:\w+\ (?:digits|numbers)
-            |(?:four|4)\ of\ (?:\w+\ ){{0,3}}(?:{NUMBERED}|card|number|social))\b[^\d$£€]{{1,80}}
+            |(?:four|4)\ of\ (?:\w+\ ){{0,3}}(?:{NUMBERED}|card|number|social
+                |visa|mastercard|amex))\b[^\d$£€]{{1,80}}
             |(?:four|4)\ (?:are|is|were)\W{{1,3}}))
-        (?P<NUMBER>\d{{3,6}})\b(?![,.]\d|\ {UNIT})"""),
+        (?P<NUMBER>\d{{3,6}})\b(?![,.]\d|\ (?!in\ arrears){UNIT})"""),
     compiled(rf"""\b(?:(?:{NUMBERED}|card|security|routing)\ (?:number|no\.|code)
             (?!\ \w+\s{YEAR}\s)|pin|ssn|passcode|cvv)
         \ (?:is|was)\s(?!{DATE})(?=(?:[a-z/:.-]{{0,9}}\d){{3}})
