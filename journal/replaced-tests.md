@@ -165,6 +165,7 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_all_decline.py` | The expected failure passes | `test_declines.py` |
 | The simulator's `--membership`, and `test_nothing_is_called_saved_in_an_outage...` | An outage now pauses training, so that no revoked office trains on | **Looser by design:** training is required in its first 10 s and within 20 s of its end. Nothing may be undone, and no office be kept 16 s into it. |
 | `test_a_drain_whose_checkpoint_cannot_be_saved_is_given_up` | It required a rollback | No rollback, a gap of under 10 s, and a join once there is room |
-| Seven expected failures of revocations and sick servers | They pass | Five are unmarked. The two of a server that nobody can tell and of etcd's quota are rewritten. |
+| Six expected failures of revocations and sick servers | They pass | Five are unmarked. That of a server which nobody can tell allows it 12 s. The `story` fixture lifts that limit, which the simulator checks. |
 | `test_a_dealt_run_sees...`, `test_open_screens.py` | The expected failures pass | The first sets its file's time ahead, which is an easier case. The second has a real capped model. |
 | `test_a_disk_that_hangs_stops_neither_training_nor_saving` | It failed a full run, and 1 of 25 under load. It forbade "regrouping" at the end by searching the whole log, where an office that calls before its server is ready has that word. | The same search, from the office's first training on. Not checked independently. |
+| `test_a_resume_that_overtakes_a_stop_is_not_lost` | It hung in a full run: it awaited a regrouping, which a lifted stop no longer needs | The same assertions, after a regrouping or six more checkpoints. Not checked independently. |

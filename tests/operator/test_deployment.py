@@ -472,7 +472,8 @@ def test_a_resume_that_overtakes_a_stop_is_not_lost(site):
     time.sleep(2)
     site.run("resume cluster")
     stopped = site.status_once(lambda status: status.saved)
-    later = site.status_once(lambda now: now.ending or now.generation > 1)
+    beyond = stopped.checkpoint + 5  # a stop that is lifted in time needs no regrouping
+    later = site.status_once(lambda x: x.ending or x.generation > 1 or x.checkpoint > beyond)
     assert later.ending is None
     site.start("b")
     site.status_once(lambda status: status.saved > stopped.saved)
