@@ -7,6 +7,9 @@
 **Fix.** A server serves offices only on a roster that it has read in the last 12 s (`outage.knows_roster`). The generation still lasts five minutes, so an outage undoes nothing, and the leader counts
 no absence meanwhile. Offices are thereby also free to join a generation that other servers have begun.
 
+The independent test of this fix found that an outage during the last save then left the model unscored: the wait for offices that had just left ran out while they were kept out. It now counts
+from when they may come back.
+
 Training on while etcd's members refuse connections was considered and not built: a firewall or a dead proxy gives the same refusal.
 
 **Cost.** An outage of etcd stops training from its 12th second. Release 0.3.0 kept 0.99 of its goodput through one of two minutes. The members' lease and the long wait of `revoke` stay, for servers of that release.

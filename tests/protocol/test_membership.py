@@ -6,14 +6,14 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from test_failover import members, notice, run, times, world_of
+from test_failover import JOB, members, notice, run, times, world_of
 from test_holding_up import job, offices
 
 from splitlap.job import Checkpoint
 from splitlap.lab.simulator import server as simulated
 from splitlap.lab.simulator.membership import simulate_membership
 from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import Scenario
+from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario
 from splitlap.lab.simulator.world import World
 from splitlap.protocol import generation, outage, probation, replication
 from splitlap.protocol.generation import Failover
@@ -169,6 +169,19 @@ def test_servers_that_are_cut_from_etcd_and_from_the_others_give_up_their_office
         world.tier.cut_link(server, other, 1000)
     assert members(run(world, 100)) == others
     assert times(world, "apply", generation=world.tier.generation.number)
+
+
+def test_an_outage_during_the_last_save_does_not_cost_its_score():
+    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=0.5) for n in range(2))
+    world = run(World(Scenario(JOB, scorers, 1, (Fault("regroup", 2),))), 20)
+    world.tier.stop_for_good()
+    while world.tier.generation.leader.plan.admitting:
+        world.clock.step()
+    world.tier.stop_registry(100)
+    while not world.tier.final:
+        world.clock.step()
+    history = world.tier.generation.leader.history
+    assert (history.latest_checkpoint, len(history.latest)) == (world.tier.final.checkpoint, 2)
 
 
 def test_an_outage_uses_up_no_offices_grace():

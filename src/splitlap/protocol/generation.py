@@ -549,7 +549,8 @@ class Failover(Core):
         self._note_save()
         leader.set_roster(view.clients, view.dismissed)
         is_alone = needs_witness(len(view.servers)) and not lineup.linked
-        leader.excuses_absence = is_alone or not knows_roster(view.seen_at, now)
+        awaits_witness = is_alone and not view.stop_requested  # none may ever come
+        leader.excuses_absence = awaits_witness or not knows_roster(view.seen_at, now)
         if view.stop_requested:
             leader.request("stopped")
         else:

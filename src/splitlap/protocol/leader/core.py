@@ -298,6 +298,8 @@ class Leader(Core):
 
     def poll(self, now: float) -> list[Effect]:
         self.now = self.measures.now = now
+        if self.excuses_absence:
+            self.evaluator.kept_out_at = now
         while self.directory.reread:
             self.evaluator.forget(client := self.directory.reread.pop())
             self.anchoring.withdraw(client)

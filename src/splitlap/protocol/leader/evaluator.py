@@ -53,6 +53,7 @@ class Evaluator:
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
         self._left_at: dict[str, float] = {}
         self._led_since = measures.now
+        self.kept_out_at = -inf  # when the servers last let no office in
         self.is_stopping = False
         self.moved: set[str] = set()  # to other servers for a stop, which must not cost their votes
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
@@ -329,7 +330,7 @@ class Evaluator:
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
         away = (clients & self.measures.remaining(())) - self._present()
         unseen = self._led_since if is_final else since  # it may have left in a restart
-        return any(self._left_at.get(client, unseen) > since for client in away)
+        return any(max(self._left_at.get(x, unseen), self.kept_out_at) > since for x in away)
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Tells whether the verdict waits for scores of a kept checkpoint. It asks for them."""
