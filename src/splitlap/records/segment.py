@@ -34,12 +34,14 @@ from splitlap.records.folder import Placed
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
 from splitlap.records.old_lines import OldLines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
+from splitlap.records.presence import is_within
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
 from splitlap.records.snapshot_file import Recipe
+from splitlap.records.withheld import Tested
 from splitlap.text import printable
 
 NOT_ENGLISH = (
@@ -93,7 +95,7 @@ class Segment:
         screen: Callable[[Document], Document] = lambda document: document,
         on_progress: Callable[[], object] = lambda: None,
         indents: dict[bytes, str] | None = None,
-        tested: Collection[bytes] = (),
+        tested: Tested | None = None,
         is_as_listed: Callable[[str], bool] | None = None,
         unlearnt: Collection[bytes] = (),
     ) -> None:
@@ -121,7 +123,8 @@ class Segment:
         self._spellings = earlier.spellings
 
         def unwrap(text: str) -> str:
-            return wrappings.undo(old.undo(text))
+            text = wrappings.undo(old.undo(text))
+            return tested.set_apart(text) if tested else text
 
         self.families, skipped = Families(), SkippedRows(earlier, unwrap)
         for file, place, document in found:
@@ -174,7 +177,11 @@ class Segment:
             whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
             only, self._listed = owed & present | whole - present, present | whole
         self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
-        seen = (seen - self.corrected).union(tested)
+        unread = report.skipped.keys() | earlier.mounts.intersection(report.bare_folders)
+        for name in earlier.held.keys() - self.held.keys():
+            if is_within(name, unread):  # it may still spell them as they were taught
+                self.corrected -= earlier.held[name]
+        seen = (seen - self.corrected).union(tested or ())
         earlier.withdrawn -= self.corrected
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, unlearnt)
         self._searched: list[Entry] = []  # for names that recur

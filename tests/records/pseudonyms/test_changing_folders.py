@@ -9,6 +9,7 @@ import sys
 from collections import Counter
 from contextlib import closing
 from pathlib import Path
+from textwrap import fill
 from time import sleep
 from unittest.mock import patch
 
@@ -16,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.client import parts
+from splitlap.errors import UserError
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
@@ -485,3 +487,37 @@ def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site
     saved.replace(site.data / "SEALED/old.txt")
     site.write("local/0.txt", LATER[2])
     assert LOCAL[0] not in site.taught(site.open(privacy))
+
+
+@pytest.mark.parametrize("change", ["none", "reread", "renamed"])
+@pytest.mark.parametrize("width", [100, 1000])
+def test_a_later_test_folder_takes_only_its_own_words_from_a_line(site, width, change):
+    site.write("../tests/one.txt", LATER[1])
+    site.write("a.txt", *LATER[:3])
+    path = site.data / "a.txt"
+    path.write_text(fill(path.read_text().replace("\n\n", " "), width))
+    site.open(KEEP_NAMES)
+    if change == "renamed":
+        path.rename(site.data / "b.txt")
+    privacy = Privacy(True, test_data=site.data.with_name("tests"))
+    site.join(without := site.open(privacy, reread="changes" * (change == "reread")))
+    assert LATER[1] not in site.taught(without) and not site.open(privacy).manifest.pending
+    whole = site.open(privacy, reread="changes" * (change == "renamed"))
+    assert site.taught(whole) == Counter([*LOCAL, *SHARED, LATER[0], LATER[2]])
+
+
+def test_a_copy_in_capitals_corrects_no_line_of_a_share_that_is_down(site):
+    site.open(KEEP_NAMES)
+    (site.data / "copy.txt").write_text((site.share / "10.txt").read_text().upper())
+    site.toggle_share()
+    assert site.taught(site.open(KEEP_NAMES, reread="changes")) == Counter(LOCAL + SHARED)
+
+
+def test_a_pattern_that_starts_as_a_windows_path_is_refused(site):
+    with pytest.raises(UserError, match="/ between folders"):
+        site.open(Privacy(True, exclude=(r".\*.txt",)))
+
+
+def test_an_escaped_apostrophe_is_no_windows_path(site):
+    site.write("local's/a.txt", LATER[0])
+    assert site.taught(site.open(Privacy(True, exclude=(r"local\'s",)))) == Counter(LOCAL + SHARED)
