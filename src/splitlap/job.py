@@ -394,14 +394,20 @@ def continued(saved: Job, new: Job) -> Job:
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
     model = replace(model, start_taught=saved.model.start_taught)
-    train = replace(new.train, replay=saved.train.replay)
-    return filled(replace(new, model=model, train=train), kept)
+    return filled(replace(keeping_replay(saved, new), model=model), kept)
 
 
 def keeping_budget(saved: Job, new: Job) -> Job:
     """A job that began with the former fixed default for `server.memory_mib` keeps it."""
     was_default = (saved.server, new.server) == (Server(LEAST_BUDGET_MIB), Server())
     return replace(new, server=saved.server) if was_default else new
+
+
+def keeping_replay(saved: Job, new: Job) -> Job:
+    """A job that leaves `train.replay` out keeps the share that it began with."""
+    if new.train.replay is not msgspec.UNSET:
+        return new
+    return replace(new, train=replace(new.train, replay=saved.train.replay))
 
 
 def keeping_length(saved: Job, new: Job) -> Job:

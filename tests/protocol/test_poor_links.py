@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from test_failover import times
+from test_failover import longest_gap, times
 
 from splitlap.job import Train
 from splitlap.lab.simulator import tier
@@ -35,7 +35,7 @@ def test_its_trips_are_waited_for_while_their_bytes_flow():
     assert "poor" not in world.tier.final.notice
 
 
-def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
+def with_trips_of_minutes():
     train = Train(sequence_length=TOKENS, window=2, batch=2, max_seconds=900)
     job = make_job(train, budget_trips=10**5)
     offices = [OfficeSpec(f"good-{n}", 10**4, 0, rtt=1) for n in range(4)]
@@ -43,6 +43,16 @@ def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
     sizes = {"gradient_bytes": 2**19, "trip_bytes": 2**21, "contribution_bytes": 2**19}
     world = World(Scenario(job, tuple(offices), 1, (), replace(Scenario(job, ()).costs, **sizes)))
     world.run()
+    return world
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cut comes while a version waits")
+def test_it_delays_no_checkpoint_by_much_over_30_seconds():
+    assert longest_gap(with_trips_of_minutes(), "commit") < 65
+
+
+def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
+    world = with_trips_of_minutes()
     assert len(times(world, "reject", client="poor-0")) <= 1
     assert world.tier.final.clients[-1].saved
 

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitlap.errors import UserError
-from splitlap.job import Job, keeping_budget, keeping_length
+from splitlap.job import Job, keeping_budget, keeping_length, keeping_replay
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
 from splitlap.lab.faults.injector import Injector
@@ -73,6 +73,7 @@ def run_job(
     with stop or StopRequest() as stop, claim_folder(out.resolve()) as folder:
         if folder.record:
             job = keeping_budget(folder.record.job, keeping_length(folder.record.job, job))
+            job = keeping_replay(folder.record.job, job)
             require_same_text(job, folder.record.job, folder.path)
         if summary := folder.finished(job, own_folders(job, folder.path)):
             return summary

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from splitlap.choices import Choices
 from splitlap.errors import UserError
-from splitlap.job import SEQUENCE_LENGTH, Job, filled, keeping_budget
+from splitlap.job import SEQUENCE_LENGTH, Job, filled, keeping_budget, keeping_replay
 from splitlap.lab.deal import changes
 from splitlap.lab.outputs import RECORD
 from splitlap.lab.run import run_job
@@ -97,7 +97,7 @@ def clear_unless_same_job(job: Job, run: Path) -> None:
 
 def _is_same(recorded: Job, job: Job) -> bool:
     """Compares two jobs. Release 0.2.0 recorded its defaults for keys that are now left unset."""
-    job = keeping_budget(recorded, job)
+    job = keeping_budget(recorded, keeping_replay(recorded, job))
     return recorded in (job, filled(job, {"train.sequence_length": SEQUENCE_LENGTH}))
 
 
