@@ -150,7 +150,7 @@ The independent tests of each group of fixes read the later rows. They found the
 | The starts of `--deaths` and `--membership` | 0.3.0 had put their faults later | They stay so. What they skip is two expected failures in `test_open_limits.py`. |
 | The expected failures for a second office, `roster.json` and `memfd_create` | They pass | Unmarked. The first has real installations in place of a mock. |
 | Four expected failures in `test_copies_of_tests.py`, `test_rows_as_meant.py` and `test_new_text.py` | They pass | The same, unmarked |
-| `test_shifts.py` | Shifts are gone | `test_crew.py` has its tests of outcomes, with the restarts' twelve seeds again. Their grace stays 14 turns, which is the default at two turns a day. Eight tests of the blend, the rates and who is in which shift went with those rules. |
+| `test_shifts.py` | Shifts are gone | `test_crew.py` has its tests of outcomes, with the restarts' twelve seeds again. Their grace stays 14 turns, which is the default at two turns a day. Eight tests of the blend, the rates and who is in which shift went with those rules. **Looser:** a finished group that never returns to score no longer puts the model in doubt, and `test_however_little...` has other draws. |
 | Two tests of the cut rate in `test_absent_offices.py`, and of a crash in the blend in `test_system_shifts.py` | Neither exists | The test of answers now demands a handover with no doubt |
 | `with_known_gradients` | 0.3.0 had switched absences off in it | It runs with them on |
 | `test_salvage.py`, `test_verdicts.py`, `test_anchors.py` | Turns replace shifts in their set-up | The same assertions, but three tests of anchors are rewritten for each office's own |
@@ -167,5 +167,5 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_a_drain_whose_checkpoint_cannot_be_saved_is_given_up` | It required a rollback | No rollback, a gap of under 10 s, and a join once there is room |
 | Six expected failures of revocations and sick servers | They pass | Five are unmarked. That of a server which nobody can tell allows it 12 s. The `story` fixture lifts that limit, which the simulator checks. |
 | `test_a_dealt_run_sees...`, `test_open_screens.py` | The expected failures pass | The first sets its file's time ahead, which is an easier case. The second has a real capped model. |
-| `test_a_disk_that_hangs_stops_neither_training_nor_saving` | It failed a full run, and 1 of 25 under load. It forbade "regrouping" at the end by searching the whole log, where an office that calls before its server is ready has that word. | The same search, from the office's first training on. Not checked independently. |
-| `test_a_resume_that_overtakes_a_stop_is_not_lost` | It hung in a full run: it awaited a regrouping, which a lifted stop no longer needs | The same assertions, after a regrouping or six more checkpoints. Not checked independently. |
+| `test_a_disk_that_hangs_stops_neither_training_nor_saving` | It failed a full run, and 1 of 25 under load. It forbade "regrouping" at the end by searching the whole log, where an office that calls before its server is ready has that word. | The same search, from the office's first training on. |
+| `test_a_resume_that_overtakes_a_stop_is_not_lost` | It hung in a full run: it awaited a regrouping, which a lifted stop no longer needs | The same assertions, after a regrouping or six more checkpoints. |

@@ -476,7 +476,7 @@ def test_a_resume_that_overtakes_a_stop_is_not_lost(site):
     later = site.status_once(lambda x: x.ending or x.generation > 1 or x.checkpoint > beyond)
     assert later.ending is None
     site.start("b")
-    site.status_once(lambda status: status.saved > stopped.saved)
+    assert not site.status_once(lambda x: x.ending or x.saved > later.saved).ending
 
 
 def test_one_enrolment_serves_many_jobs(site, capsys):
