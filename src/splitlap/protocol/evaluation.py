@@ -54,7 +54,7 @@ class History(Ranking, frozen=True):
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
-    lows: Scores = field(default_factory=dict)  # each one's best score of any checkpoint
+    lows: Scores = field(default_factory=dict)  # each one's best score since `with_own_rises`
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
@@ -222,6 +222,16 @@ class History(Ranking, frozen=True):
         history = replace(history, latest_is_open=is_open, points=points, ratios=ratios)._pruned()
         still = history.doubters(scored.number).intersection(self.doubted_by)
         return replace(history, doubted_by=tuple(sorted(still)))
+
+    def with_own_rises(self, before: Candidate, offices: Iterable[str]) -> "History":
+        """Measures forgetting from their latest scores, if they scored `before` and trained on.
+
+        What an office loses while it trains beside the rest is not lost to anyone's turn.
+        """
+        latest = self.row(self.latest_checkpoint)
+        scores = sane(latest.compared_with(before).scores)
+        own = {x: scores[x] for x in offices if x in scores and latest.steps_since(before, [x])}
+        return replace(self, lows=self.lows | own)
 
     def back_at_best(self) -> "History":
         """Takes the history back to the best checkpoint, which is then scored again."""

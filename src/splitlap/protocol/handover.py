@@ -7,10 +7,12 @@
 4. One that is clearly worse than the job's start is in doubt, and waits for the operator.
 """
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate
+from splitlap.protocol.turns import LITTLE
 
 
 class Handover(NamedTuple):
@@ -21,13 +23,21 @@ class Handover(NamedTuple):
 
 
 def hand_over(
-    history: History, last: Candidate, has_diverged: bool = False, in_turns: bool = False
+    history: History, last: Candidate, has_diverged: bool = False, apart: Collection[str] = ()
 ) -> Handover:
-    """Chooses among `last`, the job's newest checkpoint, and those that `history` pins."""
+    """Chooses among `last`, the job's newest checkpoint, and those that `history` pins.
+
+    The turns of the offices that are `apart` count only if they are more than a little of the job,
+    or of the training since the best.
+    """
     best, weights = history.row(history.best_checkpoint), last.same_as or last.number
     unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
     late = tuple(sorted(last.late_for(best, unwilling)))
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
+    in_turns = any(
+        last.steps_since(start, apart) > LITTLE * last.steps_since(start, last.steps)
+        for start in (Candidate(0), best)
+    )
     if in_turns:  # each group likes best the end of its own turn
         late = tuple(x for x in sorted({*last.steps} - unwilling) if last.steps_since(best, [x]))
     if has_diverged or history.has_no_model(weights):

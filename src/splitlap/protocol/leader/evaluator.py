@@ -376,6 +376,10 @@ class Evaluator:
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
+        if not (crew := self.measures.crew).takes_turns:
+            steady = (x for x in scores if not crew.has_missed_a_turn(x))
+            before = self.history.row(self.history.latest_checkpoint)
+            history = history.with_own_rises(before, steady)
         self.history = history
         self.loss_rose = self._is_ruin(scored)
         first = self._rose_at and Candidate(self._rose_at.number, steps=self._rose_at.steps)

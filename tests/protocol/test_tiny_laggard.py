@@ -1,0 +1,63 @@
+"""One tiny laggard must not change the verdict on what the others did before it came."""
+
+import pytest
+from msgspec.structs import replace
+from test_crew import WEEK, run
+from test_protocol_scenarios import events
+from test_verdicts import at, evaluate, leader_with, scored, train_up_to
+
+from splitlap.lab.simulator.scenario import Fault
+from splitlap.protocol.evaluation import History
+from splitlap.protocol.turns import Turns
+
+
+def ended_by_a_laggard(before, after, steps=8, scored_at=140):
+    """Three offices pass their best, 3, and finish at `before`. Then a fourth has a turn."""
+    history = scored(History(), 0, 3, **at(4, "abc"))
+    checkpoints = (1, 3, 35, 0), (2, before, scored_at, 0), (3, after, 140, steps)
+    for number, loss, theirs, own in checkpoints:
+        leader = leader_with(history, number, "abc")
+        train_up_to(leader, **at(theirs, "abc"), t=own)
+        turns = leader.measures.crew.turns = {"t": Turns(alone=own)} if own else {}
+        leader.measures.crew._steps = {"t": own}
+        evaluate(leader, number, **at(loss, "abc"))
+        history = leader.history
+    return replace(leader.measures.record, turns=turns).handover(history), history.forgotten(3)
+
+
+def test_eight_late_steps_do_not_excuse_overfitting():
+    handover, _ = ended_by_a_laggard(3.4, 3.4)
+    assert handover == (1, False, True, ("t",))
+
+
+def test_a_long_turn_may_cost_the_others_more():
+    assert ended_by_a_laggard(3, 3.4, steps=100)[0].number == 3
+
+
+def test_a_complete_model_has_the_laggards_text():
+    handover, _ = ended_by_a_laggard(3.01, 3.12)
+    assert (handover.number, handover.is_ruin) == (3, False)
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "names"), [(3.4, 3.4, ""), (3, 3.4, "abc"), (3.4, 3.8, "abc")]
+)
+def test_only_a_rise_since_an_offices_own_turn_is_forgetting(before, after, names):
+    assert ended_by_a_laggard(before, after)[1] == set(names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a latecomer vetoes the best")
+def test_a_slight_rise_from_before_a_laggards_first_step_is_not_its_price():
+    assert ended_by_a_laggard(3.14, 3.14)[0].number == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a turn of any size needs its score")
+def test_a_tiny_laggard_does_not_make_the_ending_wait_for_a_finished_office():
+    faults = Fault("crash", 1.5, 100, 3), Fault("crash", 90, WEEK, 0)
+    result = run([200, 200, 200, 12], *faults, grace_seconds=WEEK)
+    assert max(each["time"] for each in events(result, "finish")) < 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score tells whose rise it is")
+def test_a_rise_in_an_offices_last_unscored_steps_is_not_forgetting():
+    assert not ended_by_a_laggard(3, 3.4, scored_at=70)[1]
