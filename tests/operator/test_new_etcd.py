@@ -7,6 +7,7 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
@@ -18,6 +19,7 @@ from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.lab.network.base import loopback_hosts
 from splitlap.operator.etcd_authority import EtcdAuthority
+from splitlap.storage.registry import RegistrySettings
 from splitlap.wire.invite import read_invite
 
 # ruff: noqa: F811 (the fixtures are imported)
@@ -134,3 +136,14 @@ def test_the_revocation_list_is_in_the_only_encoding_that_every_etcd_reads(tmp_p
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 0
     authority.revoke([serial(certificate)])
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd may still need that member")
+def test_a_replaced_invite_that_had_a_members_certificate_is_shut_out(tmp_path):
+    authority, cluster = EtcdAuthority.create(tmp_path), Mock()
+    pairs = authority.client_pair("server"), authority.member_pair("localhost")
+    new, old = (RegistrySettings(certificate=x, key=key) for x, key in pairs)
+    cluster.settings = authority.access(RegistrySettings())
+    cluster.refresh().members = {"s": Mock(role="server", state="active")}
+    cluster.ways_into_etcd.return_value = [new, old]
+    assert authority._of_ended_invites(cluster) == {serial(old.certificate)}
