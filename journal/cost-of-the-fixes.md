@@ -6,5 +6,11 @@
 |---|---|---|---|
 | 831fdddf | 39,933; 38,241; 43,141 | 2.659; 2.641; 2.644 | 494; 490; 489 |
 | e6e6527b | 38,824; 37,020; 41,266 | 2.653; 2.642; 2.649 | 497; 497; 490 |
+| 831fdddf, on another machine | 41,110; 41,134; 44,819 | 2.650; 2.640; 2.624 | 489; 491; 485 |
+| 5cdf82f5, beside it | 41,657; 37,995; 33,700 | 2.648; 2.670; 2.673 | 495; 490; 494 |
 
-The median is 3% lower. That is within the release's range, but each of the three pairs is 3 to 4% lower. No office is away in this job, and A does not learn, so it shows neither rule's cost.
+At e6e6527b the median is 3% lower. That is within the release's range, but each of the three pairs is 3 to 4% lower.
+
+At 5cdf82f5 it is 8% lower, below the release's range, and the worst pair is 25% lower. Versions there also wait for slow trips, which is the likely cause, but that was not timed alone.
+
+No office is away in this job, and A does not learn, so it shows neither rule's cost.
