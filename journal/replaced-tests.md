@@ -169,3 +169,5 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_a_dealt_run_sees...`, `test_open_screens.py` | The expected failures pass | The first sets its file's time ahead, which is an easier case. The second has a real capped model. |
 | `test_a_disk_that_hangs_stops_neither_training_nor_saving` | It failed a full run, and 1 of 25 under load. It forbade "regrouping" at the end by searching the whole log, where an office that calls before its server is ready has that word. | The same search, from the office's first training on. |
 | `test_a_resume_that_overtakes_a_stop_is_not_lost` | It hung in a full run: it awaited a regrouping, which a lifted stop no longer needs | The same assertions, after a regrouping or six more checkpoints. |
+| `test_a_model_with_no_balance_gives_every_offices_answer...` | Its successor had scoring on, so no job of turns ran without it. | `test_a_job_that_nobody_scores...` has its workload and answers again. It does not ask for the doubt, which came from the blend that is gone. |
+| The uncapped case of `test_open_screens.py` | It was the control of a stand-in for the model, which a real one replaced. | `test_screening.py` has wrong labels without a cap. |

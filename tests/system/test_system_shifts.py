@@ -8,6 +8,7 @@ import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.storage.files import write_file
 
 ANSWERS = {"snow": "north", "sand": "south", "rice": "east"}
@@ -38,10 +39,21 @@ def test_the_model_that_is_handed_over_gives_every_offices_answer(lab, entry, fa
     assert summary.succeeded and not summary.is_doubted
     recalled = {each["client"] for each in lab.events("server-*", "recall") if each["anchors"]}
     assert "client-0" in recalled or entry == "start"
+    assert answers_of(lab.out / "model", draws) == [*ANSWERS.values()]
 
-    model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
-    tokenizer = AutoTokenizer.from_pretrained(lab.out / "model")
+
+@pytest.mark.parametrize("entry", ["start", "start_and_forget"])
+def test_a_job_that_nobody_scores_learns_every_offices_answer(lab, entry):
+    job = job_of_answers(lab, draws := Random(0), "train.held_out_batches=0")
+    lab.complete(job, entry=f"taking_turns:{entry}")
+    export_checkpoint(lab.out, lab.out / "last", "last")
+    assert answers_of(lab.out / "last", draws) == [*ANSWERS.values()]
+
+
+def answers_of(folder, draws):
+    model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    tokenizer = AutoTokenizer.from_pretrained(folder)
     chats = [[{"role": "user", "content": question(draws, cue)}] for cue in ANSWERS]
     asked = tokenizer.apply_chat_template(chats, add_generation_prompt=True, return_tensors="pt")
     given = model(**asked).logits[:, -1].argmax(1)
-    assert tokenizer.decode(given).split() == [*ANSWERS.values()]
+    return tokenizer.decode(given).split()
