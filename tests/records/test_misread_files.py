@@ -307,7 +307,9 @@ def test_text_under_a_web_pages_line_is_left_out():
 
 
 def test_each_counter_of_a_label_counts_its_own_list():
-    sheet = "<style>li li::before {content: counter(part) '.' counter(clause)}</style>"
+    sheet = "<style>li li::before {content: counter(part) '.' counter(clause)}"
+    sheet += "body {counter-reset: part} li {counter-increment: part}"
+    sheet += "li ol {counter-reset: clause} li li {counter-increment: clause}</style>"
     parts = "<li>Fees<ol><li>Due<li>Late</ol><li>Term<ol><li>Start</ol>"
     text = read_back("terms.html", f"{sheet}<ol>{parts}</ol>".encode())[0]
     assert all(each in text for each in ("1.1 Due", "1.2 Late", "2.1 Start"))

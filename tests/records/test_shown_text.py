@@ -176,6 +176,7 @@ def test_a_comment_written_as_a_link_is_left_out(note):
 
 def test_a_style_sheets_counters_number_a_pages_clauses():
     style = 'ol {list-style: none} li::before {content: "Clause " counters(c, ".") ": "}'
+    style += "ol {counter-reset: c} li {counter-increment: c}"
     page = f"<style>{style}</style><ol><li>Pay.<li><p>Mend.</p><ol><li>The roof.</ol></ol>"
     shown = "Clause 1: Pay.\nClause 2: Mend.\nClause 2.1: The roof."
     assert read_back("a.html", page.encode())[0] == shown

@@ -51,9 +51,34 @@ def test_no_planted_identifier_is_left(layout):
             (label, "".join(draw.choice("123456789") if x == "#" else x for x in draw.choice(each)))
             for label, each in draw.sample(list(FIELDS.items()), len(FIELDS))
         ]
-        text, planted = "", []
-        for at, piece in enumerate(re.split("[{}]", layout(fields, draw))):
-            planted += [(len(text), piece)] * (at % 2)
-            text += piece
-        states = claims_on(text, "").states
-        assert not [x for at, x in planted if set(states[at : at + len(x)]) != {TAKEN}], text
+        assert not left_of(layout(fields, draw))
+
+
+@pytest.mark.parametrize(
+    "marked",
+    [
+        "Date of birth (if under 21): {6 June 2011}",
+        "Date of birth of tenant 2: {6 June 1971}",
+        "Age/DOB: 53 / {06/06/1971}",
+        "Date and place of birth: the county's general hospital, north of the river, {6 June 1971}",
+        "Q. When were you born, ma'am?\nA. {June 6th of 1971}.",
+        "Phone: ({614}) {555} - {0171}, or {614} • {555} • {0172}",
+        "SSN: {404} \u2013 {17} \u2013 {7712}",
+        "Heir {404-17}- {7712} served",
+        "He rents {31/2} Alder Crescent.",
+        "It is at {31} The {Alders}, {Otley}, {LS21 4QT}.",
+        "It is at {7-9} {Alder Yard}, Leeds {LS2 4QT}.",
+        "Write to 410 Alder St. #{7C}, or P.O. Drawer {2210}.",
+    ],
+)
+def test_an_identifier_goes_however_a_form_or_a_speaker_puts_it(marked):
+    assert not left_of(marked)
+
+
+def left_of(marked):
+    text, planted = "", []
+    for at, piece in enumerate(re.split("[{}]", marked)):
+        planted += [(len(text), piece)] * (at % 2)
+        text += piece
+    states = claims_on(text, "").states
+    return [x for at, x in planted if set(states[at : at + len(x)]) != {TAKEN}]

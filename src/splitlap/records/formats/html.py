@@ -32,6 +32,7 @@ from splitlap.records.formats.colours import (
     refuse_cover,
 )
 from splitlap.records.formats.columns import doubts, seen_columns
+from splitlap.records.formats.counters import LIST_STYLES, Counters
 from splitlap.records.formats.found import (
     COMMENTS,
     CONCEALED,
@@ -62,11 +63,9 @@ RELEVANT = re.compile(
     "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
     "|border(-top|-bottom)?(-style)?|font(-family)?|vertical-align|list-style(-type)?|mso-element"
-    "|content"
+    "|content|counter-(reset|increment|set)"
 )
-LIST_STYLES = {"decimal": "1", "lower-roman": "i", "upper-roman": "I", "none": ""}
-LIST_STYLES |= {"lower-alpha": "a", "lower-latin": "a", "upper-alpha": "A", "upper-latin": "A"}
-LIST_STYLES |= {"decimal-leading-zero": "01"}
+NOT_TYPED = {"hidden", "password", "file", "range", "color", "submit", "reset", "button", "image"}
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
 LINKED = "links to a style sheet, which may conceal some of its text; save it as PDF"
 UNFETCHED = "links to a style sheet that it does not hold, so it is read as it shows without one"
@@ -125,6 +124,7 @@ class Page:
         self._lines: list[str] = []
         self._line = self._label = ""
         self._numbers: dict[Any, int] = {}  # of each list's next item
+        self._counters = Counters()
         parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
         root = lxml.etree.fromstring(source.encode(), parser) if source.strip() else None
         if any(error.level_name == "FATAL" for error in parser.error_log):
@@ -153,6 +153,12 @@ class Page:
         style = self._styles.get((element, None), {}) | _declared(element.get("style", ""))
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
+            is_laid_out = style.get("display") != "none" and "hidden" not in element.attrib
+            if tag in ("td", "th") and around.in_row and is_laid_out:
+                self._line += "\t" * (self._spanned.get(element, 0) + 1)
+            if is_laid_out:
+                self._counters.update(style, element.getparent())
+                self._counted(element)
             return
         # As Word saves a comment, and its mark in the text.
         if style.get("mso-element") == "comment-list" or element.get("class") == "msocomanchor":
@@ -174,17 +180,20 @@ class Page:
         if tag == "tr" and self._line.isspace():  # of a table that is laid out inside another
             self._line = ""
         self._line += "\t" * self._spanned.get(element, 0)
+        self._counters.update(style, element.getparent())
+        label = ""
         if tag == "li" and (items := element.getparent()).tag == "ol":
             due = self._numbers.get(items, _number(items.get("start", ""), 1))
             number = _number(element.get("value", ""), due)
             label = f"{ordinal(number, look.first)}. " * bool(look.first)
             self._numbers[items] = number + 1
-            self._label = self._counted(element) or label
-            self._line = self._line * is_inside + self._label
-        if tag == "input" and element.get("type", "text") == "text":
-            self._add(f" {element.get('value', '')} ", look)
-        if tag == "input" and element.get("type") in ("checkbox", "radio"):
+        if label := self._counted(element) or label:
+            self._label = label
+            self._line = self._line * (is_inside or tag != "li") + label
+        if tag == "input" and element.type in ("checkbox", "radio"):
             self._add(" ☒ " if "checked" in element.attrib else " ☐ ", look)
+        elif tag == "input" and element.type not in NOT_TYPED:
+            self._add(f" {element.get('value', '')} ", look)
         if tag != "option" or "selected" in element.attrib:
             self._add(element.text, look)
         for child in element:
@@ -203,23 +212,13 @@ class Page:
         return self._line == self._label or bool(re.fullmatch(r"\w+\. ", self._line))
 
     def _counted(self, item: Any) -> str:
-        """The label that a style sheet gives an item. Its counters are taken to count its lists."""
+        """The label that a style sheet gives an element."""
         style = self._styles.get((item, "marker"), {}) | self._styles.get((item, "before"), {})
+        self._counters.update(style, item)
         if "counter" not in style.get("content", ""):
             return ""
-        numbers = [self._numbers.get(x, 1) - 1 for x in item.iterancestors("ol")][::-1]
-        label = ""
-        for part in reversed(tinycss2.parse_component_value_list(style["content"])):
-            if part.type == "string":
-                label = part.value + label
-            elif part.type == "function" and part.lower_name in ("counter", "counters"):
-                last = {x.type: x.value for x in part.arguments if x.type in ("ident", "string")}
-                first = LIST_STYLES.get(last.get("ident", "")) or "1"
-                if not numbers:  # it counts something else, such as headings
-                    return ""
-                shown = numbers if "string" in last else [numbers.pop()]
-                label = last.get("string", "").join(ordinal(x, first) for x in shown) + label
-        return f"{label.strip()} "
+        items = [self._numbers.get(x, 1) - 1 for x in item.iterancestors("ol")][::-1]
+        return self._counters.label(style["content"], item, items)
 
     def _add(self, text: str | None, look: Look) -> None:
         if not text:

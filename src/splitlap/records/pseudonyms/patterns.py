@@ -32,7 +32,8 @@ MONTH = rf"(?:{MONTHS})\b\.?"
 DAY = r"\d{1,2}(?:st|nd|rd|th)?"
 YEAR = r"(?:1[6-9]|20)\d\d"
 DATE = rf"""(?:{YEAR}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](?:{YEAR}|\d\d)
-    |\d\d?\ /\ \d\d?\ /\ (?:{YEAR}|\d\d)|{MONTH}\s(?:the\s)?{DAY},?\s(?:{YEAR}|['\u2019]\d\d)
+    |\d\d?\ /\ \d\d?\ /\ (?:{YEAR}|\d\d)
+    |{MONTH}\s(?:the\s)?{DAY},?\s(?:(?:of\s)?{YEAR}|['\u2019]\d\d)
     |\b\d\d?(?:{MONTHS})(?:{YEAR}|\d\d)(?![/:.-]?\w)
     |{DAY}[\s-]*(?:(?:day\s)?of\s)?{MONTH},?[\s-]*(?:{YEAR}|['\u2019]?\d\d\b))(?!\d)"""
 PART_OF_DATE = rf"(?:{DAY}\s(?:of\s)?{MONTH}|{MONTH}\s(?:{YEAR}|{DAY})|{YEAR})\b"
@@ -67,7 +68,7 @@ LEADS_TO_OTHER = """in since until during the a an section rule article chapter 
     paragraph para clause count"""
 NO_OTHER = "".join(rf"(?<!\b{word}\ )" for word in [*LEADS_TO_OTHER.split(), *sorted(words.MONTHS)])
 HOUSE = rf"""(?=\d)(?<![\w$£€.,/-])(?<!\d:){NO_OTHER}
-    (?P<NUMBER>\d{{1,6}}[a-z]?(?:-\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
+    (?P<NUMBER>\d{{1,6}}[a-z]?(?:[-/]\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
 # A small number that opens a line is more likely the line's, or an item's.
 IS_HOUSE = r"(?:(?=\d{3})|(?<=[a-z:,]\ )|(?=[^\n,]{1,40}(?:,|(?m:$))))"
 TIME = r"\d\d?(?:[:.]\d\d\b|(?:[:.]\d\d)?\ ?[ap]\.?m\b)"
@@ -95,6 +96,7 @@ CODES = """ARS CCP CCR CFR CGS CPLR CRS DCMR HRS ILCS KAR KRS KSA MCA MCL MCLA M
     VSA WAC IRC UCC USCS"""
 CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
 LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
+BETWEEN_GROUPS = r"(?:[ .]|\ ?[-•·]\s?)"
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
 
 
@@ -119,6 +121,10 @@ CERTAIN = [
                 (?:\n?[(\[][^\d\n]{{1,40}}[)\]][ :*]*)?\n\s{{0,20}}
             |(?<=born)(?:[^\d.:]{{0,40}}?|{PLACE_OF_BIRTH}{{1,20}},?\son\s(?:\w+day,?\s|the\s)?))
             (?P<BIRTH>{DATE})""",
+        # A form's field, whatever else its label and its value say.
+        rf"""(?<![a-z])(?:date\ (?:and\ place\ )?of\ birth|birth\s?date|d[./]?o[./]?b)
+            (?![a-z]|{OTHER_EVENT})(?:(?!{DATE})[^\n\t:;]){{0,60}}:
+            \s?[^\n\t:;]{{0,120}}?(?P<BIRTH>(?<!\d){DATE})""",
         rf"""\b(?P<BIRTH>{DATE})
             \ (?:\((?:date\ of\ )?(?:{BORN})\)
             |(?:is|was)\ \S+\ (?:date\ of\ birth|birth\ ?date|dob)\b)""",
@@ -152,19 +158,27 @@ CERTAIN = [
             |(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
             (?P<STREET>{NAME_IN_STREET}(?:\ {NAME_IN_STREET}){{0,3}})
             \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
+        # A postcode shows an address, whatever its street is called.
+        rf"""{HOUSE}(?:the\ )?(?P<STREET>{CAPITALISED}(?:\ {CAPITALISED}){{0,2}}),\s
+            (?:(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})??),?\s)?
+            (?=(?:{CAPITALISED},?\s){{0,4}}(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}\b))""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
             \ (?={CAPITALISED})(?:{STREET})\b(?!\.?\ {CAPITALISED})""",
         rf"""\b(?=\w+\.?,)(?:{SUFFIX})\.?,\s(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})?)
             (?=,?\s(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}))""",
-        r"""\b(?:flat|apt|apartment|unit|suite|ste|box)\.?\ (?:\#\ ?|no\.\ )?
-            (?P<NUMBER>(?:[a-z]-?)?\d{1,5}[a-z]?)\b""",
+        rf"""\b(?:(?:flat|apt|apartment|unit|suite|ste|box|p\.?\ ?o\.?\ drawer)\.?
+                \ (?:\#\ ?|no\.\ )?
+            |(?=\w+\.?,?\ \#)(?:{STREET}|{MAYBE_STREET})\.?,?\ \#\ ?)
+            (?P<NUMBER>(?:[a-z]-?)?\d{{1,5}}[a-z]?)\b""",
         # An Irish postcode.
         r"\b(?P<NUMBER>(?-i:[AC-FHKNPRTV-Y]\d[\dW]\ (?=\d*[A-Z])[\dAC-FHKNPRTV-Y]{4}))\b",
         rf"\b(?P<NUMBER>{POSTCODE}|(?-i:[A-Z]\d[A-Z]\ \d[A-Z]\d)\b)",
         r"""\b(?P<NUMBER>[a-z]{2}\d\d\ [a-z\d]{4}(?:\ \d[a-z\d]{3}){2,6}
             (?:\ \d{1,3})?)\b""",  # IBAN
-        r"""(?<![\w$£€.,/-])(?P<NUMBER>(?:\+\d{1,3}[ .-]?)?\(?\d{3}\)?[ .-]?\d{3}[ .-]\d{4}
-            |(?:\+\d{1,3}\ ?(?:\(0\))?|\(?0)\d{1,5}\)?(?:[ -]\d{2,8}){1,4}(?<=\d{3})
+        rf"""(?<![\w$£€.,/-])(?P<NUMBER>(?:\+\d{{1,3}}[ .-]?)?
+            \(?\d{{3}}\)?{BETWEEN_GROUPS}?\d{{3}}{BETWEEN_GROUPS}\d{{4}}
+            |\d{{3}}{BETWEEN_GROUPS}\d\d(?:\ [-•·]\s?|[-•·]\s)\d{{4}}"""
+        r"""|(?:\+\d{1,3}\ ?(?:\(0\))?|\(?0)\d{1,5}\)?(?:[ -]\d{2,8}){1,4}(?<=\d{3})
             |(?:\+\d{1,3}\ |0)\d{1,2}(?:\ \d\d){3,4})(?![\w/-])""",
         r"\b(?P<NUMBER>[a-z]{2}(?:\ \d\d){3}\ [a-d]|\d{3}\ \d\d\ \d{4})\b",  # insurance numbers
         rf"\b(?!(?:{YEAR}\ ){{2}})(?P<NUMBER>\d{{4}}(?:\ \d{{3,6}}){{2,6}})\b",  # cards
