@@ -8,8 +8,8 @@
 
 **Tests.** The last tests of `test_new_text.py`, and `test_text_that_is_reread_after_the_end_is_not_called_learnt`.
 
-**Cost.** The manifest grows by each lost one. An office that lost its whole disk still adds nothing: only digests of its text at the servers could tell what is new, and those would let them test guesses.
+**Cost.** The manifest grows by each lost one. An office that lost its whole disk still added nothing: only digests of its text at the servers could tell what is new, and those would let them test guesses.
 
 **A failed attempt at that.** Such an office added the files whose time of birth was after its last reading, a time that the servers could keep.
 Two histories of `test_reread_histories.py` then taught a passage twice in one epoch, since a file that is restored or saved anew is born again.
-`test_an_office_that_lost_its_whole_disk_adds_its_new_files` is the expected failure.
+[A later fix](lost-disk-added-nothing.md) accepts that.

@@ -246,7 +246,7 @@ def test_an_office_is_told_that_its_notes_changed_and_rereads_them(
         assert "once      held: " in said and "withdrawn" in said
 
 
-def test_a_new_box_that_the_old_one_overtook_teaches_nothing_twice(site, capsys, caplog):
+def test_a_new_box_that_the_old_one_overtook_teaches_only_after_a_reread(site, capsys, caplog):
     options, data = site.options, ("--data", str(site.options.data))
     site.cluster.revoke("server-1")
     resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=2000"]))
@@ -259,10 +259,14 @@ def test_a_new_box_that_the_old_one_overtook_teaches_nothing_twice(site, capsys,
         resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=10000000"]))
         assert main(site.words("client", *data)) == 2
         assert "would be learnt twice" in capsys.readouterr().err
+        assert read_status(site.folder / "cluster").saved == taught
         assert main(site.words("client", *data, "--reread")) == 0
-        assert "teaches nothing more" in caplog.text
+        assert "may be learnt twice" in caplog.text
+        new = snapshot.Snapshot.load(options.folder)
+        added = new.account(site.job.train.epochs).size(site.job.train.epochs)
+        assert added >= before.size(site.job.train.epochs) and not new.held_out
         status = read_status(site.folder / "cluster")
-        assert (status.ending, status.saved) == ("complete", taught)
+        assert (status.ending, status.saved) == ("complete", taught + added)
 
 
 def test_the_rightful_office_teaches_all_its_text_after_a_stranger(site, capsys):

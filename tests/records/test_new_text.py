@@ -316,7 +316,6 @@ def test_a_record_that_is_ahead_of_the_servers_tells_what_is_untouched(office):
     assert office.taught() and not office.text.manifest.is_blind
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the office knew what it taught")
 def test_an_office_that_lost_its_whole_disk_adds_its_new_files(office):
     office.begin(Export())
     account = office.text.account(1)
@@ -324,7 +323,14 @@ def test_an_office_that_lost_its_whole_disk_adds_its_new_files(office):
     office.read()
     (office.folder / "accepted.json").unlink()
     lose_snapshot(office, account)
-    assert office.taught()
+    assert office.taught() == Counter(office.present) and not office.text.held_out
+
+
+def test_a_quiet_office_that_lost_its_snapshot_before_it_taught_still_replays(office):
+    account = office.begin(office.export(), replay=Train().replay).account(1)
+    replayed = office.taught()
+    lose_snapshot(office, replace(account, per_epoch=1))
+    assert office.taught() == replayed != Counter()
 
 
 def test_an_office_that_lacks_only_its_last_job_says_so(office):

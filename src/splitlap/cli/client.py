@@ -47,7 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     for flag, kind, meaning in (
         ("--reread", "changes", "take the folder as it is now for the rest of this job"),
-        ("--reread-all", "all", "the same, and add all of it if what was learnt is not known"),
+        ("--reread-all", "all", "the same, and add all of it if the snapshot is lost"),
     ):
         parser.add_argument(flag, dest="reread", action="store_const", const=kind, help=meaning)
 

@@ -59,8 +59,8 @@ RETRY_SECONDS = 600.0
 DECLINING_CALLS = 5  # before an office exits though no server has recorded why
 BAD_PAYLOAD_SECONDS = 5.0
 OTHER_TEXT = (
-    "This office joined with another snapshot, the rest of which is now withdrawn. Only files that "
-    "are known not to have been learnt are added. Any others wait for the next job."
+    "This office joined with another snapshot. Withdrawing the rest of that, and adding all of the "
+    "folder but what is known to have been learnt."
 )
 TOOK_NO_PART = (
     "The job ended before this box had taught it anything. Unless this office trained from another "

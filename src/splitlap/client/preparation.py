@@ -208,6 +208,7 @@ def office_snapshot(
             early=options.early,
             on_progress=partial(_require_leave_to_work, options),
             rest=options.parts.rest if options.parts else None,
+            max_epochs=options.policy.max_epochs,
         )
     finally:
         load_tagger.cache_clear()  # training needs its memory

@@ -47,9 +47,12 @@ ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD | packing.GOES_ON)
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
 BLIND = (
-    "This office has lost its record of what it taught in this job, so it teaches nothing more "
-    "until the next. To add the whole folder now, though some of it may then be learnt twice, "
-    "start `client` with --reread-all."
+    "This office has lost its record of what it taught in this job, so some of this text may be "
+    "learnt twice. It holds nothing out for the rest of the job, since that score would flatter."
+)
+GIVEN_UP = (
+    "This office lost its record of what it taught in this job, and has added no text since. To "
+    "add its folder, though some of it may then be learnt twice, start `client` with --reread."
 )
 NO_HISTORY = (
     "This office has no record of an earlier job, so it cannot tell what the starting model has "
@@ -96,6 +99,11 @@ class Snapshot:
             raise UserError(
                 f"{node_dir} has no whole snapshot of its text. Start that client to make one."
             ) from error
+
+    @property
+    def has_given_up(self) -> bool:
+        """Whether it is blind and took no file, as all such did up to release 0.3.0."""
+        return self.manifest.is_blind and not self.manifest.read_listing().held
 
     def leave_taught_unscored(self, node_dir: Path, job_dir: Path) -> None:
         """Takes the loss off held-out text that earlier jobs may have taught. The file stays."""
@@ -183,7 +191,7 @@ class Snapshot:
 
     def differences(self, data: Path, node_dir: Path, exclude: Sequence[str] = ()) -> str:
         """How the folder has changed since it was last read. Empty if that changes nothing."""
-        if self.manifest.is_blind:
+        if self.has_given_up:
             return ""
         known = self.manifest.read_listing().files if self.manifest.contents else {}
         try:
@@ -217,10 +225,12 @@ class Snapshot:
 
     def describe(self) -> str:
         """What was read, what was skipped and why, and how much will be trained on."""
-        if self.manifest.is_blind:
-            return BLIND
+        if self.has_given_up:
+            return GIVEN_UP
         held = self.manifest.held_out
         lines = [str(self.report), *[NO_HISTORY] * self.manifest.lacks_history]
+        if self.manifest.is_blind:
+            lines.append(BLIND)
         if self.report.repeats:
             lines.append(f"Dropped {counted(self.report.repeats, 'repeated passage')}.")
         if self.report.replaced is None:

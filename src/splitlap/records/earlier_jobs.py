@@ -36,6 +36,7 @@ class History:
     held_out: set[bytes] = field(default_factory=set)
     doubtful: set[bytes] = field(default_factory=set)  # held out, but perhaps taught before that
     is_lacking: bool = False  # no record shows that what is held out now was never taught
+    is_blind: bool = False  # this very job may have taught any text, so none is held out
     start: str = ""  # as in `Taught`
     learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
     accepted: str = ""  # the digest with which the office joined this job

@@ -38,7 +38,7 @@ class Split:
     ) -> None:
         """Text that is added to `earlier` tokens gives only its share, so a few notes give none."""
         draw = _Draw(families, {x.digest: x.size // BYTES_A_TOKEN for x in entries}, earlier)
-        held = set() if families.main else draw.pick(draw.sizes)
+        held = set() if families.main or history.is_blind else draw.pick(draw.sizes)
         if choice is None and history.taught and held:
             choice = _choose(draw, history)
             if history.doubtful and not draw.repeat(choice):

@@ -13,9 +13,10 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from splitlap.job import Taught
-from splitlap.records.contents import Source
+from splitlap.records.contents import Contents, Source
 from splitlap.records.documents import Chat
 from splitlap.records.lines import KEY_BYTES, Piece, digest
 from splitlap.records.packing import Indices
@@ -44,14 +45,22 @@ def learnt_by(taught: Taught, manifests: Iterable[Manifest]) -> set[bytes] | Non
 
 
 def _saved(manifest: Manifest, taught: Taught) -> Iterator[bytes]:
-    contents, spans = manifest.read_contents(), manifest.owners()
-    is_saved = manifest.spans_in(taught.saved)
+    contents = manifest.read_contents()
+    yield from contents.learnt
+    for _, names in wholly_in(manifest, contents, manifest.spans_in(taught.saved)):
+        yield from names
+
+
+def wholly_in(
+    manifest: Manifest, contents: Contents, is_in: NDArray[np.bool_]
+) -> Iterator[tuple[int, set[bytes]]]:
+    """Yields each document's number, with the pieces that have no token outside these spans."""
+    spans = manifest.owners()
     breaks = np.frombuffer(manifest.breaks or bytes(4 * len(spans)), "<u4").astype(np.int64)
     order = np.argsort(spans[:, 0], kind="stable")
     owners, firsts = np.unique(spans[order, 0], return_index=True)
-    yield from contents.learnt
     for owner, own in zip(owners, np.split(order, firsts[1:]), strict=False):
-        yield from _saved_whole(contents.sources[owner - 1], is_saved[own], breaks[own])
+        yield int(owner), _saved_whole(contents.sources[owner - 1], is_in[own], breaks[own])
 
 
 def _saved_whole(source: Source, is_saved: Collection[bool], breaks: Indices) -> set[bytes]:

@@ -46,6 +46,7 @@ from splitlap.records.withheld import withheld
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
 PSEUDONYM_GROWTH = 1.05
+PARTLY_LEARNT = "has lines that a lost snapshot taught in part, whose rest waits for the next job"
 
 
 class Size(NamedTuple):
@@ -126,9 +127,8 @@ class Reading:
         if earlier:
             earlier.tested = tested
             history.add(earlier.manifest, contents)
-        if earlier and earlier.manifest.is_blind:
-            found = iter(())
-        elif not is_rest:
+            history.is_blind = earlier.manifest.is_blind
+        if not is_rest:
             found = self._required(found, report)
         had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
         if not is_rest:
@@ -153,6 +153,8 @@ class Reading:
                 contents.await_shares(history.last, self.data, report)
             if earlier:
                 earlier.corrected = segment.corrected
+                for name in (x for x, own in segment.held.items() if own & earlier.begun):
+                    report.skip(name, PARTLY_LEARNT)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt - segment.corrected if had else history.learnt or set()
             contents.learnt = {name for own in contents.held.values() for name in own & learnt}
@@ -175,7 +177,8 @@ class Reading:
                 split = split if had else choose(entries)
                 held = [each for each in entries if split and split.holds_out(each)]
                 rest = [each for each in entries if not (split and split.holds_out(each))]
-                firsts = {x.digest for x in rest if is_first or is_within(x.file, unread)}
+                is_afresh = not (had or contents.sources)
+                firsts = {x.digest for x in rest if is_afresh or is_within(x.file, unread)}
                 how = replay, history.start, firsts if self.keeps_old else ()
                 taught, sizes = unlearnt(segment, rest, contents.learnt - owed, *how)
                 entries, report.novelty = taught + held, report.novelty if had else sizes
@@ -274,6 +277,7 @@ class _Part:
         """Writes it after `earlier`, which `had` so many tokens before this reading."""
         recipe, tokeniser = self.reading.recipe, self.reading.tokeniser
         had *= not self.segment.families.main  # or the start of a bare note is held out
+        had *= not self.history.is_blind
         fewest = ceil(packing.FEWEST_MICRO_BATCHES * recipe.micro_batch * self.share_of_chats) or 1
         sides = split.sides(self.entries)
         rows, held = packing.pack_both(spool, sides, had, recipe.sequence_length, fewest, tokeniser)

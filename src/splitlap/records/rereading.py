@@ -7,10 +7,6 @@
    is held out.
 3. All else stays in its place, learnt or not. So nothing here depends on the ledger, and a rollback
    cannot make anything be learnt twice.
-
-An office that has lost its snapshot withdraws all of it. It adds again only the documents that its
-copy of the manifest shows to be untouched by the server block. Without that copy any file may have
-been learnt, even one that is not in the folder today, so it adds nothing for the rest of the job.
 """
 
 from collections import Counter, defaultdict
@@ -22,14 +18,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.protocol.ledger import MOST_REREADS, Account, all_numbers, place
-from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.ledger import MOST_REREADS
 from splitlap.records.contents import Contents, Source, Withdrawal
 from splitlap.records.lines import Piece
 from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Indices, Owned
 from splitlap.records.prose_tokens import ERASED, ProseTokens
-from splitlap.records.report import Report
-from splitlap.records.snapshot_file import NAMES_KEPT, Forerunner, Manifest, Part, Recipe, Writer
+from splitlap.records.snapshot_file import NAMES_KEPT, Manifest, Part, Writer
 from splitlap.records.tokenising import NO_LOSS, Tokeniser, Tokens
 
 
@@ -45,6 +39,7 @@ class Earlier:
     unsure: Set[bytes] = frozenset()  # those of them that are to be prepared again
     unlearnt: set[bytes] = field(default_factory=set)  # erased pieces that were never learnt
     corrected: Set[bytes] = frozenset()  # pieces that go, since a new segment has them
+    begun: Set[bytes] = frozenset()  # pieces of lost sequences that were learnt only in part
 
     def __post_init__(self) -> None:
         self._sources = self.contents.sources.copy()  # a reading adds its own to those
@@ -87,7 +82,7 @@ class Earlier:
             now = self._withdraw(source, flat[places], () if is_recalled else present, prose)
             left = {b"", *(piece.digest for piece in source.pieces)}
             for piece, own in zip(had, _by_piece(had, source, flat, places, prose), strict=True):
-                for name in piece.digests if piece.digest not in left else ():
+                for name in piece.digests if len(places) and piece.digest not in left else ():
                     erased[name] |= old.among_training(np.unique(own // width))
                     self.contents.recalled.update([name] * (is_recalled or name in self.unsure))
             for at in np.flatnonzero(now != flat[places]).tolist():
@@ -196,7 +191,9 @@ class Earlier:
     ) -> Tokens:
         """Returns what becomes of each of its tokens, and brings its pieces up to date."""
         had = source.pieces
-        if had and not source.is_chat:
+        if not (len(tokens) or source.is_chat):  # a lost snapshot taught it
+            source.pieces = [x for x in had if any(name in present for name in x.digests)]
+        elif had and not source.is_chat:
             tokens, source.pieces = prose.withdraw(tokens, had, present)
         elif not all(piece.digest in present for piece in had):
             tokens, source.pieces = np.full_like(tokens, ERASED), []
@@ -228,58 +225,3 @@ def _without(row: Owned, changes: dict[int, int], tokeniser: Tokeniser) -> Owned
     row = np.concatenate([kept, filler.repeat(len(row) - len(kept))])
     row[0] |= marks
     return row
-
-
-def lost(
-    account: Account, epochs: int, accepted: Manifest | None, recipe: Recipe, all_new: bool
-) -> Earlier:
-    """In place of the snapshot that `account` is of. `accepted` is the office's copy, if any."""
-    rereads, contents, is_blind = account.rereads, Contents(), False
-    forerunners: tuple[Forerunner, ...] = ()
-    if account.server_set.edges and not all_new:
-        if accepted and _tells_what_was_learnt(accepted, account):
-            contents = _without_untouched(accepted, account)
-            places = (place(account.per_epoch, seq) for seq in account.saved)
-            saved = Ranges.of(index for epoch, index in places if not epoch)
-            last = Forerunner(replace(accepted, forerunners=()), saved)
-            forerunners = (*accepted.forerunners, last)
-        else:
-            is_blind = True
-    unlearnt = all_numbers(account.per_epoch, rereads.added, epochs) - account.server_set
-    emptied = Manifest(
-        recipe,
-        account.digest,
-        training=Part(0, 0, 0, lost=account.per_epoch),
-        held_out=Part(0, 0, 0),
-        report=Report(),
-        later=(Part(0, 0, 0, lost=rereads.added),),
-        rereads=rereads.digests,
-        parts=rereads.parts,
-        is_blind=is_blind,
-        forerunners=forerunners,
-        unlearnt=Ranges() if is_blind or all_new else unlearnt,
-    )
-    return Earlier(emptied, contents, None)
-
-
-def _tells_what_was_learnt(copy: Manifest, account: Account) -> bool:
-    """A later copy does too, as after a rollback, since no reread changes what a number means."""
-    told = account.rereads.digests
-    is_current = (copy.digest, copy.rereads[: len(told)]) == (account.digest, told)
-    return is_current and not copy.is_blind and not copy.is_overtaken(account)
-
-
-def _without_untouched(manifest: Manifest, account: Account) -> Contents:
-    contents, spans = manifest.read_contents(), manifest.owners()
-    learnt = np.zeros(manifest.rows, bool)
-    for seq in account.server_set:
-        learnt[manifest.rows_of(*place(account.per_epoch, seq))] = True
-    touched = spans[learnt[spans[:, 1] // (manifest.recipe.sequence_length + 1)], 0]
-    untouched = set(spans[:, 0].tolist()) - set(touched.tolist())
-    owed = contents.owed or set()
-    for owner in untouched:
-        contents.chats.pop((source := contents.sources[owner - 1]).digest, None)
-        owed.update(*(piece.digests for piece in source.pieces))
-    contents.owed, contents.erased, contents.recalled = owed, {}, set()
-    contents.sources = [s for n, s in enumerate(contents.sources, 1) if n not in untouched]
-    return contents

@@ -28,13 +28,13 @@ from splitlap.records.excluded_later import excluded_among, withdrawal
 from splitlap.records.folder import list_files, read_listed, require_text
 from splitlap.records.held_out import choice_in
 from splitlap.records.learnt import REPLAY
+from splitlap.records.lost import lost, most_passes
 from splitlap.records.new_names import name_keys, showing_new_names
 from splitlap.records.presence import Look, path_of
 from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.reading import Reading, Size, privacy_mark
 from splitlap.records.report import NoUsableText, Report, some
-from splitlap.records.rereading import lost
 from splitlap.records.rest import Rest as Rest
 from splitlap.records.rest import Unfinished
 from splitlap.records.segment import Segment
@@ -59,13 +59,18 @@ from splitlap.storage.files import (
 from splitlap.storage.lookout import hangs
 from splitlap.text import counted
 
-Reread = Literal["", "changes", "all"]  # "all": none of the folder was learnt under this name
+Reread = Literal["", "changes", "all"]  # "all": whatever a lost snapshot may have taught
 
 
 TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.model")
 ONLY_WHOLE = (
     "{} is excluded, but release 0.1.0 made this job's snapshot, so it can only be withdrawn "
     "whole. To do that, start `client` with --reread."
+)
+TOO_MANY_PASSES = (
+    "this office has lost its record of what it taught in this job. To add its folder again may "
+    "make {} passes over some text, and its policy allows {}. Raise `max_epochs`, give "
+    "--reread-all, or restore its --dir."
 )
 NEW_NAMES = (
     "Withdrawing %s with a name that is new in --names. What the model has not yet learnt of that "
@@ -93,6 +98,7 @@ def open_snapshot(
     on_progress: Callable[[], object] = lambda: None,
     choice: str | None = None,
     rest: Rest | None = None,
+    max_epochs: int | None = None,
 ) -> Snapshot:
     """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
 
@@ -103,6 +109,7 @@ def open_snapshot(
     office, if they have found that it is of other text than this snapshot. `early` stands in for
     `data` while it is open. `choice` is the one of held-out text that the servers have on record.
     Given `rest`, it returns as soon as a part is ready, and leaves the others there.
+    `max_epochs` is the office's limit on passes over text that it may have taught already.
     """
     train, job_dir = job.train, job_dir or node_dir
     path, recipe = job_dir / SNAPSHOT, _recipe(job, model_folder)
@@ -133,8 +140,9 @@ def open_snapshot(
                 named := excluded_among(dict.fromkeys(kept.report.read), data, privacy.exclude)
             ):
                 raise UserError(ONLY_WHOLE.format(min(named)))
-            if kept.manifest.is_blind and reread == "all":
-                other = other or kept.account(train.epochs)
+            if reread and kept.has_given_up:
+                given_up = kept.account(train.epochs)
+                other = other or replace(given_up, server_set=given_up.rereads.withdrawn)
             is_due = other or (
                 reread and kept.is_outdated(data, node_dir, columns, privacy.exclude)
             )
@@ -143,7 +151,10 @@ def open_snapshot(
             if is_due and kept.manifest.contents:  # one of release 0.1.0 can only be given up
                 earlier = kept.as_earlier(job_dir)
         if other:
-            earlier = lost(other, train.epochs, read_accepted(job_dir), recipe, reread == "all")
+            copy, limit = (None, None) if reread == "all" else (read_accepted(job_dir), max_epochs)
+            earlier = lost(other, train.epochs, copy, recipe)
+            if earlier.manifest.is_blind and limit and most_passes(other, train) > limit:
+                raise UserError(TOO_MANY_PASSES.format(most_passes(other, train), limit))
         cores = cores or len(os.sched_getaffinity(0))
         history = history_under(job.model, node_dir, job_dir)
         has_record = history.taught and history.learnt is not None

@@ -140,9 +140,15 @@ class Manifest(msgspec.Struct, frozen=True):
             order = self.order(part, 0)
             indices = first + np.arange(len(order)) // self.recipe.micro_batch
             is_in[order[np.searchsorted(edges, indices, "right") % 2 == 1]] = True
+            first += self.micro_batches(part)
+        return self.spans_of(is_in)
+
+    def spans_of(self, firsts: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Tells which spans are in the training sequences whose first rows are marked."""
+        is_in = firsts.copy()
+        for part in (self.training, *self.later):
             for row in np.frombuffer(part.continued, "<i8"):
                 is_in[row] = is_in[row - 1]
-            first += self.micro_batches(part)
         return is_in.take(self.owners()[:, 1] // (self.recipe.sequence_length + 1))
 
     def micro_batches(self, part: Part) -> int:

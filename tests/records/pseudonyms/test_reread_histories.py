@@ -1,4 +1,7 @@
-"""Whatever befalls an office's folder, its disk and the servers, no passage is learnt twice."""
+"""Whatever befalls an office's folder, its disk and the servers, no passage is learnt twice.
+
+Only a snapshot that replaces a lost record teaches one again. None scores a learnt passage.
+"""
 
 import random
 import shutil
@@ -26,6 +29,7 @@ class History:
         self.files, self.versions, self.disks = {}, [], []
         self.unused, self.read = list(MARKS), set()
         self.account, self.taught = None, {}
+        self.has_record, self.blind = seed % 5 != 4, set()  # the rereads that began afresh
         self.checkpoint()
         for _ in range(4):
             self.add()
@@ -76,6 +80,7 @@ class History:
 
     def lose_disk(self):
         self.back_up()
+        self.has_record = False
         shutil.rmtree(self.folder.node, ignore_errors=True)
 
     def back_up(self):
@@ -88,6 +93,7 @@ class History:
         disk = self.draw.choice(self.disks[-3:])
         for name in self.draw.choice([ON_DISK, ON_DISK, ON_DISK[:1], ON_DISK[1:]]):
             path = self.folder.node / name
+            self.has_record &= name != ACCEPTED
             path.unlink(missing_ok=True)
             if path in disk:
                 path.parent.mkdir(parents=True, exist_ok=True)
@@ -95,7 +101,13 @@ class History:
 
     def open(self, **more):
         self.read |= set("".join(self.files.values()))
-        return self.folder.open(**more)
+        has_copy = (self.folder.node / ACCEPTED).exists()
+        snapshot = self.folder.open(**more)
+        if snapshot.manifest.is_blind and "other" in more:
+            assert not self.has_record
+            assert has_copy or set(self.folder.marks(snapshot)) == set("".join(self.files.values()))
+            self.blind.add(snapshot.manifest.rereads)
+        return snapshot
 
     def is_admitted(self, snapshot):
         text = snapshot.account(EPOCHS)
@@ -119,7 +131,7 @@ class History:
         due = set(self.folder.marks(snapshot))
         assert due <= present
         held_out = self.folder.office.texts(snapshot, held_out=[True])
-        assert new <= due.union(*held_out) or "--reread-all" in snapshot.describe()
+        assert new <= due.union(*held_out)
         self.train(snapshot)
 
     def move_while_the_old_box_runs(self):
@@ -129,16 +141,22 @@ class History:
             self.lose_snapshot()
             self.open(reread="changes", other=self.account)
             self.train(old)
+            self.has_record = False
 
     def train(self, snapshot):
         snapshot.note_accepted(self.folder.node)
         todo = list(self.account.due(EPOCHS) - self.account.server_set)
+        rereads = snapshot.manifest.rereads
+        afresh = sum(rereads[: len(each)] == each for each in self.blind)
         for seq in todo[: self.draw.choice([0, 1, 2, 4, 12])]:
             epoch, _ = place(snapshot.per_epoch, seq)
-            self.taught[seq] = [(m, epoch) for m in self.folder.marks(snapshot, [seq]).elements()]
+            marks = self.folder.marks(snapshot, [seq]).elements()
+            self.taught[seq] = [(mark, epoch, afresh) for mark in marks]
             self.account = replace(self.account, server_set=self.account.server_set.plus(seq))
         times = Counter(each for taught in self.taught.values() for each in taught)
         assert max(times.values(), default=1) == 1
+        held_out = "".join(self.folder.office.texts(snapshot, held_out=[True]))
+        assert not any(mark in held_out for mark, *_ in times)
 
     def step(self):
         weights = {self.add: 1, self.edit: 1, self.delete: 2, self.bring_back: 3}

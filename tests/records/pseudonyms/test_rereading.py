@@ -20,8 +20,11 @@ from splitlap.records import contents, early
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import found, readers
+from splitlap.records.lost import lost
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
+from splitlap.records.reading import PARTLY_LEARNT
 from splitlap.records.snapshot import SNAPSHOT, open_snapshot
+from splitlap.records.snapshot_file import Writer
 
 EPOCHS = 2
 
@@ -164,7 +167,7 @@ def test_the_unchanged_answers_of_an_edited_chat_wait_for_the_next_job(office, v
 
 
 @pytest.mark.parametrize("case", ["has its manifest", "lost all", "learnt nothing", "a stranger"])
-def test_an_office_that_lost_its_snapshot_and_a_file_teaches_nothing_twice(folder, case):
+def test_an_office_that_lost_its_snapshot_adds_all_but_what_it_knows_it_taught(folder, case):
     folder.write(**dict(zip("abcdefgh", "#$%&*+;=", strict=True)))
     old = folder.open()
     if case == "has its manifest":
@@ -182,27 +185,79 @@ def test_an_office_that_lost_its_snapshot_and_a_file_teaches_nothing_twice(folde
     if case == "has its manifest":
         assert "@" in marks and len(marks) >= 4 and not marks & folder.marks(old, learnt)
     else:
-        assert marks == Counter("" if case == "lost all" else "$%&*+;=@" * EPOCHS)
+        assert marks == Counter("$%&*+;=@" * EPOCHS)
     folder.write(j="^")
     later = folder.open(reread="changes")
-    assert ("teaches nothing more" in later.describe()) == (case == "lost all")
-    assert folder.marks(later) == marks + Counter("^" * EPOCHS * (case != "lost all"))
+    assert ("learnt twice" in later.describe()) == (case in ("lost all", "a stranger"))
+    assert folder.marks(later) == marks + Counter("^" * EPOCHS)
 
 
-def test_an_office_that_cannot_tell_what_it_taught_adds_nothing_but_on_its_word(folder):
+def lose_disk(folder):
     folder.write(a="#$", b="%&")
     account = replace(folder.open().account(EPOCHS), server_set=Ranges.below(2))
     shutil.rmtree(folder.node)
     folder.write(a="")
-    folder.open(reread="changes", other=account)
+    return account
+
+
+def test_an_office_that_cannot_tell_what_it_taught_adds_all_once_and_scores_none(folder):
+    account = lose_disk(folder)
+    assert folder.marks(folder.open(reread="changes", other=account)) == Counter("%&" * EPOCHS)
     folder.write(a="#$")
-    blind = folder.open(reread="changes")
-    assert not folder.marks(blind)
-    for _ in range(2):  # the option may stay on its command line
-        new = folder.open(reread="all")
+    (folder.data / "long.txt").write_text("".join(passage(n * "a") for n in range(40)))
+    for reread in "changes", "all", "all", "":  # the option may stay on its command line
+        new = folder.open(reread=reread)
         assert folder.marks(new) == Counter("#$%&" * EPOCHS)
-    text = new.account(EPOCHS)
-    assert blind.account(EPOCHS).leads_to(text.digest, text.per_epoch, text.rereads)
+        assert not new.held_out and "may be learnt twice" in new.describe()
+
+
+def test_an_office_that_cannot_tell_what_it_taught_keeps_to_its_most_epochs(folder):
+    account = lose_disk(folder)
+    with pytest.raises(UserError, match=r"3 passes .* allows 2"):
+        folder.open(reread="changes", other=account, max_epochs=2)
+    assert folder.marks(folder.open(reread="changes", other=account, max_epochs=3))
+    assert folder.marks(folder.open(reread="all", other=account, max_epochs=2))
+
+
+def test_an_office_that_added_nothing_under_the_third_release_adds_all_at_a_reread(folder):
+    blind = lost(lose_disk(folder), EPOCHS, None, folder.open().recipe).manifest
+    with (folder.node / SNAPSHOT).open("wb") as file:
+        Writer(file).finish(replace(blind, rereads=("0" * 16,)), Contents())
+    assert "with --reread" in (old := folder.open()).describe() and not folder.marks(old)
+    new = folder.open(reread="changes")
+    assert folder.marks(new) == Counter("%&" * EPOCHS) and not new.held_out
+    assert old.account(EPOCHS).precedes(new.account(EPOCHS))
+
+
+def lose_snapshot_of_one_file(folder, reread_since=False):
+    """Returns the marks of its first three sequences, which were learnt, and the new snapshot."""
+    folder.job = with_settings(folder.job, ["train.micro_batch=1"])
+    folder.write(a=MARKS[:-1])
+    (old := folder.open()).note_accepted(folder.node)
+    if reread_since:
+        folder.write(b=MARKS[-1])
+        old = folder.open(reread="changes")
+    learnt = Ranges.of(x for x in range(old.per_epoch) if old.manifest.rows_of(0, x)[0] < 3)
+    (folder.node / SNAPSHOT).unlink()
+    account = replace(old.account(EPOCHS), server_set=learnt)
+    return set(folder.marks(old, learnt)), folder.open(reread="changes", other=account)
+
+
+@pytest.mark.parametrize("reread_since", [False, True])
+def test_the_untouched_lines_of_a_document_outlive_a_lost_snapshot(folder, reread_since):
+    learnt, new = lose_snapshot_of_one_file(folder, reread_since)
+    assert learnt == {MARKS[0]} and PARTLY_LEARNT in new.report.skipped["a.txt"]
+    assert folder.marks(new) == Counter(MARKS[2 : None if reread_since else -1] * EPOCHS)
+    assert new.manifest.is_blind == reread_since
+
+
+def test_a_line_that_a_lost_snapshot_taught_is_not_new_when_it_comes_back(folder):
+    lose_snapshot_of_one_file(folder)
+    for marks in MARKS[1:-2], MARKS:
+        folder.write(a=marks)
+        new = folder.open(reread="changes")
+        new.note_ledger(folder.node, new.account(EPOCHS))
+    assert set(folder.marks(new)) == set(MARKS[2:])
 
 
 def test_a_replacement_is_given_up_if_the_old_box_went_on_teaching(folder):
@@ -216,7 +271,8 @@ def test_a_replacement_is_given_up_if_the_old_box_went_on_teaching(folder):
     assert folder.marks(new) and not new.manifest.is_overtaken(account)
     account = replace(account, server_set=Ranges.below(1))
     assert new.manifest.is_overtaken(account)
-    assert not folder.marks(folder.open(reread="changes", other=account))
+    again = folder.open(reread="changes", other=account)
+    assert folder.marks(again) == Counter("#$%&*" * EPOCHS) and not again.held_out
 
 
 def break_link(folder, share, monkeypatch):

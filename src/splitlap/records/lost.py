@@ -1,0 +1,96 @@
+"""Stands in for a snapshot that is lost, so that a reread can go on from the servers' account.
+
+All of the lost one is withdrawn. The reread adds every line and chat, but those that the office's
+copy of the manifest shows the server block to have taken, whole or in part.
+
+If that copy is missing or out of date, the office is blind: whatever it adds may have been learnt.
+It teaches that again rather than lose it, and holds none of it out, since the score would flatter.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitlap.job import Train
+from splitlap.protocol.ledger import Account, all_numbers, place
+from splitlap.protocol.ranges import Ranges
+from splitlap.records.contents import Contents
+from splitlap.records.learnt import wholly_in
+from splitlap.records.lines import Piece
+from splitlap.records.report import Report
+from splitlap.records.rereading import Earlier
+from splitlap.records.snapshot_file import Forerunner, Manifest, Part, Recipe
+
+
+def lost(account: Account, epochs: int, copy: Manifest | None, recipe: Recipe) -> Earlier:
+    """In place of the snapshot that `account` is of."""
+    rereads, contents, begun = account.rereads, Contents(), set[bytes]()
+    forerunners: tuple[Forerunner, ...] = ()
+    is_blind = bool(account.server_set.edges)
+    if is_blind and copy and _has_same_numbers(copy, account):
+        contents, begun = _taken(copy, account)
+        places = (place(account.per_epoch, seq) for seq in account.saved)
+        saved = Ranges.of(index for epoch, index in places if not epoch)
+        forerunners = (*copy.forerunners, Forerunner(replace(copy, forerunners=()), saved))
+        is_old = len(copy.rereads) < len(rereads.digests)
+        is_blind = is_old or copy.is_blind or copy.is_overtaken(account)
+    unlearnt = all_numbers(account.per_epoch, rereads.added, epochs) - account.server_set
+    emptied = Manifest(
+        recipe,
+        account.digest,
+        training=Part(0, 0, 0, lost=account.per_epoch),
+        held_out=Part(0, 0, 0),
+        report=Report(),
+        later=(Part(0, 0, 0, lost=rereads.added),),
+        rereads=rereads.digests,
+        parts=rereads.parts,
+        is_blind=is_blind,
+        forerunners=forerunners,
+        unlearnt=Ranges() if is_blind else unlearnt,
+    )
+    return Earlier(emptied, contents, None, begun=begun)
+
+
+def most_passes(account: Account, train: Train) -> int:
+    """Bounds the passes over any text, if all is added again. Each reread may have done that."""
+    begun = {place(account.per_epoch, seq)[0] for seq in account.server_set}
+    readings = 1 + len(account.rereads.digests) - account.rereads.parts.digests
+    return readings * len(begun) * train.chat_epochs + train.most_passes
+
+
+def _has_same_numbers(copy: Manifest, account: Account) -> bool:
+    """An earlier or a later copy has, since no reread changes what a number means."""
+    both = zip(copy.rereads, account.rereads.digests, strict=False)
+    return copy.digest == account.digest and all(own == told for own, told in both)
+
+
+def _taken(copy: Manifest, account: Account) -> tuple[Contents, set[bytes]]:
+    """Returns its contents, owing what is untouched, and the pieces that were taken in part."""
+    contents, is_taken = copy.read_contents(), np.zeros(copy.rows, bool)
+    known = sum(map(copy.micro_batches, (copy.training, *copy.later)))
+    for epoch, index in (place(account.per_epoch, seq) for seq in account.server_set):
+        if index < known:
+            is_taken[copy.rows_of(epoch, index)] = True
+    touched, owed, begun = copy.spans_of(is_taken), contents.owed or set(), set[bytes]()
+    whole = dict(wholly_in(copy, contents, touched))
+    gone = set(whole) - set(copy.owners()[touched, 0].tolist())
+    for owner, untouched in wholly_in(copy, contents, ~touched):
+        source = contents.sources[owner - 1]
+        source.pieces = list(_without(source.pieces, untouched))
+        owed |= untouched
+        begun |= {piece.digest for piece in source.pieces if piece.digest} - whole[owner]
+        if owner in gone:
+            contents.chats.pop(source.digest, None)
+    contents.owed, contents.erased, contents.recalled = owed, {}, set()
+    contents.withdrawn -= owed
+    contents.sources = [x for owner, x in enumerate(contents.sources, 1) if owner not in gone]
+    return contents, begun
+
+
+def _without(pieces: list[Piece], names: set[bytes]) -> Iterator[Piece]:
+    """Lines that are not all of their paragraph cannot stand for it."""
+    parted = {piece.passage for piece in pieces if piece.digest in names}
+    for piece in pieces:
+        if piece.digest not in names:
+            yield piece._replace(passage=b"") if piece.passage in parted else piece
