@@ -28,4 +28,4 @@ Its first 12 seeds passed, and 3 of 40 then failed. Two were [a leak](bugs/moves
 A line is still known by its words and the 16 above it. [That rule](reread-by-lines-above.md) trades missed answers against short lines that are taught twice.
 Knowing it by all the lines above was tried. It caught answers that two long forms swap, but failed 7 of the 60 histories of `test_random_edits.py`, and would rename the short lines of stored snapshots.
 A list that is sorted has the very shape of a form whose answers change places, so a rule of lines cannot spare one and teach the other.
-Likewise a moved file whose `.bak` lies beside its successor looks, from outside, like an edited one with an excluded namesake.
+Answers that pass from one document to another are [now found](bugs/long-forms-swap-answers.md).

@@ -12,4 +12,4 @@
 
 **A failed attempt at the `.bak` case.** Without the rule that a backup shows an edit, `test_a_replaced_file_is_withdrawn_though_its_backup_lies_beside_it` passes.
 But a file that never moved then loses its text, in `test_a_file_that_is_shortened_stays_though_its_backup_is_excluded`.
-Births cannot tell the two apart: in both, the old inode is the backup's, and the kept and the closed file are new.
+Births cannot tell the two apart: in both, the old inode is the backup's, and the kept and the closed file are new. [Their order can](moves-taken-for-saves.md).

@@ -8,8 +8,8 @@
 
 **Test.** `test_a_dealt_run_sees_a_file_that_is_edited_renamed_and_excluded`.
 
-**Cost.** A file that was only deleted must then be put back. A run that is under way still goes on with what it dealt.
+**Cost.** A file that was only deleted must then be put back. A run that is under way still went on with what it dealt.
 
 **A failed attempt at that.** The run watched its corpus. On an exclusion it hid each share, and wrote one with just the documents that kept files still held, so that the clients withdrew the rest.
 That withdrew the excluded file, but also all the text of a kept file that had only gained a line. A deal would have to record the files of each document.
-`test_system_dealt_text.py` is the expected failure.
+[It now does](dealt-text-outlived-its-exclusion.md).

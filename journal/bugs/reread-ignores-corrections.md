@@ -8,4 +8,7 @@
 
 **Tests.** `test_a_line_is_taught_as_it_was_last_corrected` and the two after it.
 
-**Cost.** About 19 bytes a line in the manifest. A later job of new text still takes such a line as learnt.
+**Cost.** About 19 bytes a line in the manifest.
+
+**In a later job.** A job of new text still took such a line as learnt. It now compares the checksums in the starting model's manifest with its own, also in a reread (`test_a_job_of_new_text_teaches_a_correction_of_case`).
+Where two files spell a line differently, it may so be taught once more. Release 0.3.0 kept no checksums, and its tokens have pseudonyms, so its lines cannot be compared.

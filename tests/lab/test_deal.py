@@ -68,7 +68,9 @@ def test_a_deal_is_fixed_once_nodes_have_started(corpus, tmp_path):
         prepare_offices(job(corpus, clients=4), out)
 
 
-def test_an_excluded_file_is_not_dealt_and_one_that_was_stops_the_run(corpus, tmp_path):
+def test_an_excluded_file_is_not_dealt_and_one_that_an_earlier_release_dealt_stops_the_run(
+    corpus, tmp_path
+):
     data, out, before = corpus.parent, tmp_path / "run", documents(corpus)
     (data / "SEALED").mkdir()
     for name in "SEALED/order.txt", "draft.txt":
@@ -77,8 +79,23 @@ def test_an_excluded_file_is_not_dealt_and_one_that_was_stops_the_run(corpus, tm
     assert documents(*prepare_offices(job(data), out).values()) == before
     (out / "nodes").mkdir()
     (data / ".splitlapignore").write_text("/SEALED/\ncorpus.*")
-    with pytest.raises(UserError, match="is excluded, but the run"):
+    (out / "dealt/sources.json").unlink()
+    with pytest.raises(UserError, match="is excluded, but an earlier release"):
         prepare_offices(job(data), out)
+
+
+def test_a_resumed_run_loses_just_the_documents_that_no_kept_file_gave(tmp_path):
+    (data := tmp_path / "data").mkdir()
+    for name, text in {"a": "One.", "b": "Two.", "c": "Three.", "copy": "Three."}.items():
+        (data / f"{name}.txt").write_text(text)
+    prepare_offices(job(data, clients=1), out := tmp_path / "run")
+    (out / "nodes").mkdir()
+    (data / "a.txt").write_text("One. And more.")
+    for patterns, left in ("b.txt\nc.txt", {"One.", "Three."}), ("c*", {"One."}), ("", {"One."}):
+        (data / ".splitlapignore").write_text(patterns)
+        (share,) = prepare_offices(job(data, clients=1), out).values()
+        assert set(read_documents(share, Report(), lambda each: each.text.strip())) == left
+        assert not any("Two" in file.read_text() for file in share.iterdir())
 
 
 def test_sub_folders_are_clients_and_loose_files_are_named(tmp_path, caplog):

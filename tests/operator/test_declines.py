@@ -46,6 +46,22 @@ def test_a_job_to_which_nobody_consents_ends_with_the_grace(site):
     assert site.status_once(lambda status: status.ending).ending == "incomplete"
 
 
+def test_a_job_that_began_without_a_consent_ends_with_the_grace_and_none_of_that_text(site):
+    keys = "--set clients.gather_seconds=0 --set clients.grace_seconds=3600"
+    site.run(f"init job.toml --out cluster {keys}")
+    site.invite(["s0"], ["a", "b"])
+    site.start("s0")
+    ask(site, "b")
+    site.start("a", more=["--keep-names"])
+    assert not site.status_once(lambda status: status.saved).ending
+    site.run("stop cluster")
+    site.status_once(lambda status: status.ending)
+    site.run("resume cluster --set clients.grace_seconds=5")
+    ended = whole_status_once(site, lambda status: status.ending == "incomplete")
+    assert states(ended)[1] == "declined" and not ended.clients[1].saved
+    assert not list((site.folder / "cluster/nodes/b").rglob("tokens.bin"))
+
+
 def test_the_first_consent_does_not_size_the_job_and_the_last_is_awaited(site):
     site.run("init job.toml --out cluster --set clients.gather_seconds=0")
     site.invite(["s0"], ["a", "b", "c"])

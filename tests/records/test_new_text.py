@@ -362,11 +362,22 @@ def test_a_damaged_snapshot_of_the_third_release_is_made_again_under_its_digest(
     assert open_snapshot(*how, job_dir=office.folder).digest == office.text.digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learnt lines are known by words")
-def test_a_job_of_new_text_teaches_a_correction_of_case(office, monkeypatch):
+@pytest.mark.parametrize("is_reread", [False, True])
+@pytest.mark.parametrize("jobs_between", [0, 1])
+def test_a_job_of_new_text_teaches_a_correction_of_case(
+    office, monkeypatch, is_reread, jobs_between
+):
     office.files = {f"note{n}": [next(office.marks)] for n in range(30)}
+    office.files["form"] = unchanged = [next(office.marks) for _ in range(40)]
     office.begin(Export())
+    for _ in range(jobs_between):
+        office.begin(office.export())
     start = office.export()
+    if is_reread:
+        office.begin(start)
     monkeypatch.setitem(globals(), "LINE", LINE.replace("rent", "Rent"))
-    office.begin(start)
-    assert start.learnt & set(office.taught())
+    office.read() if is_reread else office.begin(start)
+    assert set(office.taught()) >= start.learnt - {*unchanged} != set()
+    assert office.taught().keys().isdisjoint(unchanged)
+    office.begin(office.export())
+    assert start.learnt.isdisjoint(office.taught())

@@ -19,15 +19,21 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.lab.dealt_files import FILES, SHARE, SHARES, SOURCES, document_key, withdraw_excluded
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.learning.card import earlier_run
 from splitlap.records.contents import differences, stamps
-from splitlap.records.documents import Document, Text
+from splitlap.records.documents import Document, Text, Unusable
 from splitlap.records.edited_chats import answers
-from splitlap.records.excluded_later import excluded_among
-from splitlap.records.exclusions import Exclusions
+from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.families import Families
-from splitlap.records.folder import is_clutter, read_documents
+from splitlap.records.folder import (
+    is_clutter,
+    list_files,
+    read_documents,
+    read_listed,
+    require_text,
+)
 from splitlap.records.lines import lines_of
 from splitlap.records.presence import Stamp
 from splitlap.records.report import Report
@@ -35,7 +41,6 @@ from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted, printable
 
 DEFAULT_CLIENTS = 8
-SHARE, FILES = "documents.jsonl", "files.json"
 
 log = logging.getLogger(__name__)
 
@@ -179,12 +184,7 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) ->
             "cannot change. Change them back, or use a new folder."
         )
     elif (dealt / FILES).exists():
-        read = msgspec.json.decode((dealt / FILES).read_bytes(), type=dict[str, Stamp])
-        if excluded := excluded_among(read, Path(deal.data), ()):
-            raise UserError(
-                f"{min(excluded)} is excluded, but the run in {out} has dealt its text among the "
-                "clients. Use a new folder. If the file was only deleted or renamed, put it back."
-            )
+        withdraw_excluded(Path(deal.data), dealt)
     names = [f"client-{number}" for number in range(len(list(dealt.glob(f"client-*/{SHARE}"))))]
     return {name: dealt / name for name in names}
 
@@ -209,7 +209,7 @@ def _digests(document: Document) -> list[bytes]:
 def _holders(run: Path) -> dict[bytes, int]:
     """Finds the client of each line and answer that an earlier run dealt to only one."""
     holders = defaultdict(set)
-    for share in run.glob(f"dealt/client-*/{SHARE}"):
+    for share in (each for each in run.glob(f"dealt/{SHARES}") if each.stat().st_size):
         for name in chain.from_iterable(read_documents(share, Report(), _digests)):
             holders[name].add(int(share.parent.name.removeprefix("client-")))
     return {name: min(own) for name, own in holders.items() if len(own) == 1}
@@ -229,10 +229,14 @@ def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> N
     """A family goes back to the client among `holders` that knows what was learnt of it."""
     report, lengths, families = Report(), array("q"), Families()
     seen: dict[bytes, list[int]] = {}
+    sources = defaultdict[str, list[str]](list)
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
-        for document in read_documents(Path(deal.data), report, lambda each: each, ignore):
-            line = msgspec.json.encode(document)
+        files, cores = list_files(Path(deal.data), report, ignore), len(os.sched_getaffinity(0))
+        for file, _, document in read_listed(files, report, (), cores):
+            if isinstance(document, Unusable):
+                continue
+            sources[file].append(document_key(line := msgspec.json.encode(document)))
             if (digest := hashlib.sha256(line).digest()) not in seen:
                 own = _digests(document) if holders else ()
                 seen[digest] = [holders[name] for name in own if name in holders]
@@ -240,6 +244,7 @@ def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> N
                 families.enter(digest, document, lines, is_known=True)
                 lengths.append(scratch.write(line + b"\n"))
         scratch.flush()
+        require_text(Path(deal.data), report)
         if report.skipped:
             log.warning("%s: %s", deal.data, report)
         groups = _groups(families, list(seen))
@@ -257,8 +262,9 @@ def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> N
         for group, had in zip(groups, seen.values(), strict=True) if holders else ():
             votes[group].update(client for client in had if client < clients)
         owners = _sent_back(owners, votes)[groups]
-        for earlier in dealt.glob(f"client-*/{SHARE}"):
+        for earlier in [*dealt.glob(SHARES), *dealt.glob(f"client-*/{IGNORE_FILE}")]:
             earlier.unlink()
+        write_file(dealt / SOURCES, msgspec.json.encode(sources))
         for client in range(clients):
             with replacing(dealt / f"client-{client}" / SHARE) as share:
                 for each in np.flatnonzero(owners == client):

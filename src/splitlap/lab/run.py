@@ -13,6 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job, keeping_budget, keeping_length, keeping_replay
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
+from splitlap.lab.dealt_files import following_exclusions
 from splitlap.lab.faults.injector import Injector
 from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.fixed_texts import deal_tests
@@ -144,7 +145,7 @@ def _run(
     control.note_checked(out, model.fingerprint)
     cluster.start_servers()
     stop.put_off()
-    with injector:
+    with injector, following_exclusions(Path(job.local.data or ""), out / "dealt"):
         status = _watch(folder, supervisor, injector, display, stop)
         ended = time.time()
         exported = None

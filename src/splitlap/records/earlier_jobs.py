@@ -39,6 +39,7 @@ class History:
     is_blind: bool = False  # this very job may have taught any text, so none is held out
     start: str = ""  # as in `Taught`
     learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
+    spellings: dict[bytes, int] = field(default_factory=dict)  # of those lines
     accepted: str = ""  # the digest with which the office joined this job
     last: Listing = field(default_factory=Listing)  # of its job before this one
 
@@ -106,7 +107,10 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     history.accepted = own.digest if (own := read_accepted(job_dir)) else ""
     history.last = _listing_before(node, job_dir)
     for taught in model.start_taught or ():
-        history.learnt = _learnt(taught, _manifests(x for x in _jobs(node) if x != job_dir))
+        own = [x for x in _manifests(x for x in _jobs(node) if x != job_dir) if x.gave(taught)]
+        history.learnt = _learnt(taught, own)
+        for manifest in own:
+            history.spellings |= manifest.read_contents().spellings
     return history
 
 

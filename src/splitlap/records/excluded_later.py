@@ -26,6 +26,7 @@ from splitlap.records.formats.readers import reader
 from splitlap.records.kept_files import KeptFiles
 from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import PLACES_NAMED, Report, some
+from splitlap.records.saves import SAVE_SECONDS, was_moved, was_saved_with
 from splitlap.records.snapshot_file import Manifest
 from splitlap.records.statx import birth
 from splitlap.records.tree import Seen, Tree
@@ -33,7 +34,6 @@ from splitlap.text import printable
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
-SAVE_SECONDS = 1  # an editor may leave a file's place empty for so long as it saves
 UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
 
 Signature = tuple[int, ...]
@@ -203,7 +203,7 @@ class _Search:
             self.follow(dict(self.seen))
             found = self.judge(self.doubted())
             if found and not self._unseen:
-                found = found._replace(settled={*map(self._tree.mark, closed)})
+                found = found._replace(settled={x for path in closed for x in self._arrival(path)})
         if not found:
             self._name_deleted()
         return found
@@ -236,18 +236,28 @@ class _Search:
         edited = [path for path in edited if tree.identity(path) not in (marks or ())]
         names = {path.name for path in edited}
         births = [(reader(path.name), birth(str(path))) for path in edited]
-        come = {reader(x.name) for x in edited if marks is not None and tree.mark(x) not in marks}
+        come = {reader(x.name) for x in edited if marks is not None and self._has_come(x, marks)}
         for name in self.altered:
             path, stamp = self._paths[name], self._stamps[name]
-            if size_and_time(path.with_suffix(".bak")) == stamp:
-                continue  # an editor's backup shows that it was edited in its place
-            kind = reader(path.name)
+            kind, backup = reader(path.name), path.with_suffix(".bak")
+            rivals = (x for x in edited if reader(x.name) == kind)
+            if size_and_time(backup) == stamp and was_saved_with(path, backup, rivals):
+                continue
             was_here = (tree.mark(path, born) in (marks or ()) for x, born in births if x == kind)
             may_be_edited = path.name in names or kind in come or any(was_here)
             if (kind, stamp) in stamps or (
                 may_be_edited and tree.identity(path) not in (marks or ())
             ):
                 yield name
+
+    def _has_come(self, path: Path, marks: set[bytes]) -> bool:
+        """Tells whether a closed file is in a new place, or was moved over the one that had it."""
+        places = self._arrival(path)
+        return places[0] not in marks or (places[1] not in marks and was_moved(path))
+
+    def _arrival(self, path: Path) -> tuple[bytes, bytes]:
+        """Marks a closed file's place, and that very file's coming there."""
+        return self._tree.mark(path), self._tree.mark(path, "came", birth(str(path)))
 
     def _newly_closed(self) -> dict[Path, Seen]:
         """Finds those that have come or changed. A listing with no marks goes by their times."""

@@ -78,6 +78,13 @@ def _saved_whole(source: Source, is_saved: Collection[bool], breaks: Indices) ->
     return every - {name for pieces in lost for piece in pieces for name in piece.digests}
 
 
+def respelt(entries: Iterable[Entry], then: dict[bytes, int], now: dict[bytes, int]) -> set[bytes]:
+    """Finds their lines whose case or punctuation has changed, with their paragraphs."""
+    changed = {name for name, spelling in then.items() if now.get(name, spelling) != spelling}
+    pieces = (x for entry in entries for stretch in entry.stretches for x in stretch.pieces)
+    return {name for piece in pieces if piece.digest in changed for name in piece.digests}
+
+
 def unlearnt(
     segment: Segment,
     entries: list[Entry],

@@ -30,7 +30,7 @@ from splitlap.records.earlier_jobs import History
 from splitlap.records.folder import Placed, require_text
 from splitlap.records.held_out import Split, with_choice
 from splitlap.records.intake import Intake, read_now
-from splitlap.records.learnt import said, unlearnt
+from splitlap.records.learnt import respelt, said, unlearnt
 from splitlap.records.lines import Piece
 from splitlap.records.new_names import name_keys
 from splitlap.records.presence import Stamp, is_within
@@ -143,6 +143,7 @@ class Reading:
             options = self.privacy, screen, self.on_progress
             is_asked = partial(contents.is_as_listed, listed=listed) if is_rest else None
             back = earlier.unlearnt if earlier else set()
+            as_learnt = dict(contents.spellings) if had and contents.learnt else history.spellings
             segment = Segment(
                 texts, found, report, contents, *options, indents, tested, is_asked, back
             )
@@ -157,6 +158,7 @@ class Reading:
                     report.skip(name, PARTLY_LEARNT)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt - segment.corrected if had else history.learnt or set()
+            learnt = learnt - respelt(segment.entries, as_learnt, contents.spellings)
             contents.learnt = {name for own in contents.held.values() for name in own & learnt}
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)

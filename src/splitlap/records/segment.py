@@ -41,6 +41,7 @@ from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
 from splitlap.records.snapshot_file import Recipe
+from splitlap.records.stray_lines import StrayLines
 from splitlap.records.withheld import Tested
 from splitlap.text import printable
 
@@ -120,7 +121,7 @@ class Segment:
         lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
         wrappings = Wrappings(earlier)
         old, corrections = OldLines(earlier, indents or {}), Corrections(earlier)
-        self._spellings = earlier.spellings
+        self._spellings, strays = earlier.spellings, StrayLines(earlier.sources)
 
         def unwrap(text: str) -> str:
             text = wrappings.undo(old.undo(text))
@@ -152,6 +153,7 @@ class Segment:
                 known.discard(digest)
             if isinstance(document, Text) and not is_as_listed:
                 corrections.note(document.text, own, digest in known)
+                strays.note(digest, own if usable and usable[-1].digest == digest else ())
             if isinstance(document, Text) and not (digest in known and digest in earlier.wrappings):
                 earlier.wrappings[digest] = wrapping_of(document.text)
                 old.note(document.text, own)
@@ -177,6 +179,13 @@ class Segment:
             whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
             only, self._listed = owed & present | whole - present, present | whole
         self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
+        homes = dict(strays.found(lines))
+        self.corrected.update(*(piece.digests for piece in homes))
+        reopened = known.intersection(homes.values())
+        for entry in (each for each in usable if each.digest in reopened):
+            if isinstance(document := self.read(entry), Text):
+                lines[entry.digest] = lines_of(document.text)
+        known -= reopened
         unread = report.skipped.keys() | earlier.mounts.intersection(report.bare_folders)
         for name in earlier.held.keys() - self.held.keys():
             if is_within(name, unread):  # it may still spell them as they were taught

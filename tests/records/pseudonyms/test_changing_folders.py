@@ -20,7 +20,7 @@ from splitlap.client import parts
 from splitlap.errors import UserError
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
-from splitlap.records import excluded_later, reading
+from splitlap.records import excluded_later, reading, saves
 from splitlap.records.contents import Contents, stamps
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
@@ -364,11 +364,11 @@ def test_a_file_that_left_a_share_can_be_excluded_while_that_is_down(site):
     assert not whole.manifest.pending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its backup passes it off as edited")
 def test_a_replaced_file_is_withdrawn_though_its_backup_lies_beside_it(site):
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
     (site.data / "local/0.txt").rename(site.data / "local/0.bak")
     site.write("SEALED/0.txt", LOCAL[0], LATER[0])
+    sleep(TICK)
     site.write("local/0.txt", LATER[1])
     assert LOCAL[0] not in site.taught(site.open(privacy))
 
@@ -478,15 +478,29 @@ def test_a_file_that_is_edited_and_moved_over_a_closed_one_is_withdrawn(site):
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like two editors' saves")
-def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site):
+HIDES_ITS_MOVE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is just two saves"
+)
+
+
+@pytest.mark.parametrize("is_saved_again", [False, pytest.param(True, marks=HIDES_ITS_MOVE)])
+def test_a_file_that_is_saved_anew_and_moved_over_a_closed_one_is_withdrawn(site, is_saved_again):
+    if not birth(str(site.data)):
+        pytest.skip("this file system keeps no times of birth")
     site.write("SEALED/old.txt", LATER[0])
     site.open(privacy := Privacy(True, exclude=("SEALED",)))
     site.write("local/new.txt", LOCAL[0], LATER[1])
     saved = (site.data / "local/new.txt").replace(site.data / "local/0.txt")
+    sleep(saves.SAVE_SECONDS + TICK)
     saved.replace(site.data / "SEALED/old.txt")
+    if is_saved_again:
+        site.write("SEALED/new.txt", LOCAL[0], LATER[3])
+        (site.data / "SEALED/new.txt").replace(site.data / "SEALED/old.txt")
     site.write("local/0.txt", LATER[2])
-    assert LOCAL[0] not in site.taught(site.open(privacy))
+    assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
+    site.write("local/new.txt", LATER[4])
+    (site.data / "local/new.txt").replace(site.data / "local/1.txt")
+    assert LOCAL[1] in site.taught(site.open(privacy)), "one move put a later save in doubt"
 
 
 @pytest.mark.parametrize("change", ["none", "reread", "renamed"])

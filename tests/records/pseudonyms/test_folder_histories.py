@@ -37,11 +37,11 @@ EPOCHS = 2
 
 
 class World:
-    def __init__(self, office, seed):
+    def __init__(self, office, seed, replay=0):
         self.office, self.draw, self.numbers = office, random.Random(seed), itertools.count()
         self.data, self.node = office.folder / "data", office.folder / "node"
         self.share, self.is_up = office.folder / "share", True
-        train = Train(sequence_length=256, epochs=EPOCHS, chat_epochs=1, text="new", replay=0)
+        train = Train(sequence_length=256, epochs=EPOCHS, chat_epochs=1, text="new", replay=replay)
         self.job, self.job_dir = replace(office.job, train=train), self.node
         self.marks = itertools.product("0123456789", repeat=3)
         self.files, self.patterns, self.clock = {}, {"SEALED/"}, itertools.count(10**9)
@@ -239,14 +239,31 @@ class World:
         self.ask()
         self.set_up(reread="changes")
 
-    def fill_disk(self):
+    def fill_disk(self, during=prepare):
         full = patch.object(Writer, "finish", side_effect=OSError(errno.ENOSPC, "No space left"))
         with full, suppress(UserError, RunError):
-            self.prepare()
+            during(self)
+
+    def reread_on_a_full_disk(self):
+        self.edit()
+        self.look()
+        self.fill_disk(World.reread)
+        self.reread()
+
+    def exclude_on_a_full_disk(self):
+        self.exclude()
+        self.fill_disk(World.look)
+        self.kill()
+
+    def lose_work(self):
+        self.checkpoint()
+        self.train()
+        self.roll_back()
 
     def finish(self):
         self.look()
-        self.prepare(None)
+        for _ in range(2):  # a reading that began in an outage lacks the share, and is tried again
+            self.prepare(None)
         if self.text.manifest.pending:
             assert not self.is_up
             self.outage()
@@ -262,6 +279,8 @@ class World:
 
     def next_job(self):
         self.finish()
+        if not self.is_up and self.share.exists():
+            os.utime(self.share, (1, 1))  # a mount point is older than a folder that was emptied
         account = replace(self.told, server_set=self.sent, client_set=self.sent)
         taught = taught_to(Record(accounts={"a": account}), self.job)
         start = {"start_digest": self.draw.randbytes(32).hex(), "start_is_export": True}
@@ -277,13 +296,29 @@ STEPS = {
     **{World.fill_disk: 2, World.train: 4, World.prepare: 2, World.next_job: 1},
     **{World.checkpoint: 1, World.roll_back: 1},
 }
+HARD_STEPS = [
+    *(World.reread_on_a_full_disk, World.exclude_on_a_full_disk, World.lose_work),
+    *(World.next_job, World.outage, World.train),
+]
+
+
+@pytest.fixture(autouse=True)
+def small_parts(tagged, monkeypatch):
+    monkeypatch.setattr(reading, "FIRST_PART", 600)
+    monkeypatch.setattr(excluded_later, "SAVE_SECONDS", 0)
 
 
 @pytest.mark.parametrize("seed", range(32))
-def test_any_history_teaches_what_was_asked_for_and_is_kept(office, tagged, monkeypatch, seed):
-    monkeypatch.setattr(reading, "FIRST_PART", 600)
-    monkeypatch.setattr(excluded_later, "SAVE_SECONDS", 0)
+def test_any_history_teaches_what_was_asked_for_and_is_kept(office, seed):
     world = World(office, seed)
     for step in world.draw.choices([*STEPS], [*STEPS.values()], k=24):
+        step(world)
+    world.finish()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_history_of_every_step_replays_only_what_is_kept(office, seed):
+    world, steps = World(office, seed, Train().replay), [*STEPS, *HARD_STEPS]
+    for step in world.draw.sample(steps, len(steps)):
         step(world)
     world.finish()

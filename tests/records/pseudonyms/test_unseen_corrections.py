@@ -1,6 +1,7 @@
 """Edits that a line's digest does not show, since that has only its words and those above it."""
 
 import pytest
+from reread_oracle import Rereads
 
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
@@ -37,13 +38,18 @@ def test_a_correction_of_punctuation_replaces_its_line(office):
     assert "sister-in-law" in "".join(office.texts(snapshot))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 16 lines above an answer count")
-def test_answers_that_two_long_forms_swap_are_taught_again(office):
-    def form(client, answer):
-        return "\n\n".join([f"Client {client}", *(f"Question {n}?" for n in range(20)), answer])
-
-    versions = ([form("A", first), form("B", second)] for first, second in ("YN", "NY"))
-    assert reread(office, *versions).manifest.later
+@pytest.mark.parametrize("gap", ["\n", "\n\n"])
+@pytest.mark.parametrize("history", ["YN NY", "YY NY", "YY YN", "YN NY YN"])
+def test_answers_that_two_long_forms_swap_are_taught_again(office, history, gap):
+    rereads, questions = Rereads(office, gap=gap), [f"Question {n}?" for n in range(20)]
+    for answers in history.split():
+        now = dict(zip(["Client A", "Client B"], answers, strict=True))
+        found = rereads.read([["Intake", x, *questions, answer] for x, answer in now.items()])
+        for lines in map(dict, found):
+            for client in now.keys() & lines.keys():
+                assert lines.keys() & {"Y", "N"} <= {now[client]}
+        learnt = [line for lines in found for line, has_loss in lines if has_loss]
+        assert sorted(line for line in learnt if len(line) == 1) == sorted(set(answers))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lines above them have changed")
