@@ -8,16 +8,17 @@ With its copy of the manifest it still left out every document of which one sequ
 
 **Cause.** The rule was to add only what is surely unlearnt.
 
-**Fix.** An office adds all that its record does not show as taken (`records/lost.py`), line by line. An older record counts as far as it goes.
+**Fix.** An office adds all that its record does not show as taken whole (`records/lost.py`), line by line. An older record counts as far as it goes.
 Unless the record is whole, the office holds nothing out for the rest of the job, and the leader drops its earlier scores as after any reread.
-It exits 2 if the second teaching could pass its policy's `max_epochs`. An office that added nothing under 0.3.0 adds its folder at its next reread.
+If a second teaching could pass its policy's `max_epochs`, it leaves out the lines that were begun, or with no record exits 2. An office that added nothing under 0.3.0 adds its folder at its next reread.
 
 The same code had two more faults. A line that the lost snapshot had taught counted as unlearnt once it was deleted and put back. And a quiet office that had taught nothing yet drew no replay again.
 
 **What failed.** [Telling new files by their births](lost-snapshot-miscounted.md). Holding out the same families again was rejected by reasoning: one changed file can move the choice onto taught text.
+Adding only untouched lines was built first. After 4 steps of 19 in a folder of long lines, it left out 3,525 tokens, of which at most 2,048 had been learnt.
 
 **Cost.** What the office had taught before it lost its record is learnt twice, and it has no vote in that job. The table of faults in `docs/promises.md` used to promise the opposite trade.
-With a record nothing is learnt twice, so the rest of a line or chat that was begun still waits for the next job.
+With a record, the learnt part of a line that was begun is learnt twice, and a line that one epoch had taught gets no more epochs.
 
-**Tests.** `test_an_office_that_lost_its_whole_disk_adds_its_new_files`, and `test_an_office_that_cannot_tell_what_it_taught_adds_all_once_and_scores_none` with the four after it.
+**Tests.** `test_an_office_that_lost_its_whole_disk_adds_its_new_files`, and `test_an_office_that_cannot_tell_what_it_taught_adds_all_once_and_scores_none` with the six after it.
 `test_reread_histories.py` now also requires that every new passage is added, and that no learnt one is held out.

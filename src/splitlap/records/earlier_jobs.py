@@ -107,9 +107,9 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     history.accepted = own.digest if (own := read_accepted(job_dir)) else ""
     history.last = _listing_before(node, job_dir)
     for taught in model.start_taught or ():
-        own = [x for x in _manifests(x for x in _jobs(node) if x != job_dir) if x.gave(taught)]
-        history.learnt = _learnt(taught, own)
-        for manifest in own:
+        gave = [x for x in _manifests(x for x in _jobs(node) if x != job_dir) if x.gave(taught)]
+        history.learnt = _learnt(taught, gave)
+        for manifest in gave:
             history.spellings |= manifest.read_contents().spellings
     return history
 

@@ -1,7 +1,7 @@
 """Stands in for a snapshot that is lost, so that a reread can go on from the servers' account.
 
 All of the lost one is withdrawn. The reread adds every line and chat, but those that the office's
-copy of the manifest shows the server block to have taken, whole or in part.
+copy of the manifest shows the server block to have taken whole.
 
 If that copy is missing or out of date, the office is blind: whatever it adds may have been learnt.
 It teaches that again rather than lose it, and holds none of it out, since the score would flatter.
@@ -12,7 +12,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from splitlap.job import Train
+from splitlap.errors import UserError
 from splitlap.protocol.ledger import Account, all_numbers, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents
@@ -22,19 +22,31 @@ from splitlap.records.report import Report
 from splitlap.records.rereading import Earlier
 from splitlap.records.snapshot_file import Forerunner, Manifest, Part, Recipe
 
+TOO_MANY_PASSES = (
+    "this office has lost its record of what it taught in this job. To add its folder again may "
+    "make {} passes over some text, and its policy allows {}. Raise `max_epochs`, give "
+    "--reread-all, or restore its --dir."
+)
 
-def lost(account: Account, epochs: int, copy: Manifest | None, recipe: Recipe) -> Earlier:
-    """In place of the snapshot that `account` is of."""
+
+def lost(
+    account: Account, epochs: int, copy: Manifest | None, recipe: Recipe, limit: int | None = None
+) -> Earlier:
+    """In place of the snapshot that `account` is of. No text gets more passes than `limit`."""
+    passes = _most_epochs(account, epochs) * recipe.chat_epochs
+    may_repeat = passes <= (limit or passes)
     rereads, contents, begun = account.rereads, Contents(), set[bytes]()
     forerunners: tuple[Forerunner, ...] = ()
     is_blind = bool(account.server_set.edges)
     if is_blind and copy and _has_same_numbers(copy, account):
-        contents, begun = _taken(copy, account)
+        contents, begun = _taken(copy, account, may_repeat)
         places = (place(account.per_epoch, seq) for seq in account.saved)
         saved = Ranges.of(index for epoch, index in places if not epoch)
         forerunners = (*copy.forerunners, Forerunner(replace(copy, forerunners=()), saved))
         is_old = len(copy.rereads) < len(rereads.digests)
         is_blind = is_old or copy.is_blind or copy.is_overtaken(account)
+    if is_blind and not may_repeat:
+        raise UserError(TOO_MANY_PASSES.format(passes, limit))
     unlearnt = all_numbers(account.per_epoch, rereads.added, epochs) - account.server_set
     emptied = Manifest(
         recipe,
@@ -52,11 +64,11 @@ def lost(account: Account, epochs: int, copy: Manifest | None, recipe: Recipe) -
     return Earlier(emptied, contents, None, begun=begun)
 
 
-def most_passes(account: Account, train: Train) -> int:
-    """Bounds the passes over any text, if all is added again. Each reread may have done that."""
+def _most_epochs(account: Account, epochs: int) -> int:
+    """Bounds the epochs of any text, if all is added again. Each reread may have done that."""
     begun = {place(account.per_epoch, seq)[0] for seq in account.server_set}
     readings = 1 + len(account.rereads.digests) - account.rereads.parts.digests
-    return readings * len(begun) * train.chat_epochs + train.most_passes
+    return readings * len(begun) + epochs
 
 
 def _has_same_numbers(copy: Manifest, account: Account) -> bool:
@@ -65,8 +77,8 @@ def _has_same_numbers(copy: Manifest, account: Account) -> bool:
     return copy.digest == account.digest and all(own == told for own, told in both)
 
 
-def _taken(copy: Manifest, account: Account) -> tuple[Contents, set[bytes]]:
-    """Returns its contents, owing what is untouched, and the pieces that were taken in part."""
+def _taken(copy: Manifest, account: Account, may_repeat: bool) -> tuple[Contents, set[bytes]]:
+    """Returns its contents, owing what is to be added, and any pieces that stay half learnt."""
     contents, is_taken = copy.read_contents(), np.zeros(copy.rows, bool)
     known = sum(map(copy.micro_batches, (copy.training, *copy.later)))
     for epoch, index in (place(account.per_epoch, seq) for seq in account.server_set):
@@ -77,10 +89,12 @@ def _taken(copy: Manifest, account: Account) -> tuple[Contents, set[bytes]]:
     gone = set(whole) - set(copy.owners()[touched, 0].tolist())
     for owner, untouched in wholly_in(copy, contents, ~touched):
         source = contents.sources[owner - 1]
-        source.pieces = list(_without(source.pieces, untouched))
-        owed |= untouched
+        every = {name for piece in source.pieces for name in piece.digests}
+        due = every - whole[owner] if may_repeat else untouched
+        source.pieces = list(_without(source.pieces, due))
+        owed |= due
         begun |= {piece.digest for piece in source.pieces if piece.digest} - whole[owner]
-        if owner in gone:
+        if due:
             contents.chats.pop(source.digest, None)
     contents.owed, contents.erased, contents.recalled = owed, {}, set()
     contents.withdrawn -= owed

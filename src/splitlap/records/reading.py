@@ -46,7 +46,9 @@ from splitlap.records.withheld import withheld
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
 PSEUDONYM_GROWTH = 1.05
-PARTLY_LEARNT = "has lines that a lost snapshot taught in part, whose rest waits for the next job"
+PARTLY_LEARNT = (
+    "has lines that a lost snapshot taught in part, which `max_epochs` leaves to a later job"
+)
 
 
 class Size(NamedTuple):

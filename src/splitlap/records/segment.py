@@ -192,7 +192,7 @@ class Segment:
                 self.corrected -= earlier.held[name]
         seen = (seen - self.corrected).union(tested or ())
         earlier.withdrawn -= self.corrected
-        repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, unlearnt)
+        repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
         self._searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.

@@ -28,7 +28,7 @@ from splitlap.records.excluded_later import excluded_among, withdrawal
 from splitlap.records.folder import list_files, read_listed, require_text
 from splitlap.records.held_out import choice_in
 from splitlap.records.learnt import REPLAY
-from splitlap.records.lost import lost, most_passes
+from splitlap.records.lost import lost
 from splitlap.records.new_names import name_keys, showing_new_names
 from splitlap.records.presence import Look, path_of
 from splitlap.records.prose_tokens import ProseTokens
@@ -66,11 +66,6 @@ TOKENIZER_FILES = ("tokenizer.json", "vocab.json", "merges.txt", "tokenizer.mode
 ONLY_WHOLE = (
     "{} is excluded, but release 0.1.0 made this job's snapshot, so it can only be withdrawn "
     "whole. To do that, start `client` with --reread."
-)
-TOO_MANY_PASSES = (
-    "this office has lost its record of what it taught in this job. To add its folder again may "
-    "make {} passes over some text, and its policy allows {}. Raise `max_epochs`, give "
-    "--reread-all, or restore its --dir."
 )
 NEW_NAMES = (
     "Withdrawing %s with a name that is new in --names. What the model has not yet learnt of that "
@@ -152,9 +147,7 @@ def open_snapshot(
                 earlier = kept.as_earlier(job_dir)
         if other:
             copy, limit = (None, None) if reread == "all" else (read_accepted(job_dir), max_epochs)
-            earlier = lost(other, train.epochs, copy, recipe)
-            if earlier.manifest.is_blind and limit and most_passes(other, train) > limit:
-                raise UserError(TOO_MANY_PASSES.format(most_passes(other, train), limit))
+            earlier = lost(other, train.epochs, copy, recipe, limit)
         cores = cores or len(os.sched_getaffinity(0))
         history = history_under(job.model, node_dir, job_dir)
         has_record = history.taught and history.learnt is not None

@@ -1,11 +1,13 @@
 """Whatever befalls an office's folder, its disk and the servers, no passage is learnt twice.
 
-Only a snapshot that replaces a lost record teaches one again. None scores a learnt passage.
+Only the replacement of a lost snapshot teaches one again: one that was learnt in part, or any if
+the record is lost too. No snapshot holds out a passage that was learnt.
 """
 
 import random
+import re
 import shutil
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from splitlap.protocol.ledger import Account, place
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.records.snapshot_file import ACCEPTED, Writer
+from splitlap.records.tokenising import NO_LOSS
 
 STEPS = 60
 ON_DISK = SNAPSHOT, ACCEPTED
@@ -29,7 +32,8 @@ class History:
         self.files, self.versions, self.disks = {}, [], []
         self.unused, self.read = list(MARKS), set()
         self.account, self.taught = None, {}
-        self.has_record, self.blind = seed % 5 != 4, set()  # the rereads that began afresh
+        self.has_record, self.whole = seed % 5 != 4, set()
+        self.again = {}  # by a replacement's rereads, the marks that it may teach again
         self.checkpoint()
         for _ in range(4):
             self.add()
@@ -69,10 +73,10 @@ class History:
         self.write(self.draw.choice([name, "f"]), marks)
 
     def checkpoint(self):
-        self.saved = self.account, dict(self.taught)
+        self.saved = self.account, dict(self.taught), self.whole
 
     def roll_back(self):
-        self.account, self.taught = self.saved[0], dict(self.saved[1])
+        self.account, self.taught, self.whole = self.saved[0], dict(self.saved[1]), self.saved[2]
 
     def lose_snapshot(self):
         self.back_up()
@@ -103,10 +107,12 @@ class History:
         self.read |= set("".join(self.files.values()))
         has_copy = (self.folder.node / ACCEPTED).exists()
         snapshot = self.folder.open(**more)
+        if "other" in more:
+            self.again[snapshot.manifest.rereads] = set(MARKS) - self.whole
         if snapshot.manifest.is_blind and "other" in more:
             assert not self.has_record
             assert has_copy or set(self.folder.marks(snapshot)) == set("".join(self.files.values()))
-            self.blind.add(snapshot.manifest.rereads)
+            self.again[snapshot.manifest.rereads] = set(MARKS)
         return snapshot
 
     def is_admitted(self, snapshot):
@@ -147,16 +153,30 @@ class History:
         snapshot.note_accepted(self.folder.node)
         todo = list(self.account.due(EPOCHS) - self.account.server_set)
         rereads = snapshot.manifest.rereads
-        afresh = sum(rereads[: len(each)] == each for each in self.blind)
+        again = Counter(x for y, own in self.again.items() if rereads[: len(y)] == y for x in own)
         for seq in todo[: self.draw.choice([0, 1, 2, 4, 12])]:
             epoch, _ = place(snapshot.per_epoch, seq)
             marks = self.folder.marks(snapshot, [seq]).elements()
-            self.taught[seq] = [(mark, epoch, afresh) for mark in marks]
+            self.taught[seq] = [(mark, epoch, again[mark]) for mark in marks]
             self.account = replace(self.account, server_set=self.account.server_set.plus(seq))
+        self.whole = self.whole | set(self.wholly_taken(snapshot))
         times = Counter(each for taught in self.taught.values() for each in taught)
         assert max(times.values(), default=1) == 1
         held_out = "".join(self.folder.office.texts(snapshot, held_out=[True]))
         assert not any(mark in held_out for mark, *_ in times)
+
+    def wholly_taken(self, snapshot):
+        """Yields the marks of passages that were taken with both their bounds."""
+        places = (place(snapshot.per_epoch, seq) for seq in self.account.server_set)
+        taken = {row for at in places for row in snapshot.manifest.rows_of(*at)}
+        flat, texts = snapshot.rows.reshape(-1), defaultdict(str)
+        for owner, start, end in snapshot.manifest.owners():
+            own = flat[start:end]
+            text = self.folder.office._tokeniser.decode(own[own < NO_LOSS].tolist())
+            texts[owner] += text if start // snapshot.rows.shape[1] in taken else "\0"
+        for text in texts.values():
+            lines = re.findall(r"^[^\0\n]+\n(?!\0)", text, re.M)
+            yield from (mark for mark in MARKS if mark in "".join(lines))
 
     def step(self):
         weights = {self.add: 1, self.edit: 1, self.delete: 2, self.bring_back: 3}

@@ -178,7 +178,8 @@ def test_an_office_that_lost_its_snapshot_adds_all_but_what_it_knows_it_taught(f
     folder.write(a="", i="@")
     reread = "all" if case == "a stranger" else "changes"
     folder.open(reread=reread)
-    new = folder.open(reread=reread, other=account)
+    limit = EPOCHS if case == "has its manifest" else None
+    new = folder.open(reread=reread, other=account, max_epochs=limit)
     text, marks = new.account(EPOCHS), folder.marks(new)
     assert account.leads_to(text.digest, text.per_epoch, text.rereads)
     assert text.rereads.withdrawn == account.due(EPOCHS)
@@ -229,7 +230,7 @@ def test_an_office_that_added_nothing_under_the_third_release_adds_all_at_a_rere
     assert old.account(EPOCHS).precedes(new.account(EPOCHS))
 
 
-def lose_snapshot_of_one_file(folder, reread_since=False):
+def lose_snapshot_of_one_file(folder, reread_since=False, **more):
     """Returns the marks of its first three sequences, which were learnt, and the new snapshot."""
     folder.job = with_settings(folder.job, ["train.micro_batch=1"])
     folder.write(a=MARKS[:-1])
@@ -240,15 +241,37 @@ def lose_snapshot_of_one_file(folder, reread_since=False):
     learnt = Ranges.of(x for x in range(old.per_epoch) if old.manifest.rows_of(0, x)[0] < 3)
     (folder.node / SNAPSHOT).unlink()
     account = replace(old.account(EPOCHS), server_set=learnt)
-    return set(folder.marks(old, learnt)), folder.open(reread="changes", other=account)
+    return set(folder.marks(old, learnt)), folder.open(reread="changes", other=account, **more)
 
 
 @pytest.mark.parametrize("reread_since", [False, True])
-def test_the_untouched_lines_of_a_document_outlive_a_lost_snapshot(folder, reread_since):
+def test_the_unlearnt_lines_of_a_document_outlive_a_lost_snapshot(folder, reread_since):
     learnt, new = lose_snapshot_of_one_file(folder, reread_since)
-    assert learnt == {MARKS[0]} and PARTLY_LEARNT in new.report.skipped["a.txt"]
-    assert folder.marks(new) == Counter(MARKS[2 : None if reread_since else -1] * EPOCHS)
+    assert learnt == {MARKS[0]} and not new.report.skipped
+    assert folder.marks(new) == Counter(MARKS[1 : None if reread_since else -1] * EPOCHS)
     assert new.manifest.is_blind == reread_since
+
+
+def test_a_line_that_was_begun_is_not_taught_again_beyond_the_most_epochs(folder):
+    _, new = lose_snapshot_of_one_file(folder, max_epochs=EPOCHS)
+    assert folder.marks(new) == Counter(MARKS[2:-1] * EPOCHS)
+    assert PARTLY_LEARNT in new.report.skipped["a.txt"]
+
+
+def test_a_long_chat_that_a_lost_snapshot_began_is_taught_whole(folder):
+    turns = [
+        [{"from": "human", "value": f"{n}?"}, {"from": "gpt", "value": x}]
+        for n, x in enumerate(MARKS)
+    ]
+    (folder.data / "a.jsonl").write_text(
+        json.dumps({"conversations": [x for y in turns for x in y]})
+    )
+    (folder.data / "held.txt").unlink()
+    folder.job = with_settings(folder.job, ["train.sequence_length=80"])
+    (old := folder.open()).note_accepted(folder.node)
+    assert 0 < len(folder.marks(old, [0])) < len(MARKS)
+    account = replace(old.account(EPOCHS), server_set=Ranges.below(1))
+    assert folder.marks(folder.open(reread="changes", other=account)) == Counter(MARKS * EPOCHS)
 
 
 def test_a_line_that_a_lost_snapshot_taught_is_not_new_when_it_comes_back(folder):
@@ -257,7 +280,7 @@ def test_a_line_that_a_lost_snapshot_taught_is_not_new_when_it_comes_back(folder
         folder.write(a=marks)
         new = folder.open(reread="changes")
         new.note_ledger(folder.node, new.account(EPOCHS))
-    assert set(folder.marks(new)) == set(MARKS[2:])
+    assert set(folder.marks(new)) == set(MARKS[1:])
 
 
 def test_a_replacement_is_given_up_if_the_old_box_went_on_teaching(folder):
