@@ -264,7 +264,7 @@ def test_a_new_box_that_the_old_one_overtook_teaches_only_after_a_reread(site, c
         assert "may be learnt twice" in caplog.text
         new = snapshot.Snapshot.load(options.folder)
         added = new.account(site.job.train.epochs).size(site.job.train.epochs)
-        assert 0 < added < before.size(site.job.train.epochs) and not new.held_out
+        assert added >= before.size(site.job.train.epochs) - taught > 0 and not new.held_out
         status = read_status(site.folder / "cluster")
         assert (status.ending, status.saved) == ("complete", taught + added)
 
