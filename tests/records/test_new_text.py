@@ -316,7 +316,6 @@ def test_a_record_that_is_ahead_of_the_servers_tells_what_is_untouched(office):
     assert office.taught() and not office.text.manifest.is_blind
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the office knew what it taught")
 def test_an_office_that_lost_its_whole_disk_adds_its_new_files(office):
     office.begin(Export())
     account = office.text.account(1)
@@ -324,7 +323,14 @@ def test_an_office_that_lost_its_whole_disk_adds_its_new_files(office):
     office.read()
     (office.folder / "accepted.json").unlink()
     lose_snapshot(office, account)
-    assert office.taught()
+    assert office.taught() == Counter(office.present) and not office.text.held_out
+
+
+def test_a_quiet_office_that_lost_its_snapshot_before_it_taught_still_replays(office):
+    account = office.begin(office.export(), replay=Train().replay).account(1)
+    replayed = office.taught()
+    lose_snapshot(office, replace(account, per_epoch=1))
+    assert office.taught() == replayed != Counter()
 
 
 def test_an_office_that_lacks_only_its_last_job_says_so(office):
@@ -356,11 +362,22 @@ def test_a_damaged_snapshot_of_the_third_release_is_made_again_under_its_digest(
     assert open_snapshot(*how, job_dir=office.folder).digest == office.text.digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learnt lines are known by words")
-def test_a_job_of_new_text_teaches_a_correction_of_case(office, monkeypatch):
+@pytest.mark.parametrize("is_reread", [False, True])
+@pytest.mark.parametrize("jobs_between", [0, 1])
+def test_a_job_of_new_text_teaches_a_correction_of_case(
+    office, monkeypatch, is_reread, jobs_between
+):
     office.files = {f"note{n}": [next(office.marks)] for n in range(30)}
+    office.files["form"] = unchanged = [next(office.marks) for _ in range(40)]
     office.begin(Export())
+    for _ in range(jobs_between):
+        office.begin(office.export())
     start = office.export()
+    if is_reread:
+        office.begin(start)
     monkeypatch.setitem(globals(), "LINE", LINE.replace("rent", "Rent"))
-    office.begin(start)
-    assert start.learnt & set(office.taught())
+    office.read() if is_reread else office.begin(start)
+    assert set(office.taught()) >= start.learnt - {*unchanged} != set()
+    assert office.taught().keys().isdisjoint(unchanged)
+    office.begin(office.export())
+    assert start.learnt.isdisjoint(office.taught())
