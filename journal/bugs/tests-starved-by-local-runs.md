@@ -26,3 +26,11 @@ Three more workers ran beside all but the first two, so this run was the harsher
 | Lagging gradients | [An office took 12 s to restart](an-office-waits-at-a-server-that-sits-out.md). | The count allows for that. |
 | Many jobs on one enrolment, the upgrade from 0.1.0, quarters, a large job's deaths, specialists, and seeded faults with etcd | Timeouts | Nothing. They need splitting. |
 | A job that diverges | One office connected after checkpoint 24. The servers had resumed from the best, 20. | Nothing. The test counts offices too. |
+
+## Traced, at 219e251
+
+`tests/system` alone, so that all 16 workers ran whole jobs on four cores, took 12 minutes in one run: 113 passed and two reached pytest's limit of 300 s.
+The upgrade from 0.1.0 took 236 s, a large job's deaths 219, the seeded faults with etcd 218, the specialists up to 148 and the diverging jobs up to 159.
+
+The two were the cases of `test_the_model_that_is_handed_over_gives_every_offices_answer`, and neither hung. Their servers' logs show 1 to 2 micro-batches a second until the text ran out, at about 230 and 250 s.
+The first then scored for a minute and finished, and the second was still in that last minute.
