@@ -466,6 +466,18 @@ def test_every_promise_holds_whatever_hours_the_offices_keep(seed):
     assert simulate_absences(seed).status.ending == "complete"
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(182, id="a stop comes as the offices close"),
+        pytest.param(500, id="an office with few anchors leaves during a stop"),
+        pytest.param(562, id="a server that was to drop older anchors gets the newest"),
+    ],
+)
+def test_hours_that_need_their_exact_timing(seed):
+    assert simulate_absences(seed).status.ending == "complete"
+
+
 def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
     monkeypatch.setattr(Kept, "drop", lambda *_: None)
     with pytest.raises(Violation, match="anchors outlive"):
@@ -473,10 +485,11 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
     job = make_job(train(batch=2), budget)
+    job = replace(job, clients=replace(job.clients, **clients))
     world = World(Scenario(job, offices(*sizes), 1, faults))
     real = Measures.work_in_hand
     with (
@@ -495,6 +508,26 @@ def test_a_small_pilot_is_held_while_a_larger_office_trains(versions):
 def test_a_model_is_in_doubt_if_a_latecomer_trains_without_the_pilots_anchors(pilot):
     status = widened_pilot([pilot, 200, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
     assert status.is_doubted and "forgotten what client-0 taught" in status.notice
+
+
+def test_so_it_is_however_small_the_pilot():
+    status = widened_pilot([8, 400, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
+    assert status.ending == "complete" and status.is_doubted
+
+
+@pytest.mark.parametrize("was_over", [False, True])
+def test_a_very_small_pilot_renews_its_lost_anchors_before_anyone_trains(
+    monkeypatch, versions, was_over
+):
+    monkeypatch.setattr(generation, "Leader", partial(Leader, was_over=was_over))
+    faults = Fault("crash", 50, 150), Fault("crash_server", 52, 1)
+    assert not widened_pilot([8, 400, 1], *faults, grace_seconds=WEEK).is_doubted
+    assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
+
+
+def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(versions):
+    assert not widened_pilot([60, 60, 1], budget=14).is_doubted
+    assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
 
 
 def test_so_it_is_if_the_server_had_no_room_for_them():

@@ -2,16 +2,13 @@
 
 import pytest
 from msgspec.structs import replace
-from test_crew import WEEK, widened_pilot
 from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_salvage import merge
 
 from splitlap.job import Train
-from splitlap.lab.simulator.absences import simulate_absences
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario
+from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.retention import left_on_server
@@ -96,19 +93,3 @@ def test_a_copy_that_was_never_committed_is_no_stray_after_an_absence():
     scene = {seen.job: [own]}, [KeptJob(seen, job())], [KeptJob(now, job())]
     assert not left_on_server(*scene, was_away=False)
     expect(not left_on_server(*scene, was_away=True))
-
-
-@fails("it has too small a share of the text to be awaited")
-def test_a_model_is_in_doubt_if_a_very_small_pilots_anchors_were_lost():
-    status = widened_pilot([8, 400, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
-    assert status.ending == "complete"
-    expect(status.is_doubted)
-
-
-@fails("its scoring waits for offices that have just closed")
-def test_a_stop_at_closing_time_ends_within_the_limit_of_a_drain():
-    try:
-        simulate_absences(182)
-    except Violation as broken:
-        expect("a drain took" not in str(broken))
-        raise

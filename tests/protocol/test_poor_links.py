@@ -1,14 +1,19 @@
 """An office whose every trip outlasts K versions, in a job with a limit. Time is virtual."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import pytest
-from test_failover import longest_gap, times
+from test_failover import run, times
 
 from splitlap.job import Train
 from splitlap.lab.simulator import tier
+from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World
+from splitlap.protocol.messages import Gradient
+
+QUICK = tuple(OfficeSpec(f"good-{n}", 10**4, 0) for n in range(3))
 
 
 @pytest.fixture(autouse=True)
@@ -35,20 +40,47 @@ def test_its_trips_are_waited_for_while_their_bytes_flow():
     assert "poor" not in world.tier.final.notice
 
 
-def with_trips_of_minutes():
+def with_trips_of_minutes(bytes_a_second=25_000):
     train = Train(sequence_length=TOKENS, window=2, batch=2, max_seconds=900)
     job = make_job(train, budget_trips=10**5)
     offices = [OfficeSpec(f"good-{n}", 10**4, 0, rtt=1) for n in range(4)]
-    offices.append(OfficeSpec("poor-0", 10**4, 0, 0.3, 25_000))
+    offices.append(OfficeSpec("poor-0", 10**4, 0, 0.3, bytes_a_second))
     sizes = {"gradient_bytes": 2**19, "trip_bytes": 2**21, "contribution_bytes": 2**19}
     world = World(Scenario(job, tuple(offices), 1, (), replace(Scenario(job, ()).costs, **sizes)))
     world.run()
     return world
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cut comes while a version waits")
-def test_it_delays_no_checkpoint_by_much_over_30_seconds():
-    assert longest_gap(with_trips_of_minutes(), "commit") < 65
+@pytest.mark.parametrize("bytes_a_second", [25_000, 8_000])
+def test_it_delays_no_checkpoint_of_the_others_work_by_much_over_30_seconds(bytes_a_second):
+    world = with_trips_of_minutes(bytes_a_second)
+    commits, last = times(world, "commit"), max(times(world, "fold", client="good-0"))
+    assert commits[-1] > last
+    assert max(b - a for a, b in pairwise([0, *commits]) if a < last) < 65
+
+
+@pytest.mark.parametrize("bound", [1, 2, 3])
+@pytest.mark.parametrize("limit", [None, 200])
+def test_it_is_learnt_though_its_trips_outlast_k_checkpoints(monkeypatch, bound, limit):
+    monkeypatch.setattr(Referee, "_note_training", lambda *_: None)  # the others may finish first
+    train = Train(sequence_length=TOKENS, window=2, max_staleness=bound, max_seconds=limit)
+    job = make_job(train, every_seconds=5)
+    offices = [OfficeSpec(f"good-{n}", 10**4 if limit else 100, 0, rtt=1) for n in range(2)]
+    offices += [OfficeSpec(f"poor-{n}", 6, 0, 0.6, 12_000) for n in range(2)]
+    costs = replace(Scenario(job, ()).costs, contribution_bytes=2**19)
+    final = World(Scenario(job, tuple(offices), 1, costs=costs)).run().status
+    assert final.ending == ("limit" if limit else "complete")
+    assert all(office.saved for office in final.clients)
+
+
+def test_nobody_waits_long_for_a_quick_office_whose_link_has_just_faltered():
+    world = World(Scenario(make_job(Train(sequence_length=TOKENS, window=4, batch=1)), QUICK, 1))
+    shard = run(world, 5).tier.generation.members["server-0"].shard
+    session = next(x for x in shard.sessions.values() if x.awaited_gradients)
+    trip = next(x for x in session.trips.values() if x.output and x.gradient is None)
+    shard.trips.take_gradient(trip, Gradient(trip.seq, b"", b"\1"), now := world.clock.now + 3)
+    shard.carried(session.link, 10**6, now)
+    assert not session.is_prompt and not session.needs_longer(now)
 
 
 def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
@@ -62,8 +94,16 @@ def test_the_others_go_on_if_it_falls_silent_in_a_trip():
     assert any(35 < at < 50 for at in times(world, "apply"))
 
 
+@pytest.mark.parametrize("seconds", [3, 10, 20])
+def test_a_short_limit_waits_for_its_first_step_and_says_how_little_that_is(seconds):
+    final = ended(seconds).tier.final
+    assert final.ending == "limit" and final.clients[-1].saved
+    assert "taught little: poor-0." in final.notice
+
+
 def test_an_ending_names_an_office_that_was_there_and_taught_nothing(monkeypatch):
     monkeypatch.setattr("splitlap.protocol.shard.session.Session.needs_longer", lambda *_: False)
+    monkeypatch.setattr("splitlap.protocol.shard.session.Session.is_owed_a_trip", False)
     final = ended(30).tier.final
     assert final.ending == "limit" and not final.clients[-1].saved
     assert "was learnt: poor-0." in final.notice

@@ -164,18 +164,7 @@ def test_without_the_refresh_one_slow_trip_keeps_few_copies_of_the_weights():
     assert len(Shard.versions_in_use(shard)) < 10
 
 
-@pytest.mark.parametrize(
-    "bound",
-    [
-        3,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="each cut waits for the poor link"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("bound", [1, 2, 3])
 def test_a_poor_link_does_not_hold_up_saves_under_a_tight_bound(monkeypatch, bound):
     monkeypatch.setattr(tier, "LONGEST_TRIP_SECONDS", 1000)
     job = make_job(Train(sequence_length=TOKENS, window=2, max_staleness=bound), every_seconds=5)

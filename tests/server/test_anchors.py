@@ -15,7 +15,7 @@ from splitlap.learning.model import initial_weights
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.shard.admission import Budget, Costs
-from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
+from splitlap.protocol.shard.anchors import MOST, Anchors, Kept, Sample
 from splitlap.protocol.shard.effects import Anchor, StandIn
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.protocol.tier_messages import Close
@@ -34,7 +34,7 @@ def version(anchors, trips, idle="", withdrawn=()):
     for office, text in trips:
         session = SimpleNamespace(client=office, account=Account("text", 9), server_set=())
         anchors.note(SimpleNamespace(session=session, activation=bytes([text]), mask=b""))
-        assert len(anchors.kept) <= anchors.budget.held <= anchors.budget.total / 16
+        assert len(anchors.kept) <= anchors.budget.held <= anchors.budget.total / 4
     close = Close(8, 0, False, None, trips=8, withdrawn=withdrawn, anchored=dict.fromkeys(idle, 1))
     return [anchor for each in anchors.close_version(close) for anchor in each.anchors]
 
@@ -66,13 +66,31 @@ def test_anchors_weigh_what_idle_offices_would_have_sent_and_follow_the_drift(se
 
 
 def test_anchors_stay_within_the_budget_and_go_once_withdrawn():
-    anchors = anchors_within(64)
+    anchors = anchors_within(17)
     version(anchors, [("a", 0), *(("b", n) for n in range(100))])
     assert texts(version(anchors, [], "ab")) == [0, 97, 98, 99]
     assert texts(version(anchors, [], "ab", withdrawn=("b",))) == [0]
     anchors.kept.keep_only({"b"})
     anchors.advance(0)
     assert not anchors.budget.held and not version(anchors, [], "ab")
+
+
+def test_every_office_has_an_equal_share_where_a_sixteenth_would_leave_some_out():
+    anchors = anchors_within(321)
+    version(anchors, [(str(office), 0) for office in range(40) for _ in range(MOST)])
+    assert [len(each.anchors) for each in anchors.kept.samples.values()] == [2] * 40
+
+
+def test_inherited_anchors_keep_their_targets_and_stay_within_the_budget():
+    heir = anchors_within(17)
+    version(heir, [("a", 1)] * 4)
+    for office in "ab":
+        given = [Anchor(b"\2", b"", b"target") for _ in range(MOST)]
+        heir.kept.inherit(office, Sample(("text", 0), given, MOST, True), 50)
+    assert len(heir.kept) == 10
+    heir.advance(0)
+    held = version(heir, [], "ab")
+    assert texts(held) == [1, 1, 2, 2] and held[-1].target == b"target"
 
 
 def test_a_server_that_sat_out_a_reread_drops_that_offices_anchors():

@@ -20,6 +20,7 @@ UNTRAINED: BlockId = (0, 0)
 EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
 MOST_REREADS = 500  # so that a Hello stays small
+LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too old
 Added = Annotated[int, Meta(ge=0, lt=MOST_ADDED)]  # micro-batches an epoch
 
 

@@ -41,6 +41,7 @@ class Release(Message, frozen=True):
     offence: str = ""
     fault: str = ""  # why it was paused
     lead: float = 0  # over the data plan's clock, as a share of it
+    silent_seconds: float = 0  # for which it had owed an answer
 
 
 class Tally(Message, frozen=True):
@@ -77,6 +78,8 @@ class Tally(Message, frozen=True):
     can_hold: bool = False  # it heeds `Close.holding`, which servers of 0.3.0 do not
     # Each office's micro-batches left, and whether it keeps up, if either has changed.
     work: dict[str, tuple[int, bool]] = field(default_factory=dict)
+    outlasting: int = 0  # trips on poor links, which only a checkpoint may make any older
+    unheard: tuple[str, ...] = ()  # at the limit, offices still getting their first step through
 
 
 class Closed(Message, frozen=True):
@@ -109,6 +112,7 @@ class Anchored(Message, frozen=True):
 
     offices: frozenset[str]
     recalled: str = ""  # the office whose Recall has just ended
+    inherited: frozenset[str] = frozenset()  # from a server that stopped, so any others are newer
 
 
 class Report(Message, frozen=True):
@@ -160,6 +164,7 @@ class Plan(Message, frozen=True):
     most_work: int = 0  # as in a Tally, of the whole tier
     draining: bool = False  # training has stopped, so scoring may have the whole budget
     waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
+    is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
 
 
 class Weigh(Message, frozen=True):

@@ -52,7 +52,7 @@ class Engine:
         self.shape = describe(folder, job)
         self._loaded_for = job
         self._took_part_in = 0
-        self.anchors, self._anchors_wire = Kept(), job.wire
+        self.anchors = Kept()
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -111,8 +111,7 @@ class Engine:
         replica = await asyncio.to_thread(
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )
-        if self._anchors_wire != job.wire:
-            self.anchors, self._anchors_wire = Kept(), job.wire
+        self.anchors.code_by(job.wire)
         parts = self.sizes, replica, self.lanes, self.anchors
         member = Member(begin, start, *parts, log, to_leader, earlier, room)
         log.write(

@@ -24,7 +24,7 @@ from splitlap.learning.tokenizer import is_assistant
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
-from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
+from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS, STALE_VIEW_SECONDS
 from splitlap.protocol.status import ClientLoad, ClientStatus, Ending, Sighting, Status
 from splitlap.protocol.terms import awaits_consents, undecided
 from splitlap.protocol.turns import LITTLE
@@ -48,7 +48,7 @@ class Gathering:
         if watch.commit.has_begun:
             self.over.set()
         self._news: object = None
-        self._news_at = self._looked_at = time.monotonic()
+        self._news_at = self._looked_at = self._counted_at = time.monotonic()
         self._is_deserted = False  # offices have declined, none has joined, and the wait is over
         self._asked: set[str] = set()  # for consent: those that gave it count until they are ready
         # What this server has stored, in case the registry loses it.
@@ -155,6 +155,9 @@ class Gathering:
         ]
         awaited = self.watch.offices - offices.keys() - self.watch.not_awaited
         declines = {x: why for x, why in self.watch.declines.items() if x in self.watch.offices}
+        # No office could join while this server or the registry was away.
+        last, self._counted_at = self._counted_at, time.monotonic()
+        self._news_at += max(0, self._counted_at - last - STALE_VIEW_SECONDS)
         if (news := len(known) or (declines, self.watch.commit.orders.resume)) != self._news:
             self._news, self._news_at = news, time.monotonic()
         self._asked |= undecided(declines)

@@ -32,6 +32,7 @@ from splitlap.recipe import trip_tokens
 from splitlap.selection import NOT_INCLUDED, includes
 from splitlap.server import peers
 from splitlap.server.absentees import keep_reporting_commit, keep_telling, overhear
+from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -181,6 +182,8 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
     except asyncio.CancelledError:
         if options.drains:
             await first_of(node.leave(), asyncio.wait([serving]))
+            listener.close()  # or it might inherit from one that stops with it
+            await bequeath(node.tier.anchors, watch)
         raise
     finally:
         serving.cancel()
@@ -263,6 +266,10 @@ class Node:
             if channel.peer.role == "server" and channel.path.startswith(LOANS_PATH):
                 if self.tier.member:
                     await self.tier.member.loans.serve(channel)
+                return
+            if channel.peer.role == "server" and channel.path == ANCHORS_PATH:
+                tier = self.tier
+                await inherit(channel, tier.anchors, self.watch, lambda: tier.member is not None)
                 return
             if channel.peer.role == "client":
                 try:

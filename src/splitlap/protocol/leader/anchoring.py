@@ -48,10 +48,11 @@ class Anchoring:
         for office in before - report.offices:
             if self.holders.get(office) == server:
                 del self.holders[office]
+                if others := [x for x, held in self._held.items() if office in held]:
+                    self.holders[office] = others[0]
         for office in report.offices - before | report.offices & {report.recalled}:
-            if (other := self.holders.get(office, server)) != server:
-                self._withdrawn[other].add(office)
-            self.holders[office] = server
+            if not (office in report.inherited and office in self.holders):
+                self.holders[office] = server
         self.recalled |= self.asked & {report.recalled}
         self.asked.discard(report.recalled)
         self.outdated.discard(report.recalled)
@@ -79,7 +80,8 @@ class Anchoring:
         anchored, held = self.measures.crew.anchored, self._held.get(server, frozenset())
         withdrawn, self._withdrawn[server] = self._withdrawn[server], set()
         own = {x: weight for x, weight in anchored.items() if self.holders.get(x) == server}
-        return own, tuple(sorted(withdrawn | held - self.measures.roster))
+        older = {x for x in held - self.asked if self.holders.get(x) != server}
+        return own, tuple(sorted(withdrawn | older | held - self.measures.roster))
 
     def recall(self) -> None:
         crew, owners = self.measures.crew, self.directory.owners

@@ -11,7 +11,6 @@ A model forgets whatever it has not seen lately, so much text is best mixed with
 """
 
 from collections.abc import Collection, Mapping
-from math import inf
 
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.turns import LITTLE
@@ -31,7 +30,8 @@ class Attendance:
         self.given_up: Collection[str] = ()  # paused as faulty, and not mended in time
         self.absent: set[str] = set()  # and with work left, or anchors to send
         self.keep = 0.0
-        self.anchor_seconds: dict[str, float] = {}  # for those that get less than half a grace
+        self.sent_home: set[str] = set()  # finished, and told of an earlier ending
+        self.limit_left = 1.0
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
 
     def grace_left(self, client: str) -> float:
@@ -91,6 +91,7 @@ class Attendance:
 
         `work` has each office's micro-batches, left and in all, or None if it has never come.
         """
+        self.limit_left = limit_left
         known = {c: each for c, each in work.items() if each and not self.has_departed(c)}
         total = sum(size for _, size in known.values())
         if not total:
@@ -108,8 +109,7 @@ class Attendance:
 
     def can_wait_for_idle(self, client: str) -> bool:
         """Anchors and scores get half a grace, so that no wait for them leaves a job incomplete."""
-        is_due = self.away_seconds.get(client, 0) < self.anchor_seconds.get(client, inf)
-        return is_due and 2 * self.grace_left(client) > self.grace_seconds
+        return 2 * self.grace_left(client) > self.grace_seconds
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS

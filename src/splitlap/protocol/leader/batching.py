@@ -83,6 +83,9 @@ class Batching:
             holding or awaited
         )
 
+    def awaits_a_link(self, slow: Collection[str]) -> bool:
+        return any(tally.outlasting for s, tally in self.tallies.items() if s not in slow)
+
     def close(self, batch: int) -> None:
         joined = self.total("done_before") + self.total("done")
         self._most_excess = self.max_lag * batch
@@ -93,6 +96,7 @@ class Batching:
         """Tells whether no more work can reach the open version."""
         return not self._unfinished(()) and not any(
             tally.open_trips
+            or tally.unheard
             or tally.admitting != admitting
             or (admitting and (tally.waiting_clients or tally.slots_wanted))
             for tally in self.tallies.values()

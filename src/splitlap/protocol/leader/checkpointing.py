@@ -8,13 +8,12 @@ from msgspec.structs import replace
 from splitlap.job import MOST_KEPT, Checkpoint
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, Record
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.turns import Turns
 
 USUAL_CHECKPOINT_SECONDS = 30
 SHORTEST_CURVE_SECONDS, CURVE_STEP = 1, 0.1  # the second is a share of the time so far
-LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too old
 
 
 def interval(settings: Checkpoint, took_seconds: float) -> float:

@@ -10,6 +10,8 @@ and ledgers, never a micro-batch.
 3. A checkpoint is a merge that is also written: Close with a cut, Copied from every server,
    Persist, `committed`. Training goes on meanwhile.
 4. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
+5. A checkpoint waits at most 30 s for a poor link, whatever K is. It then makes that trip too old
+   only if it has a step to save, so the trip gets through once the others have none.
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
@@ -42,7 +44,13 @@ from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
-from splitlap.protocol.ledger import Account, Record, count_unsent, oldest_before_merge
+from splitlap.protocol.ledger import (
+    LONGEST_DELAY_SECONDS,
+    Account,
+    Record,
+    count_unsent,
+    oldest_before_merge,
+)
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.session import LARGE_SHARE
 from splitlap.protocol.status import Ending
@@ -96,7 +104,7 @@ class Leader(Core):
         if was_over:  # those that had finished were told of an ending, and may have exited
             epochs = job.train.epochs
             done = (x for x, own in record.accounts.items() if not count_unsent(own, epochs))
-            self.measures.attendance.anchor_seconds = dict.fromkeys(done, max(left, self._patience))
+            self.measures.attendance.sent_home = set(done)
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
@@ -107,6 +115,7 @@ class Leader(Core):
         self.open: OpenCheckpoint | None = None
         self._merge_ledger = MergeLedger(servers, record.accounts)
         self.finished = False
+        self.unheard: set[str] = set()  # offices that had got no step through by the job's limit
         self.excuses_absence = False  # while the servers keep offices out
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
@@ -115,11 +124,12 @@ class Leader(Core):
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
-        self._work_at_cut = 0
+        self._work_at_cut = self._folded_at_cut = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
         self._version_seconds = 0.0
         self._plan_at = self._swept_at = self._began_at = now
+        self._all_saved_at = now  # when a cut would last have had no whole step to save
 
     @property
     def seconds(self) -> float:
@@ -186,6 +196,7 @@ class Leader(Core):
                 if self.open is not None and self.open.version == self.version:
                     self.open.tokens += tally.folded_tokens
                     self._work_at_cut += tally.results + tally.folded
+                    self._folded_at_cut += tally.folded
                 self._note_accounts(server, accounts)
                 self._take_tally(server, tally)
                 self.batching.closing.discard(server)
@@ -202,7 +213,8 @@ class Leader(Core):
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self._merge_ledger.note(server, {client: account})
-                self.evaluator.note_release(client, now)
+                waited = message.silent_seconds if self.evaluator.is_stopping else 0
+                self.evaluator.note_release(client, now - waited)
                 self.measures.crew.is_outdated = True
                 self.anchoring.note_release(client)
                 self.directory.release(message, now)
@@ -229,6 +241,7 @@ class Leader(Core):
     def _take_tally(self, server: str, tally: t.Tally) -> None:
         self.batching.tallies[server] = tally
         self.measures.crew.take(tally.work)
+        self.unheard.update(tally.unheard)
         if not tally.can_hold:
             self._older.add(server)
             self.measures.crew.has_anchors = False
@@ -236,7 +249,7 @@ class Leader(Core):
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
         self.measures.attendance.dismissed = dismissed
         if clients != self.measures.roster:
-            for client in self.measures.roster - clients:
+            for client in self.measures.roster.union(self.directory.accounts) - clients:
                 self.anchoring.withdraw(client)
             self.measures.roster = clients
             self.measures.count_work()
@@ -301,6 +314,8 @@ class Leader(Core):
         self.now = self.measures.now = now
         if self.excuses_absence:
             self.evaluator.kept_out_at = now
+            if self.measures.started_at is None:  # so the wait for the offices begins again
+                self.directory.newcomer_at = self._began_at = now
         while self.directory.reread:
             self.evaluator.forget(client := self.directory.reread.pop())
             self.anchoring.withdraw(client)
@@ -429,6 +444,8 @@ class Leader(Core):
         if batching.closing:
             self._send_plan(admitting, collecting=False)
             return
+        if batching.total("folded") <= self._folded_at_cut:
+            self._all_saved_at = now
         slow = self._slow_servers() | (self.placement.suspects if bound else set())
         idle = batching.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
         full = batching.is_full(self.batch, slow)
@@ -446,7 +463,9 @@ class Leader(Core):
         )
         collecting = idle or (not bound and (wants_cut or wants_merge))
         self._send_plan(admitting, collecting)
-        if collecting and batching.total("uncollected"):
+        is_late = bool(bound) and not self.cadence.can_wait(now)  # rule 5
+        gives_way = wants_cut and is_late and now - self._all_saved_at > LONGEST_DELAY_SECONDS
+        if collecting and batching.total("uncollected") and not gives_way:
             return
         is_unsure = self.directory.suspects or self.history.may_have_diverged
         has_ended_turn = idle and not ending and self.measures.crew.takes_turns
@@ -455,12 +474,12 @@ class Leader(Core):
             # And only a score from the end of an office's turn can show what it later loses.
             self.evaluator.score(self.measures.record, now)
         oldest = batching.oldest_unmerged()
-        # A trip that has outlasted the merges kept for cuts is on a poor link, and pays for that.
-        gives_way = oldest_before_merge(bound) < bound and not self.cadence.can_wait(now)
-        may_cut = oldest < bound or gives_way
+        awaits_link = batching.awaits_a_link(slow) and not request
+        may_cut = gives_way or (oldest < bound and (is_late or not awaits_link))
+        may_cut |= is_late and idle and bool(request)
         if wants_cut and may_cut:
             self._close(merge=True, cut=True)
-        elif full or (idle and batching.total("done")):
+        elif (full or (idle and batching.total("done"))) and not awaits_link:
             may_merge = oldest < oldest_before_merge(bound) and not batching.is_merging()
             self._close(merge=wants_merge and may_merge and batching.has_mixed_merge())
         elif ending and idle and can_cut and not (has_work or awaits_scores):
@@ -530,6 +549,7 @@ class Leader(Core):
             max([0, *(tally.most_work for tally in tallies), *map(measures.work_left, between)]),
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
+            is_at_limit=self._is_at_limit(),
         )
         self._plan_at = now
         renews = admitting and plan.most_credit  # each plan does
@@ -537,6 +557,11 @@ class Leader(Core):
             self.plan, self._shut = plan, shut
             for server in self.servers:
                 self.emit(ToShard(server, replace(plan, most_credit=0) if server in shut else plan))
+
+    def _is_at_limit(self) -> bool:
+        """With K = 0 no trip is lost to its age, so none is made up for."""
+        is_cut_off = self._request or self.has_diverged
+        return bool(self.job.train.bound) and self.measures.reaches_limit() and not is_cut_off
 
     def _moving(self) -> list[str]:
         """Lists the clients that are between two servers."""
@@ -589,9 +614,9 @@ class Leader(Core):
                 tokens,
                 dict(self.measures.crew.turns),
             )
-            self._next_checkpoint += 1
+            self._next_checkpoint, self._all_saved_at = number + 1, self.now
             self._start_unscored &= self.measures.started_at is None
-            self._work_at_cut = 0
+            self._work_at_cut = self._folded_at_cut = 0
             self.evaluator.note_cut(self.now)
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
 

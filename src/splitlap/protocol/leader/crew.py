@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from splitlap.job import Train
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.shard.session import PLAN_SLACK
 from splitlap.protocol.turns import LITTLE, Turns
 
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
@@ -140,14 +141,20 @@ class Crew:
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
         self.resting &= self.anchored.keys() | closing
         awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
-        if sum(stakes[x] for x in awaited) > LITTLE * text and all(map(self._can_wait, crew)):
+        to_come = min(1 - progress, self._attendance.limit_left)
+        early = {office for office in finished if to_come * sizes[office] > PLAN_SLACK}
+
+        def matter(offices: set[str]) -> bool:
+            """One that finished early cannot teach again, so it does however small it is."""
+            return bool(offices & early) or sum(stakes[x] for x in offices) > LITTLE * text
+
+        if matter(awaited) and all(map(self._can_wait, crew)):
             self.owing_anchors = awaited
             self.resting |= {x for x in crew if self._steps[x]}  # or each would wait for the other
         is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn - roomless)
         self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
         unheld = missing & lacking & finished
-        is_much = sum(stakes[office] for office in unheld) > LITTLE * text
-        self._forgone = unheld if is_much and not self.is_held else set()
+        self._forgone = unheld if matter(unheld) and not self.is_held else set()
 
     def _choose(self, lefts: dict[str, int], sizes: dict[str, int], closing: set[str]) -> set[str]:
         """Applies rule 4, and returns the crew."""

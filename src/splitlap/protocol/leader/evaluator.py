@@ -197,7 +197,7 @@ class Evaluator:
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
         # By an earlier ending, unless they have been seen since.
-        sent_home = measures.attendance.anchor_seconds.keys() - self.directory.answered
+        sent_home = measures.attendance.sent_home - self.directory.answered
         away = owing - self.directory.owners.keys() - sent_home
         measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
         return bool(measures.owing_scores)

@@ -124,8 +124,8 @@ def _awaited_idle(leader: Leader) -> str:
         return ""
     return (
         f"The servers have no anchors of {_some(owing)}, so the others wait for "
-        "those offices to send some. `splitlap dismiss` ends the wait, but the model may then "
-        "forget them, and is in doubt."
+        "those offices to send some. One that has exited must run its client again. "
+        "`splitlap dismiss` ends the wait, but the model may then forget them, and is in doubt."
     )
 
 
@@ -299,7 +299,12 @@ def _unreached(leader: Leader) -> str:
         return ""
     measures, steps = leader.measures, leader.measures.record.steps
     names = sorted(x for x in measures.unfinished - measures.attendance.absent if not steps.get(x))
-    return f"The limit came before any text of these was learnt: {_some(names)}." * bool(names)
+    late = sorted(filter(steps.get, leader.unheard & measures.unfinished))
+    notices = {
+        "The limit came before any text of these was learnt": names,
+        "These saved their first step only after the limit, and taught little": late,
+    }
+    return " ".join(f"{words}: {_some(each)}." for words, each in notices.items() if each)
 
 
 def _absences(leader: Leader) -> str:

@@ -4,8 +4,9 @@ Offices that train alone overwrite what the rest taught, since nothing pushes ba
 keeps tensor 1 of each office's newest trips, with no label: its *anchors*. `leader/crew.py` says
 whose join a version, and with what weight. `server/stand_ins.py` draws from them.
 
-Anchors count in the budget. They may never be written, so an office sends lost ones again: that is
-a *recall*, which `leader/anchoring.py` orders.
+Anchors count in the budget, and the office with most gives way. They may never be written. So a
+server that stops hands them to the others (`server/bequests.py`), and an office sends lost ones
+again: that is a *recall*, which `leader/anchoring.py` orders.
 """
 
 from collections.abc import Collection, Mapping
@@ -13,7 +14,7 @@ from dataclasses import dataclass, field, replace
 from itertools import islice
 from random import Random
 
-from splitlap.job import Job
+from splitlap.job import Job, Wire
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
@@ -24,12 +25,13 @@ from splitlap.protocol.shard.session import Session, Trip
 
 MOST, ENOUGH = 24, 8  # of one office
 SHARE_OF_MEMORY = 1 / 16  # of `server.memory_mib`
+MOST_OF_MEMORY = 1 / 4  # where it takes more for each office to have enough
 SPARE = 4  # anchors whose room is reserved before they come
 MOST_TO_DRAW_FROM = 2**14  # of an office's micro-batches, which are in a random order anyway
 
 
 @dataclass
-class _Sample:
+class Sample:
     text: tuple[str, int]
     anchors: list[Anchor] = field(default_factory=list)
     offered: int = 0
@@ -41,12 +43,20 @@ def _text_of(account: Account) -> tuple[str, int]:
     return account.digest, len(account.rereads.digests) - account.rereads.parts.digests
 
 
+def _length(anchor: Anchor) -> int:
+    return len(anchor.activation) + len(anchor.mask) + len(anchor.target)
+
+
 @dataclass
 class Kept:
     """A server's anchors, which outlive a generation."""
 
-    samples: dict[str, _Sample] = field(default_factory=dict)
+    samples: dict[str, Sample] = field(default_factory=dict)
     offices: frozenset[str] = frozenset()  # that have sent enough to be stood for
+    inherited: frozenset[str] = frozenset()  # whose anchors another server may have newer
+    wire: Wire | None = None  # by which they are coded
+    # At its last generation's start, of the offices that have taken nothing back since.
+    texts: dict[str, tuple[str, int]] = field(default_factory=dict)
 
     def __len__(self) -> int:
         return sum(len(each.anchors) for each in self.samples.values())
@@ -55,14 +65,38 @@ class Kept:
         if gone := self.samples.keys() & offices:
             self.samples = {x: sample for x, sample in self.samples.items() if x not in gone}
             self.offices -= gone
+            self.inherited -= gone
+
+    def code_by(self, wire: Wire) -> None:
+        if wire != self.wire:
+            self.keep_only(())
+        self.wire = wire
+
+    def evict(self) -> Anchor:
+        """Takes the oldest anchor of the office that has most."""
+        samples = self.samples
+        fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
+        if len(samples[fullest].anchors) == 1:
+            self.offices -= {fullest}
+        return samples[fullest].anchors.pop(0)
+
+    def inherit(self, office: str, sample: Sample, most_bytes: int) -> None:
+        if office in self.offices:
+            return
+        self.samples = self.samples | {office: sample}
+        self.offices |= {office}
+        self.inherited |= {office}
+        size = sum(_length(x) for each in self.samples.values() for x in each.anchors)
+        while size > most_bytes:
+            size -= _length(self.evict())
 
     def keep_only(self, offices: Collection[str]) -> None:
         self.drop([office for office in self.samples if office not in offices])
 
     def follow(self, accounts: Mapping[str, Account]) -> None:
         """Drops those of text that has changed, as it may have while this server sat out."""
-        known = self.samples.keys() & accounts.keys()
-        self.keep_only({x for x in known if self.samples[x].text == _text_of(accounts[x])})
+        self.texts = {office: _text_of(account) for office, account in accounts.items()}
+        self.keep_only({x for x, each in self.samples.items() if each.text == self.texts.get(x)})
 
 
 class Anchors:
@@ -70,11 +104,11 @@ class Anchors:
         self.core, self.budget, self.kept, self._is_used = core, budget, kept, job.train.has_anchors
         self._largest, self._longest = costs.anchor_bytes or costs.trip_bytes, costs.input_bytes
         message = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes)
-        self._room = min(int(SHARE_OF_MEMORY * budget.total), max(0, budget.total - message))
-        self._room *= self._room >= self._largest
+        self._most_room = int(MOST_OF_MEMORY * max(0, budget.total - message))
+        self._most_room *= self._most_room >= self._largest
         self._to_ask: dict[Session, list[int]] = {}
         self._told: frozenset[str] | None = None
-        self._counted: dict[str, _Sample] | None = None
+        self._counted: dict[str, Sample] | None = None
         self._random = Random(job.seed)
         self.held_bytes = self._used_bytes = 0
         self._reserve()
@@ -96,6 +130,8 @@ class Anchors:
     def close_version(self, close: t.Close) -> list[StandIn]:
         """Returns the anchors from which this version draws."""
         self.kept.drop(close.withdrawn)
+        for office in close.withdrawn:
+            self.kept.texts.pop(office, None)
         stand_ins = []
         for office, weight in close.anchored.items() if close.trips else ():
             if (sample := self.kept.samples.get(office)) and sample.anchors:
@@ -106,7 +142,9 @@ class Anchors:
     def recall(self, session: Session) -> None:
         """Begins to ask the office for micro-batches that it has sent before."""
         sent = list(islice(session.server_set, MOST_TO_DRAW_FROM))
-        self._to_ask[session] = self._random.sample(sent, min(len(sent), MOST * bool(self._room)))
+        self._to_ask[session] = self._random.sample(
+            sent, min(len(sent), MOST * bool(self._most_room))
+        )
 
     def take(self, session: Session, answer: m.Recalled, is_sound: bool, now: float) -> None:
         session.recalls.remove(answer.seq)
@@ -136,26 +174,28 @@ class Anchors:
             if not (seqs or session.recalls):
                 del self._to_ask[session]
                 sample = self._sample_of(session)
-                has_none_to_give = self._room and not sample.offered
+                has_none_to_give = self._most_room and not sample.offered
                 if (count := len(sample.anchors)) or has_none_to_give:
                     self.kept.offices |= {session.client}
                 self._told = self.kept.offices
                 self.core.log("recall", client=session.client, anchors=count)
-                self.core.emit(Send(t.Anchored(self.kept.offices, session.client)))
+                self.core.emit(Send(t.Anchored(self._told, session.client, self.kept.inherited)))
         if self.kept.offices is not self._told:
             if self.kept.offices != self._told:
-                self.core.emit(Send(t.Anchored(self.kept.offices)))
+                self.core.emit(Send(t.Anchored(self.kept.offices, "", self.kept.inherited)))
             self._told = self.kept.offices
 
-    def _sample_of(self, session: Session) -> _Sample:
-        return self.kept.samples.setdefault(session.client, _Sample(_text_of(session.account)))
+    def _sample_of(self, session: Session) -> Sample:
+        if session.client in self.kept.inherited:
+            self.kept.inherited -= {session.client}
+        return self.kept.samples.setdefault(session.client, Sample(_text_of(session.account)))
 
     def _bytes(self, anchor: Anchor) -> int:
         """Counts its target too."""
         share = len(anchor.activation) / self._longest if self._longest else 1
         return int(min(1, share) * self._largest)
 
-    def _add(self, sample: _Sample, anchor: Anchor) -> None:
+    def _add(self, sample: Sample, anchor: Anchor) -> None:
         sample.anchors.append(anchor)
         sample.offered += 1
         self._used_bytes += self._bytes(anchor)
@@ -169,12 +209,11 @@ class Anchors:
         if samples is not self._counted:
             self._used_bytes = sum(self._bytes(x) for own in samples.values() for x in own.anchors)
             self._counted = samples
-        wanted = min(self._room, self._used_bytes + SPARE * self._largest * bool(samples))
+        room = max(int(SHARE_OF_MEMORY * self.budget.total), len(samples) * ENOUGH * self._largest)
+        room = min(room, self._most_room)
+        wanted = min(room, self._used_bytes + SPARE * self._largest * bool(samples))
         self.budget.release(self.held_bytes)
         self.held_bytes = max(0, min(wanted, self.budget.free))
         self.budget.reserve(self.held_bytes)
         while self._used_bytes > self.held_bytes:
-            fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
-            self._used_bytes -= self._bytes(samples[fullest].anchors.pop(0))
-            if not samples[fullest].anchors:
-                self.kept.offices -= {fullest}
+            self._used_bytes -= self._bytes(self.kept.evict())

@@ -81,6 +81,7 @@ class Collection:
         for session in self.sessions:
             if expired in session.bases and expired >= session.missed_at:
                 session.misses, session.missed_at = session.misses + 1, self.merges
+                session.has_had_last_trip = False  # since another office's step was saved first
         if cut:  # or with rare merges they would miss the next checkpoint too
             self._passed_over = set(self._holders)
         return ages

@@ -543,6 +543,7 @@ class Shard(Core):
 
     def _end(self, session: Session, offence: str = "") -> None:
         lead = session.lead_over(self.desk.plan.left)
+        silence = session.silence(self.now) if session.owes else 0
         for trip in list(session.trips.values()):
             self.trips.drop(trip, "abandoned")
         unused = session.granted - session.used + session.unflushed
@@ -554,7 +555,7 @@ class Shard(Core):
         self.collection.stop(session)
         del self.sessions[session.link]
         fault = session.conduct.fault
-        self.emit(Send(t.Release(session.client, session.ledger, offence, fault, lead)))
+        self.emit(Send(t.Release(session.client, session.ledger, offence, fault, lead, silence)))
 
     def _sessions_of(self, client: str) -> list[Session]:
         return [session for session in self.sessions.values() if session.client == client]

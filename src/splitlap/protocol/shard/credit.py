@@ -85,6 +85,8 @@ class CreditDesk:
         `slots` is None where credit needs no slot. `paused` keeps the budget for other work.
         """
         if not self.plan.admitting:
+            if self.plan.is_at_limit and slots is None:
+                self._grant_last_trips(version, now)
             return 0, 0
         self._update_rooms(now)
         if not self._room:
@@ -124,10 +126,23 @@ class CreditDesk:
             self._set_room(session, self._room[session] - 1)
         self._changed.update(credited)
         for session in credited:
-            self.feed.catch_up(session)
-            credit = m.Credit(session.granted, version, self.plan.progress)
-            self.core.emit(ToClient(session.link, credit))
+            self._tell(session, version)
         return most
+
+    def _grant_last_trips(self, version: int, now: float) -> None:
+        """Lets an office that has lost all its trips send one that nobody can make too old."""
+        for session in self._awake:
+            if session.is_owed_a_trip and self.budget.reserve(self.trip_bytes):
+                session.has_had_last_trip = True
+                session.expect(now)
+                session.grant(self.feed.base, now)
+                self.review(session)
+                self._tell(session, version)
+
+    def _tell(self, session: Session, version: int) -> None:
+        self.feed.catch_up(session)
+        credit = m.Credit(session.granted, version, self.plan.progress)
+        self.core.emit(ToClient(session.link, credit))
 
     def _fitting(self, now: float) -> int:
         by_bytes, most_open = self.budget.free // self.trip_bytes, self.workload.most_open

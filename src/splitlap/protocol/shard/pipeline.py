@@ -179,6 +179,15 @@ class Pipeline:
                 trips.append(trip)
         return trips
 
+    def outlasting(self, now: float) -> int:
+        """Counts the trips at offices that have no versions left but those kept for checkpoints."""
+        away = (trip for trip in self.forwarded if trip.is_awaited(now)) if self.bound else ()
+        trips = [x for x in away if 0 <= self.bound - self.age(x) <= x.cuts_to_come(now)]
+        for trip in trips:
+            if trip.expiring_since is None:
+                trip.expiring_since = now
+        return len(trips)
+
     def insisting(self, now: float) -> int:
         """Counts expiring trips on a second try, which a slow server would repeat for ever."""
         redone = [trip for trip in self.expiring(now) if trip.redone]

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from splitlap.protocol.ledger import Account, BlockId
+from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, BlockId
 from splitlap.protocol.messages import BLOCKS_KEPT
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.conduct import Conduct
@@ -15,8 +15,9 @@ from splitlap.protocol.status import ClientLoad
 from splitlap.protocol.tier_messages import Plan
 
 LEAST_STALL_SECONDS = 1.5
-LEAST_HOLD_SECONDS = 0.75
+LEAST_HOLD_SECONDS, USUAL_HOLDS = 0.75, 8
 SHORT_PATIENCE_SECONDS = 10.0
+POOR_WINDOW = 2  # a tensor each way
 PLAN_LEAD = 0.1  # of its work left: a small office that pauses can catch up, and the largest cannot
 PLAN_SLACK = 2  # micro-batches beyond its window by which a client may lead the data plan
 LARGE_SHARE = 0.5  # of the largest client's work: from here a client has that whole lead
@@ -69,8 +70,12 @@ class Session:
     told_busy: bool = False
     turnaround: float = 1.0  # seconds from an Output to its Gradient
     fresh_turnaround: float = 1.0  # the same without the stale, so one outage does not raise it
+    last_answer: float = 0  # seconds from a credit to its Activation
+    last_turnaround: float = 0
+    has_had_last_trip: bool = False  # the one that it gets after the job's limit
     stale_rounds: int = 0  # in a row; trips that were in flight together count once
     is_prompt: bool = False  # its last gradient came within its hold
+    has_poor_link: bool = False  # it began late or was dropped twice, and was not prompt since
     dropped_at: float = float("-inf")
     resting_until: float = 0
     flowed_at: float = float("-inf")  # when its link was last seen to carry tensors
@@ -128,6 +133,8 @@ class Session:
         if self.ended or is_leaving or self.unflushed > self.window:
             return 0
         window = 1 if self.starting else self.window
+        if self.has_poor_link and self.resting_until:  # versions would wait for its whole queue
+            window = min(window, POOR_WINDOW)
         # A client answers in order, so it has used none of the credit that followed a request.
         # One that trained on instead would never look stuck, and could hold up every checkpoint.
         in_use = max(
@@ -156,7 +163,7 @@ class Session:
         Every office waits meanwhile, so that grows only if drops go on.
         """
         least: float = LEAST_HOLD_SECONDS * 2 ** min(self.stale_rounds, 11)
-        return max(least, min(2 * self.fresh_turnaround, 8 * least))
+        return max(least, min(2 * self.fresh_turnaround, USUAL_HOLDS * least))
 
     @property
     def stall_seconds(self) -> float:
@@ -170,10 +177,24 @@ class Session:
         """Tells whether a version waits for its trip past the hold.
 
         An office that cannot be that quick would gain nothing by trying again. So it is waited for
-        while its link carries bytes. The slowest link shows that only every few seconds.
+        while its link carries bytes.
         """
+        return self.has_poor_link and self.is_flowing(now)
+
+    def is_flowing(self, now: float) -> bool:
+        """The slowest link shows that it carries bytes only every few seconds."""
         gap = min(self.stall_seconds + self.computing_seconds, SHORT_PATIENCE_SECONDS)
-        return not self.is_prompt and now - self.flowed_at < gap
+        return now - self.flowed_at < gap
+
+    @property
+    def has_tried_in_vain(self) -> bool:
+        return bool(self.granted) and not self.client_set.edges
+
+    @property
+    def is_owed_a_trip(self) -> bool:
+        """At the job's limit, since nothing that it has sent can still be saved."""
+        is_lost = self.has_tried_in_vain and not self.bases
+        return is_lost and self.room > 0 and not self.has_had_last_trip
 
     def short_patience(self, allowed: float) -> float:
         """Returns how long it may be silent while all others may be waiting for it."""
@@ -271,7 +292,17 @@ class Trip:
     graph_bytes: int = 0
 
     def is_held(self, now: float) -> bool:
-        return now < self.held_until or (bool(self.output) and self.session.needs_longer(now))
+        """Tells whether even a checkpoint waits for its gradient, as that wait is brief."""
+        return now < min(self.held_until, self.output_at + USUAL_HOLDS * LEAST_HOLD_SECONDS)
+
+    def is_awaited(self, now: float) -> bool:
+        is_away = bool(self.output) and self.gradient is None
+        return is_away and (now < self.held_until or self.session.needs_longer(now))
+
+    def cuts_to_come(self, now: float) -> int:
+        """Estimates, generously, the checkpoints that cannot wait for its gradient."""
+        longest = 2 * max(self.session.last_answer, self.session.last_turnaround)
+        return int(max(0, self.output_at + longest - now) / LONGEST_DELAY_SECONDS)
 
     @property
     def alive(self) -> bool:

@@ -51,8 +51,9 @@ class Tallying:
     def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = 0
+        unheard = []
         active, most_work, most_left = self.idle.sums()
-        changes = {}
+        changes, is_at_limit = {}, trips.desk.plan.is_at_limit
         for session in self.idle.awake:
             # `Session.open_trips` and `remaining`, written out because this loop is hot.
             in_flight = session.granted - session.used + len(session.trips)
@@ -62,6 +63,10 @@ class Tallying:
             news = remaining + session.deferred, not is_stalled
             if news != session.tallied and session.confirmed:
                 changes[session.client] = session.tallied = news
+            if is_at_limit and session.has_tried_in_vain:
+                is_trying = in_flight or session.is_owed_a_trip
+                if is_trying and (not is_stalled or session.is_flowing(now)):
+                    unheard.append(session.client)
             if is_stalled:
                 continue
             waiting += not session.confirmed
@@ -99,6 +104,8 @@ class Tallying:
             most_work=most_work,
             lent=self._lent(),
             work=changes,
+            unheard=tuple(unheard),
+            outlasting=pipeline.outlasting(now),
             **trips.collection.tally(now),
         )
         if self.closed is not None:

@@ -45,10 +45,11 @@ class Trips:
 
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
         session.used += 1
+        session.last_answer = now - session.credited_at.popleft()
+        if session.used == 1:  # a gradient takes two tensors
+            session.has_poor_link = 2 * session.last_answer > session.hold_seconds
         # A stalled client's credit no longer counts as open.
-        self.desk.workload.note_answer(
-            min(now - session.credited_at.popleft(), session.stall_seconds)
-        )
+        self.desk.workload.note_answer(min(session.last_answer, session.stall_seconds))
         session.heard_at = now
         replay = not ledger.is_new(session.server_set, Ranges((seq, seq + 1)))
         trip = Trip(
@@ -72,7 +73,9 @@ class Trips:
         self.pipeline.add_returned(trip)
         session.awaited_gradients -= 1
         session.heard_at, session.is_prompt = now, now < trip.held_until
+        session.has_poor_link &= not session.is_prompt
         took, workload = now - trip.output_at, self.desk.workload
+        session.last_turnaround = took
         session.turnaround += 0.25 * (took - session.turnaround)
         workload.turnaround += 0.05 * (took - workload.turnaround)
         if not self.pipeline.is_fresh(trip):
@@ -170,6 +173,7 @@ class Trips:
             session = trip.session
             if trip.output_at >= session.dropped_at:
                 session.stale_rounds, session.dropped_at = session.stale_rounds + 1, now
+                session.has_poor_link |= session.stale_rounds > 1  # once is an outage
             if trip.late:
                 self.core.emit(ToClient(session.link, m.Drop(trip.seq, self.pipeline.age(trip))))
                 self.drop(trip, "stale")

@@ -1,0 +1,76 @@
+"""A server that is told to stop hands its anchors to the others, from memory to memory.
+
+An office that has finished and gone could not send them again.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+
+import msgspec
+
+from splitlap.job import Wire
+from splitlap.protocol.messages import Message
+from splitlap.protocol.outage import knows_roster
+from splitlap.protocol.shard.anchors import MOST_OF_MEMORY, Kept, Sample
+from splitlap.server import peers
+from splitlap.server.watch import Watch
+from splitlap.wire.channel import Channel, ChannelClosed
+
+ANCHORS_PATH = "/anchors"
+LONGEST_SECONDS = 8.0
+
+
+class Bequest(Message, frozen=True):
+    job: str
+    wire: Wire | None
+    office: str
+    sample: Sample
+
+
+class Inherited(Message, frozen=True):
+    pass
+
+
+_BEQUEST, _INHERITED = msgspec.msgpack.Decoder(Bequest), msgspec.msgpack.Decoder(Inherited)
+
+
+async def bequeath(kept: Kept, watch: Watch) -> None:
+    """Each server that answers takes one office after another, so a silent one gets none."""
+    left = [Bequest(watch.commit.job, kept.wire, x, kept.samples[x]) for x in sorted(kept.offices)]
+
+    async def give(heir: str, address: str) -> None:
+        with suppress(ChannelClosed):
+            channel = await peers.reach(address, heir, watch.server.credentials, ANCHORS_PATH)
+            with closing(channel):
+                while left:
+                    left.append(bequest := left.pop(0))  # for another, should this one hang
+                    channel.send(bequest)
+                    await channel.receive(_INHERITED)
+                    left[:] = [each for each in left if each is not bequest]
+
+    if left and knows_roster(watch.seen_at, time.monotonic()):
+        servers = watch.roster.servers
+        heirs = (servers.keys() - {watch.server.name}).intersection(watch.alive_names)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_SECONDS):
+                await asyncio.gather(*(give(heir, servers[heir]) for heir in heirs))
+
+
+async def inherit(
+    channel: Channel, kept: Kept, watch: Watch, is_member: Callable[[], bool]
+) -> None:
+    """Raises `ChannelClosed` once the other has no more."""
+    channel.limit = peers.LARGEST_MESSAGE
+    while True:
+        given = await channel.receive(_BEQUEST)
+        if given.job != watch.commit.job or kept.wire not in (None, given.wire):
+            return
+        kept.wire = given.wire
+        # A generation checks the text of all anchors as it begins.
+        is_current = not is_member() or kept.texts.get(given.office) == given.sample.text
+        if is_current and given.office in watch.offices:
+            room = int(MOST_OF_MEMORY * watch.job.server.memory_mib * 2**20)
+            kept.inherit(given.office, given.sample, room)
+        channel.send(Inherited())

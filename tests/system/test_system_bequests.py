@@ -1,0 +1,45 @@
+"""A real server is told to stop, and its anchors outlast it."""
+
+import os
+import signal
+
+from altered_nodes import folder_of
+
+from splitlap.cli.main import main
+from splitlap.operator.control import request_stop
+from splitlap.protocol.shard.anchors import Anchors
+from splitlap.server.tier import Tier
+
+
+def with_anchors_that_nobody_renews(words):
+    """Only the first server to get an anchor keeps any, and it then stops."""
+    run, note, poll = folder_of(words).parents[1], Anchors.note, Tier._poll
+
+    def is_first(name):
+        with open(run / name, "a") as file:
+            print(os.getpid(), file=file)
+        return (run / name).read_text().split()[0] == str(os.getpid())
+
+    def noting(anchors, trip):
+        if is_first("keeper"):
+            note(anchors, trip)
+
+    def polling(tier, now):
+        poll(tier, now)
+        if tier.member and tier.anchors.inherited and not (run / "inherited").exists():
+            (run / "inherited").write_text(str(len(tier.anchors)))
+            request_stop(run)
+        elif tier.anchors.offices and tier.watch.commit.start and not (run / "stopped").exists():
+            (run / "stopped").touch()
+            os.kill(os.getpid(), signal.SIGTERM)
+
+    Anchors.note, Tier._poll = noting, polling
+    return main(words)
+
+
+def test_a_server_that_is_told_to_stop_hands_its_anchors_on(lab):
+    lab.write_notes(offices=1, notes=30)
+    job = lab.job("local.servers=2", "train.epochs=20", "checkpoint.every_seconds=1")
+    summary = lab.run(job, entry="test_system_bequests:with_anchors_that_nobody_renews")
+    assert (summary.ending, lab.failures(summary)) == ("stopped", 0)
+    assert int((lab.out / "inherited").read_text()) >= 8
