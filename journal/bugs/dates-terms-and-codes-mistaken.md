@@ -18,4 +18,6 @@
 **Still open,** in `test_still_wrong.py`, which has the expected failures of 0.2.0 again.
 - An answer can be any function of a replaced value. Only the value itself fits them all, so no surrogate can.
 - "Daubert requires", "owed to van" and a diary's date after a birth each have a twin that means the opposite.
+- "Cohan v. Commissioner, 11 BTA 743" has the shape of "A v. B, 22 DR 341", whose parties must go. "Under Wade" may be the case or the client.
+- An 18th birthday is also the day on which a limitation starts or support ends. If it moves, each deadline that is counted from it no longer fits.
 - One Mr Green still costs an office its labels. Without that rule, a client who is the answer to many chats would stay.

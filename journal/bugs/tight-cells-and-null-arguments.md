@@ -19,5 +19,13 @@
 | Line numbers beside a service list | A numbered list |
 | "Housing benefits team wrote:" | "Venn refused and wrote:", but for the parts of speech |
 | A merged cell with a dragged border | A note across columns |
+| A tight row whose two cells wrap, drawn line by line | An entry such as "postage, nil" under the same date |
+| A small right-hand column that opens with "Deleted:" | A printed balloon, in the same letters and place |
 
-No new way was found for a file's only misnamed ligature, a tight row with two wrapped cells, or a slash through a scanned paragraph.
+**Tried, and not kept.**
+
+| For | Attempt | Why it failed |
+|---|---|---|
+| A file's only misnamed ligature | One word, in place of three, shows what a sign stands for. | It changed nothing in the detection benchmark's opinions, cases and posts. But `a+x` and `a=x` became "affix", and `a<c` became "attic": a fault that shows would be traded for a wrong word that does not. |
+| A slash through a scanned paragraph | The picture is turned a degree at a time, to find its longest slanted stroke. | On one drawn page each, a straight slash rose 5.3 lines and a bowed one 2.6. A slanted stamp's frame rose 3.8 and a signature's stroke 3.6, and those cancel nothing. No length parts them. |
+| A web page's floating line | Chromium prints the page, and the PDF reader finds the crossed words. | The same line crossed "in good repair" at a width of 300 pixels, and "pay the rent on" at 500. The file does not say how wide its writer's window was. |

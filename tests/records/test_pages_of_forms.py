@@ -34,3 +34,31 @@ def test_counters_number_headings_and_count_a_struck_one():
     sheet = "body {counter-reset: n} h2::before {counter-increment: n; content: 'Part ' counter(n)}"
     parts = "<h2>Rent</h2><h2 style='text-decoration: line-through'>Pets</h2><h2>Term</h2>"
     assert shown(f"<style>{sheet}</style>{parts}") == "Part 1 Rent\nPart 3 Term"
+
+
+@pytest.mark.parametrize(
+    ("sheet", "between"),
+    [
+        ("span {display: block}", "\n"),
+        ("p {display: grid}", "\n"),
+        ("p {display: flex; flex-direction: column}", "\n"),
+        ("p {display: flex}", "\t"),
+        ("span {display: table-cell}", "\t"),
+        ("span {display: inline-block; width: 9em}", "\t"),
+        ("span + span {float: right}", "\t"),
+        ("span {display: inline-block}", ""),
+    ],
+)
+def test_boxes_that_a_style_sets_apart_do_not_run_together(sheet, between):
+    page = f"<style>{sheet}</style><p><span>Room <b>1</b>7</span><span>80 owed</span>"
+    assert shown(page) == f"Room 17{between}80 owed"
+
+
+def test_boxes_inside_a_cell_move_no_column():
+    cell = "<td style='display: flex'><i>Room 17</i><i>80</i>"
+    assert shown(f"<table><tr>{cell}<td>$40</table>") == "Room 17 80\t$40"
+
+
+@pytest.mark.parametrize(("start", "said"), [("", "2. Sue\n1. Ask"), ("start=9", "9. Sue\n8. Ask")])
+def test_a_reversed_list_counts_down(start, said):
+    assert shown(f"<ol reversed {start}><li>Sue<li>Ask</ol>") == said

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import count, pairwise
-from typing import IO, Any, NamedTuple
+from typing import IO, Any, Literal, NamedTuple
 
 import cssselect
 import lxml.html
@@ -56,6 +56,7 @@ BLOCKS = re.compile(
     "p|div|br|hr|li|[oud]l|d[td]|tr|table|caption|blockquote|pre|h[1-6]|address|article|aside|section"
     "|header|footer|main|fig(ure|caption)|form|textarea|fieldset|legend|details|summary|center|body"
 )
+BLOCK_DISPLAYS = {"block", "flex", "grid", "flow-root", "list-item", "table", "table-row"}
 CHARSET = re.compile(rb"""<meta[^>]+charset=["']?([\w-]+)""", re.I)
 ZERO = re.compile(r"0*\.?0+(px|pt|em|rem|%)?")
 RELEVANT = re.compile(
@@ -63,7 +64,7 @@ RELEVANT = re.compile(
     "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
     "|border(-top|-bottom)?(-style)?|font(-family)?|vertical-align|list-style(-type)?|mso-element"
-    "|content|counter-(reset|increment|set)"
+    "|content|counter-(reset|increment|set)|float|flex-(direction|flow)"
 )
 NOT_TYPED = {"hidden", "password", "file", "range", "color", "submit", "reset", "button", "image"}
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
@@ -84,6 +85,7 @@ class Look(NamedTuple):
     font: str = ""
     first: str = "1"  # how a list writes one
     in_row: bool = False  # of a table, which is one line
+    sets: Literal["", "across", "down"] = ""  # its children, each as a box of its own
 
 
 def read(file: IO[bytes]) -> Iterator[Found]:
@@ -169,7 +171,10 @@ class Page:
             self._lined.add(element.sourceline)
         if tag in NOT_PROSE:
             return
-        look, block = _look(element, style, around), BLOCKS.fullmatch(tag)
+        look, block = _look(element, style, around), _is_block(tag, style, around)
+        is_beside = not block and _is_beside(tag, style, around)
+        if is_beside and element.text_content().strip():
+            self._part(around)
         if tag == "table":
             look = look._replace(in_row=_has_columns(element))
         is_inside = around.in_row and tag not in ("tr", "caption")
@@ -183,10 +188,12 @@ class Page:
         self._counters.update(style, element.getparent())
         label = ""
         if tag == "li" and (items := element.getparent()).tag == "ol":
-            due = self._numbers.get(items, _number(items.get("start", ""), 1))
+            step = -1 if "reversed" in items.attrib else 1
+            if (due := self._numbers.get(items)) is None:
+                due = _number(items.get("start", ""), 1 if step > 0 else len(items.findall("li")))
             number = _number(element.get("value", ""), due)
             label = f"{ordinal(number, look.first)}. " * bool(look.first)
-            self._numbers[items] = number + 1
+            self._numbers[items] = number + step
         if label := self._counted(element) or label:
             self._label = label
             self._line = self._line * (is_inside or tag != "li") + label
@@ -207,6 +214,15 @@ class Page:
             self._add(" ", look)
         elif block and tag != "br" and not _ends_cell(element):
             self._end_line(look)
+        elif is_beside and (element.getnext() is not None or (element.tail or "").strip()):
+            self._add(" ", look)
+
+    def _part(self, look: Look) -> None:
+        """Boxes side by side are like cells, unless they are inside one."""
+        if look.in_row:
+            self._add(" ", look)
+        elif self._line.strip() and not self._is_label():
+            self._line = self._line.rstrip() + "\t"
 
     def _is_label(self) -> bool:
         return self._line == self._label or bool(re.fullmatch(r"\w+\. ", self._line))
@@ -243,6 +259,22 @@ class Page:
         if self._line.strip():
             self._lines.append(self._quote_mark * look.quoted + self._line.rstrip())
         self._line = ""
+
+
+def _is_block(tag: str, style: dict[str, str], around: Look) -> bool:
+    is_styled = style.get("display") in BLOCK_DISPLAYS or around.sets == "down"
+    return bool(BLOCKS.fullmatch(tag)) or (is_styled and tag not in ("td", "th"))
+
+
+def _is_beside(tag: str, style: dict[str, str], around: Look) -> bool:
+    """Whether it is a box of its own in its line. One with no width may be a word's initial."""
+    is_boxed = style.get("display") == "inline-block" or style.get("float") == "left"
+    return tag not in ("td", "th") and (
+        around.sets == "across"
+        or style.get("display") == "table-cell"
+        or style.get("float") == "right"
+        or (is_boxed and "width" in style)
+    )
 
 
 def _spanned(root: Any, doubtful: list[bool]) -> Iterator[tuple[Any, int]]:
@@ -357,6 +389,12 @@ def _look(element: Any, style: dict[str, str], look: Look) -> Look:
         named = style.get("list-style-type", style.get("list-style", "")).split()
         first = element.get("type", "1" if element.tag == "ol" else look.first)
         look = look._replace(first=next((LIST_STYLES[x] for x in named if x in LIST_STYLES), first))
+    look = look._replace(sets="")
+    if style.get("display", "").endswith("flex"):
+        is_column = "column" in style.get("flex-direction", style.get("flex-flow", ""))
+        look = look._replace(sets="down" if is_column else "across")
+    elif style.get("display", "").endswith("grid"):
+        look = look._replace(sets="down")
     return look._replace(quoted=look.quoted + _is_earlier_mail(element))
 
 

@@ -45,6 +45,7 @@ from splitlap.records.formats.pdf_columns import Rule, Word
 from splitlap.records.formats.pdf_layout import Page
 from splitlap.records.formats.pdf_marks import Box, Marks, Run
 from splitlap.records.formats.pdf_tables import walled
+from splitlap.records.formats.pdf_ticks import ticks
 
 LONGEST_TEXT = 2**24  # characters
 MOST_PAGES = 10_000
@@ -147,6 +148,8 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         page.close()
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
+    written = [pdf_marks.union([x.cell for x in group]) for group in groups if marks.figures]
+    fields += ticks(marks.figures, written + [box for _, box in fields], drawn.is_blank)
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
     if len(uncovered) < len(groups):
         problems += CONCEALED, UNSHOWN

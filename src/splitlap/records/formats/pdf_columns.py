@@ -30,6 +30,9 @@ class Word(NamedTuple):
     order: float = 0  # in which it was drawn
     walls: tuple[float, float] | None = None  # the upright rules beside it, in a table
     artifact: bool = False  # the file says that it is no part of the content
+    column: int = 0  # how many of that table's cells are to its left
+    ends_line: bool = False  # of a cell whose lines are set on one
+    fills_line: bool = False  # so it may have been cut for want of room
 
 
 Row = list[Word]

@@ -6,8 +6,8 @@ Line numbers go first, then running headers, since both would bridge the gap bet
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import islice, pairwise
+from collections.abc import Container, Iterator
+from itertools import islice, pairwise, starmap
 from statistics import median
 from typing import NamedTuple
 
@@ -37,6 +37,7 @@ PAGE_NUMBER = re.compile(
 # A court's filing stamp, or a Bates number.
 STAMP = re.compile(r"Case:? .*\b(Filed|Entered)\b.*\bPage:? \d+|[A-Z]{2,12}[-_ ]?0\d{4,}$")
 ITEM = re.compile(r"(\(\w{1,4}\)|\w[.)]|\d{1,3}\.|\d+(\.\d+)+\.?|[•●▪◦*☐☒-])\s")
+LEADER = re.compile(r"(?:\. ?){5}[$£€(]{0,2}\d[\d,.]*\)?$")  # dots that lead to a sum or a page
 LETTERS = r"[^\W\d_]+"
 MONTH = (
     r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:r?uary|ch|il|e|y|ust|t|\w{1,3}ber)?\b"
@@ -46,6 +47,9 @@ DATED = re.compile(
     rf"\b(?:\d\d?[/.-]\d\d?[/.-]\d{{2,4}}|{YEAR}(?:[/.-]\d\d?){{2}}|{YEAR}"
     rf"|{DAY}(?: day)?(?: of)?[ /.-]*{MONTH}(?:[ /.-]+\d\d\b)?|{MONTH}\.? {DAY})\b",
     re.I,
+)
+SUM_OR_DATE = re.compile(
+    rf"[-($£€]*(?:\d{{1,3}}(?:,\d{{3}})+(?:\.\d\d)?|\d+\.\d\d)\)?|(?:\d\d?[/.-]){{2}}{YEAR}"
 )
 # Courts number the pages of a bundle, an appendix or a record after its name or initials.
 PAGED = re.compile(
@@ -166,7 +170,14 @@ def _without_line_numbers(pages: list[Page], problems: Problems) -> list[Page]:
 
 
 def _count_all(run: list[Word], words: list[Word]) -> bool:
-    return int(run[-1].text) - int(run[0].text) + 1 >= 0.9 * len(_beside(run, words))
+    """A word processor gives a table's lines no numbers."""
+    counted = lines = 1
+    for above, below in pairwise(run):
+        beside = _beside([above, below], words)
+        if not any(row[0].walls or len(cells(row, 2)) > 1 for row in beside[1:-1]):
+            counted += int(below.text) - int(above.text)
+            lines += len(beside) - 1
+    return counted >= max(0.9 * lines, len(run) / 2)
 
 
 def _beside(run: list[Word], words: list[Word]) -> list[Row]:
@@ -328,11 +339,29 @@ def _pattern(row: Row) -> str:
 
 
 def _said(row: Row) -> str:
-    said = " ".join(word.text for word in row)
+    joined = starmap(_followed, pairwise(row))
+    said = "".join([*joined, *(word.text for word in row[-1:])])
     # A hyphen that breaks a word may be drawn by itself, a little way off.
     if len(row) > 1 and row[-1].text == "-" and row[-1].left - row[-2].right < row[-1].size / 5:
         return f"{said[:-2]}-"
     return said
+
+
+def _followed(word: Word, following: Word) -> str:
+    if not word.ends_line:
+        return f"{word.text} "
+    if word.fills_line and _is_cut(word.text, following.text):
+        return word.text
+    return _joined(word.text, f"{following.text} ")
+
+
+def _is_cut(start: str, rest: str) -> bool:
+    """A word that is too wide for its cell goes on below, with no hyphen."""
+    if SUM_OR_DATE.fullmatch(start + rest):
+        return not (start.lstrip("$£€").isdecimal() and SUM_OR_DATE.fullmatch(rest))
+    known = [len(x) > 1 and x.lower() in dictionary() for x in (start, rest, start + rest)]
+    is_stray = len(rest) == 1 and rest not in "avx"
+    return start.isalpha() and rest.islower() and (is_stray or (known[2] and not all(known)))
 
 
 def _lines(column: list[Row]) -> Iterator[Line]:
@@ -350,7 +379,7 @@ def _lines(column: list[Row]) -> Iterator[Line]:
             right - left,
             row[0].right - row[0].left,
             None if above is None else above - main.y,
-            len(parts) > 1 or any(word.field for word in row),
+            len(parts) > 1 or any(word.field for word in row) or bool(LEADER.search(said)),
         )
         above = main.y
 
@@ -361,16 +390,20 @@ def _paragraphs(lines: list[Line], seen: set[str]) -> Iterator[str]:
         if not _continues(above, line):
             yield "".join(parts)
             parts = []
-        elif broken := re.search(r"(\w[\w-]*)[-\xad\u2010]$", above.text[-80:]):
-            if above.text.endswith("\xad") or _is_one_word(broken[1], line.text, seen):
-                parts[-1] = parts[-1][:-1]
-            elif re.match(r"(and|or|to) ", line.text):  # "pre- and post-trial"
-                parts.append(" ")
-        elif not re.search(r"\S[\u2013\u2014/]$", above.text[-2:]):
-            parts.append(" ")
+        else:
+            parts[-1] = _joined(above.text, line.text, seen)
         parts.append(line.text)
     if parts:
         yield "".join(parts)
+
+
+def _joined(above: str, below: str, seen: Container[str] = ()) -> str:
+    """A wrapped line, as it ends once the next is put after it."""
+    if broken := re.search(r"(\w[\w-]*)[-\xad\u2010]$", above[-80:]):
+        if above.endswith("\xad") or _is_one_word(broken[1], below, seen):
+            return above[:-1]
+        return above + " " * bool(re.match(r"(and|or|to) ", below))  # "pre- and post-trial"
+    return above + " " * (not re.search(r"\S[\u2013\u2014/]$", above[-2:]))
 
 
 def _continues(above: Line, line: Line) -> bool:
@@ -399,7 +432,7 @@ def _continues(above: Line, line: Line) -> bool:
     return not wider and above.text.count(" ") >= 2 and (full or above.room < above.width / 6)
 
 
-def _is_one_word(start: str, rest: str, seen: set[str]) -> bool:
+def _is_one_word(start: str, rest: str, seen: Container[str]) -> bool:
     """Whether a hyphen at the end of a line was put there only to break a word."""
     end = re.match(LETTERS, rest)
     first = start.rpartition("-")[2]

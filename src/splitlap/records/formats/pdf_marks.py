@@ -20,6 +20,7 @@ MOST_OBJECTS = 200_000
 DEEPEST_FORM = 32
 THICKEST_LINE = 2.5  # points
 STRIP = 5  # points
+LARGEST_TICK = 20  # points
 CLEAR = np.zeros((1, 1), bool)
 TEXT = raw.FPDF_PAGEOBJ_TEXT
 STRUCK_BY = (raw.FPDF_ANNOT_STRIKEOUT, raw.FPDF_ANNOT_REDACT)
@@ -46,6 +47,14 @@ class Mark(NamedTuple):
     order: float  # it covers what was drawn before it
     kind: Literal["cover", "dark cover", "picture", "line", "sloping line"] = "cover"
     corners: tuple[tuple[float, float], ...] = ()  # of a tilted box or a sloping line
+
+
+class Figure(NamedTuple):
+    """A shape that is small enough to be part of a tick box."""
+
+    box: Box
+    is_closed: bool
+    is_stroked: bool
 
 
 class Mask(NamedTuple):
@@ -80,6 +89,7 @@ class Marks:
         self.scan = -1  # the order of the last picture that fills the page
         self.opaque_scan = -1  # and of the last such with an opaque part, unlike a watermark
         self.outlines = 0  # shapes with many corners, as letters have
+        self.figures: list[Figure] = []
         self._marks: list[Mark] = []
         self._area = math.prod(page.get_size())
         for order, (item, matrix) in enumerate(_objects(page.raw, pdfium.PdfMatrix())):
@@ -138,6 +148,9 @@ class Marks:
             left, bottom, right, top = union([(*point, *point) for point in points])
             box = left - reach, bottom - reach, right + reach, top + reach
             thickness = min(right - left, top - bottom)
+            if thickness > THICKEST_LINE and max(right - left, top - bottom) < LARGEST_TICK:
+                is_closed = math.dist(points[0], points[-1]) < 0.1
+                self.figures.append(Figure(box, is_closed, bool(stroked.value)))
             if thickness + 2 * reach <= THICKEST_LINE:
                 self._marks.append(Mark(box, order, "line"))
             elif thickness < 1 or (opaque and _is_box(points) and not _nested(figures)):

@@ -1,4 +1,4 @@
-"""Finds the tables of a PDF that have an empty cell before a full one, and each cell's column.
+"""Finds a PDF's tables that are ruled or have an empty cell, and each cell's column.
 
 Spaces would put a cross under "No" where one under "Yes" stands. Nothing in a PDF marks a table, so
 its first row counts as its headings. A cell under no single one gets a column with no heading.
@@ -7,7 +7,8 @@ its first row counts as its headings. A cell under no single one gets a column w
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import accumulate, groupby, pairwise
+from functools import cache
+from itertools import accumulate, groupby, pairwise, starmap
 from statistics import fmean
 from typing import NamedTuple
 
@@ -21,6 +22,8 @@ FEWEST_COLUMNS = 3
 FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
 NEAR = 6  # lines
+JOINT = 3  # points between two rules that meet
+BROKEN = re.compile(r"\w[-\u2010\u2013/]$")
 WORD = re.compile(r"[^\W\d_]{2}")
 NO_HEADING = re.compile(r"(?:[,;]|\w-)$|(?:\. ?){4}")  # a line that goes on, or a list of contents
 
@@ -41,12 +44,25 @@ class Reach(NamedTuple):
 def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word]:
     """Gives each word in a ruled table its cell's sides. `lines` are the boxes of drawn lines."""
     upright = sorted((x0, y0, y1) for x0, y0, x1, y1 in lines if y1 - y0 > 2 * (x1 - x0))
+    level = [Rule(x0, x1, y0) for x0, y0, x1, y1 in lines if x1 - x0 > 2 * (y1 - y0)]
+
+    @cache
+    def hangs(x: float, _: float, top: float) -> bool:
+        """From a rule, unlike a pleading's margins or a line between columns of prose."""
+        return any(
+            left - JOINT < x < right + JOINT for left, right, y in level if abs(y - top) < JOINT
+        )
+
     for row in rows(words):
-        sides = (x for x, bottom, top in upright if bottom < row[0].y < top)
-        rooms = [(left, right) for left, right in pairwise(sides) if right - left > row[0].size]
+        sides = [side for side in upright if side[1] < row[0].y < side[2]]
+        rooms = [(a[0], b[0]) for a, b in pairwise(sides) if b[0] - a[0] > row[0].size]
+        is_table = len(rooms) >= FEWEST_COLUMNS or (len(rooms) > 1 and all(starmap(hangs, sides)))
         for word in row:
-            around = (x for x in rooms if x[0] < (word.left + word.right) / 2 < x[1])
-            yield word._replace(walls=next(around, None)) if len(rooms) >= FEWEST_COLUMNS else word
+            middle = (word.left + word.right) / 2
+            around = [
+                n for n, (left, right) in enumerate(rooms) if is_table and left < middle < right
+            ]
+            yield word._replace(walls=rooms[around[0]], column=around[0]) if around else word
 
 
 def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
@@ -57,6 +73,7 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             over = (x.y for x in rules if x.left < fmean(walls) < x.right) if walls else ()
             top = min((y for y in over if y > line[0].y), default=None)
             (placed if top is None else boxes[round(top)]).extend(cell)
+    headed = set[tuple[float, float] | None]()  # the columns that have had a row of one line
     for box in boxes.values():
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
@@ -64,22 +81,36 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         are_lists = len(set(map(len, parts))) == 1 and not any(
             line[0].text[0].islower() for part in parts for line in part[1:]
         )
-        if (
-            are_lists
-            or any(_lists_entries(x, rows(box)) for x in parts)
-            or len(parts) > len({word.walls for word in box})
-        ):
+        own = {word.walls for word in box}
+        is_form = len(parts[0]) == 2 and not own <= headed  # each label is above its value
+        headed |= own if len(rows(box)) == 1 else set()
+        has_entries = (are_lists and not is_form) or any(
+            _lists_entries(x, rows(box)) for x in parts
+        )
+        is_broken = any(
+            all(BROKEN.search(x[-1].text) for x in part[:-1]) for part in _tallest(parts)
+        )
+        if (has_entries and not is_broken) or len(parts) > len(own):
             placed += box
             continue
-        y = max(word.y for word in box)
+        y, ends = max(word.y for word in box), {line[-1] for part in parts for line in part[:-1]}
         for words in ([word for line in part for word in line] for part in parts):
             left = min(word.left for word in words)
             step = (max(word.right for word in words) - left) / len(words)
             for at, word in enumerate(words):
-                placed.append(
-                    word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
-                )
+                moved = word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
+                placed.append(moved._replace(ends_line=word in ends, fills_line=_fills_line(word)))
     return rows(placed) if boxes else lines
+
+
+def _fills_line(word: Word) -> bool:
+    left, right = _reach([word])
+    return word.left - left < word.size and right - word.right < word.left - left + word.size
+
+
+def _tallest(parts: list[list[Row]]) -> list[list[Row]]:
+    """The cells of several lines that give a row its height."""
+    return [part for part in parts if len(part) == max(map(len, parts)) > 1]
 
 
 def _lists_entries(cell: list[Row], lines: list[Row]) -> bool:
@@ -88,6 +119,7 @@ def _lists_entries(cell: list[Row], lines: list[Row]) -> bool:
     firsts = [[next(x) for _, x in groupby(line, lambda word: word.walls)] for line in own]
     return (
         len(cell) > 1
+        and not BROKEN.search(cell[0][-1].text)
         and all(len(line) == len(cell[0]) and re.search(r"\d", _said(line)) for line in cell)
         and all(len(each) > 1 and not any(x.text[0].islower() for x in each) for each in firsts)
     )
@@ -95,11 +127,24 @@ def _lists_entries(cell: list[Row], lines: list[Row]) -> bool:
 
 def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
     """Yields each table line's index and its words in each column. A doubt has its line's index."""
+    aligned = dict(_aligned(lines, doubts))
+    yield from aligned.items()
+    for is_ruled, run in groupby(enumerate(lines), lambda each: all(x.walls for x in each[1])):
+        table = {at: line for at, line in run if is_ruled and at not in aligned}
+        filled = {word.column for line in table.values() for word in line}  # unlike a margin
+        for at, line in table.items() if len(filled) > 1 else ():
+            own = range(min(filled), max(word.column for word in line) + 1)
+            yield at, [[word for word in line if word.column == n] for n in own]
+
+
+def _aligned(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
+    """The lines of each table in which a cell is empty, or under no single heading."""
     parted, at = list(_parted(lines)), 0
     while at < len(parted):
         end = _end(parted, at)
         words, below = [[word] for word in lines[at]], parted[at + 1 : at + NEAR]
-        doubts += [(at, UNPARTED)] * (len(parted[at]) == 1 and _heads_tightly(words, below))
+        is_whole = len(parted[at]) == 1 and not lines[at][0].walls
+        doubts += [(at, UNPARTED)] * (is_whole and _heads_tightly(words, below))
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
         apart = list(enumerate(_unjoined(parted[at:end], list(map(_reach, parted[at]))), at))
         table = {n: parted[n] for n, row in apart if len(row) > 1 or _has_only_signs(lines[n])}

@@ -3,7 +3,7 @@
 import unicodedata
 from collections.abc import Iterator
 from difflib import SequenceMatcher
-from itertools import combinations, compress
+from itertools import combinations, compress, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ SURE = 90  # of 100; with less confidence, Tesseract may have misread a letter
 LIKENESS = 0.75
 SHEET = 16_000, 1_500  # pixels, for the words that are tried again
 LOOKALIKES = str.maketrans("l1|!0", "iiiio")
+SHORTEST_LEADER = 2  # of the letters' size
 SHORTEST_STROKE = 0.7  # of the letters' size; journal/rendered-pages.md has the rates of each
 
 
@@ -37,6 +38,7 @@ class Placed(NamedTuple):
 def shown(grey: Any, words: list[Placed]) -> list[bool]:
     """Whether the picture shows each word, with no stroke through it."""
     whole = [word for word in words if not _is_struck(grey, word)]
+    grey = _without_leaders(grey, words)
     found = set(compress(whole, _are_read(grey, whole, SURE)))
     # A box or a blot hides its neighbours from Tesseract, so those are tried again by themselves.
     missed = [word for word in whole if word not in found]
@@ -49,6 +51,21 @@ def shown(grey: Any, words: list[Placed]) -> list[bool]:
         y += round(1.5 * word.size) + 1
     found.update(compress(missed, _are_read(sheet[:y], moved, sure=0)))
     return [word in found for word in words]
+
+
+def _without_leaders(grey: Any, words: list[Placed]) -> Any:
+    """Tesseract takes a row of dots for small letters, and then misreads the rest of its line."""
+    grey, paper = grey.copy(), np.median(grey[::9, ::9])
+    for word, following in pairwise([*words, *words[-1:]]):
+        is_level = abs(following.baseline - word.baseline) < word.size / 2
+        reach = word._replace(right=max(word.right, following.left * is_level))
+        low, high = reach.cut_from(grey, 0.25, 0.15, 0), reach.cut_from(grey, 0.7, -0.25, 0)
+        is_clear = np.pad((high > 0.75 * paper).all(0), 1)
+        for start, end in np.flatnonzero(np.diff(is_clear)).reshape(-1, 2):
+            if end - start > SHORTEST_LEADER * word.size:
+                serif = round(word.size / 8)
+                low[:, start + serif : end - serif] = paper
+    return grey
 
 
 def _are_read(grey: Any, words: list[Placed], sure: int) -> Iterator[bool]:

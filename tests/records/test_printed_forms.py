@@ -1,0 +1,132 @@
+"""Tables, forms and pleadings as word processors, browsers and scanners print them."""
+
+import docx
+import pytest
+from docx.oxml import parse_xml
+from docx.oxml.ns import nsdecls
+from docx.shared import Pt
+from making_files import needs_libreoffice, needs_tesseract, pdf, picture, read_back, saved, words
+
+from splitlap.records.formats.programs import converted
+
+PROSE = "The tenant shall keep the premises in good repair and shall pay the rent without demand."
+
+
+def printed(document):
+    return read_back("a.pdf", converted(saved(document.save), "docx", "pdf"))[0]
+
+
+def add_table(document, rows, style="Table Grid"):
+    table = document.add_table(len(rows), rows[0].count("|") + 1, style)
+    for row, said in zip(table.rows, rows, strict=True):
+        for cell, text in zip(row.cells, said.split("|"), strict=True):
+            cell.text = text
+
+
+@needs_libreoffice
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ["Bank|Account no.|Owed", "First|7302|$90.00", "Second|6618|$75.50"],
+        ["Bank|Account no.", "First|7302", "|6618"],
+        ["A|B|C|D|E|F|G|SSN", "a|b|c|d|e|f|g|587-20-3316"],
+        ["A|B|C|D|E|F|Name|SSN", "1|2|3|4|5|6|Norma Fenwick|587-20-3316"],
+        [
+            "1. Name\nOrla Venn|2. Born\n03/11/1971|3. Work\nNurse",
+            "4. PIN\n7302|5. Wed\n1999|6. Sons\n2",
+        ],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|5|Beneficiary|$73,250.00|03/11/1971"],
+        ["Child|School|Home", "Ida\nTom|North\nSouth|Mother\nFather"],
+    ],
+    ids=["full", "two columns", "wrapped", "two wrapped", "form", "cut", "lists"],
+)
+def test_a_tables_rules_give_its_cells(rows):
+    add_table(document := docx.Document(), rows)
+    if rows[0].startswith("Child"):
+        rows = [rows[0], "Ida|North|Mother", "Tom|South|Father"]
+    assert printed(document).split("\n") == [x.replace("\n", " ").replace("|", "\t") for x in rows]
+
+
+def test_a_boxed_paragraph_inside_a_pages_border_is_prose():
+    sides = b"".join(b"%d 560 m %d 620 l S " % (x, x) for x in (10, 40, 400, 590))
+    page = sides + words(b"The rent is due on the first") + words(b"day of a month.", y=586)
+    assert read_back("a.pdf", pdf(page))[0] == "The rent is due on the first day of a month."
+
+
+@needs_libreoffice
+@pytest.mark.parametrize("style", ["Table Grid", None])
+def test_line_numbers_go_though_they_pass_over_a_captions_table(style):
+    document = docx.Document()
+    document.sections[0]._sectPr.append(parse_xml(f'<w:lnNumType {nsdecls("w")} w:countBy="1"/>'))
+    spacing = document.styles["Normal"].paragraph_format
+    spacing.line_spacing, spacing.space_after = Pt(24), 0
+    document.add_paragraph("IN THE DISTRICT COURT")
+    add_table(document, ["ORLA VENN,\nPlaintiff,\nv.\nIVO MARSH,\nDefendant.|ANSWER"], style)
+    document.add_paragraph(" ".join([PROSE] * 9))
+    text = printed(document)
+    assert text.count(PROSE) == 9
+    assert not any(map(str.isdigit, text))
+
+
+EMPTY = b"50 599 10 10 re S "
+ANSWERS = words(b"Yes", 65) + words(b"No", 125)
+
+
+@pytest.mark.parametrize(
+    "ticked",
+    [
+        b"110 599 10 10 re S 110 599 m 120 609 l S 110 609 m 120 599 l S ",
+        b"q 0 .4 1 rg 110 599 10 10 re f 1 G 112 604 m 114 602 l 118 607 l S Q ",
+        b"110 599 10 10 re S 112 601 6 6 re f ",
+    ],
+    ids=["cross", "tick", "dot"],
+)
+def test_drawn_tick_boxes_are_read(ticked):
+    assert read_back("a.pdf", pdf(EMPTY + ticked + ANSWERS))[0] == "☐ Yes ☒ No"
+
+
+@pytest.mark.parametrize(
+    ("shape", "said"),
+    [
+        (b"54 602 4 4 re S ", "Yes No"),
+        (b"q 1 0 0 rg 50 599 10 10 re f Q ", "Yes No"),
+        (EMPTY + b"52 601 6 6 re f ", "Yes No"),
+        (EMPTY + words(b"X", 51), "X Yes No"),
+        (EMPTY + b"110 599 10 10 re S 115 601 m 115 607 l S ", "☐ Yes No"),
+    ],
+    ids=["bullet", "colour", "lone icon", "typed", "narrow icon"],
+)
+def test_other_small_shapes_are_no_ticks(shape, said):
+    assert read_back("a.pdf", pdf(shape + ANSWERS))[0] == said
+
+
+COSTS = [b"Rent", b"Car insurance", b"Child care", b"Total"]
+LEADERS = b"".join(
+    words(cost, y=y)
+    + b"-4 Tc "
+    + words(b"." * 90, 54 + 7.2 * len(cost), y)
+    + b"0 Tc "
+    + words(b"$%d.00" % y, 350 + 7.2 * len(cost), y)
+    for cost, y in zip(COSTS, range(600, 0, -24), strict=False)
+)
+
+
+@needs_tesseract
+def test_a_scan_keeps_the_labels_before_its_dots():
+    text = read_back("a.pdf", pdf(picture(LEADERS) + b"3 Tr " + LEADERS))[0]
+    assert all(cost.decode() in text for cost in COSTS)
+    assert text.count("$") == len(COSTS)
+
+
+def test_a_sum_that_dots_lead_to_ends_its_line():
+    lines = b"Food and fuel.........$64.00", b"Water.................$21.00"
+    assert read_back("a.pdf", pdf(words(lines[0]) + words(lines[1], y=586)))[0].count("\n") == 1
+
+
+@needs_tesseract
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the misread word is left out")
+def test_a_scans_sum_is_not_learnt_without_its_misread_label():
+    cost = words(b"$95.00", 300)
+    scan = picture(words(b"Rent") + cost) + b"3 Tr " + words(b"RON") + cost
+    text = read_back("a.pdf", pdf(scan))[0]
+    assert "Rent" in text or "95" not in text
