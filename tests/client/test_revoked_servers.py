@@ -4,6 +4,7 @@ import asyncio
 from contextlib import ExitStack, asynccontextmanager
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from ports import reserved_address
@@ -16,7 +17,8 @@ from splitlap.server.enrol import open_server, serve
 from splitlap.storage.registry import RegistrySettings, open_registry
 from splitlap.storage.roster import Roster
 from splitlap.wire.channel import ChannelClosed
-from splitlap.wire.revocation import Revocation
+from splitlap.wire.credentials import Authority
+from splitlap.wire.revocation import Challenge, Revocation, Voucher
 from splitlap.wire.sockets import split_address
 
 
@@ -173,6 +175,55 @@ async def test_of_three_servers_one_is_trusted_only_on_anothers_word(
         assert office.trusts(channel)
         monkeypatch.setattr(dialler, "WITNESS_SECONDS", 0)
         assert not office.trusts(channel)
+
+
+async def behind_a_firewall(site, reached):
+    """An office that knows of three servers, and can dial only one."""
+    site.cluster.invite_server("third", reserved_address(), site.folder / "third.invite")
+    reached.roster.read()
+    office = await Dialler.open(site.options)
+    dial, nowhere = office._dial, reserved_address()
+    office._dial = lambda at, path: dial(at if at == reached.address else nowhere, path)
+    return office
+
+
+@story
+async def test_an_only_server_is_trusted_while_another_vouches_for_it(site, _, stale, honest):
+    office = await behind_a_firewall(site, stale)
+    async with listening(site, stale, honest):
+        channel, _ = await office.connect()
+        assert office.trusts(channel)
+        site.cluster.revoke(stale.name)  # which neither server has read yet
+        office._vouched_at.clear()
+        await office.ask_around()
+        assert not office.trusts(channel)
+
+
+@pytest.mark.parametrize(
+    "word", ["its own", "old", "a stranger's", "a revoked one's", "for another"]
+)
+def test_no_voucher_counts_but_a_fresh_one_by_another_server(site, monkeypatch, word):
+    async def test(site, _, stale, honest):
+        async def fetch_voucher(channel, *_):
+            challenge = await channel.receive(msgspec.msgpack.Decoder(Challenge))
+            signers = {"its own": stale.credentials.authority}
+            signers["a stranger's"] = Authority.create().delegate(honest.credentials.identity)
+            signer = signers.get(word, honest.credentials.authority)
+            serial = "0" * 32 if word == "for another" else stale.credentials.identity.serial
+            sent.append(
+                Voucher.signed(signer, serial, Challenge(b"") if word == "old" else challenge)
+            )
+            channel.send(sent[-1])
+
+        office, sent = await behind_a_firewall(site, stale), []
+        monkeypatch.setattr("splitlap.server.enrol.fetch_voucher", fetch_voucher)
+        if word == "a revoked one's":
+            office.credentials.revoked.add(honest.credentials.identity.serial)
+        async with listening(site, stale):
+            channel, _ = await office.connect()
+            assert sent and not office.trusts(channel)
+
+    story(test)(site, monkeypatch)
 
 
 @pytest.mark.parametrize("kind", [m.Welcome, m.Credit, m.Collect, m.Evaluate])

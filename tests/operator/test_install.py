@@ -124,3 +124,12 @@ def test_the_service_gets_its_proxy_where_no_other_user_can_read_it(
     kept = machine / "etc/splitlap/client-nobody.env"
     assert variables(kept)["https_proxy"] == proxy and not kept.stat().st_mode & 0o077
     assert "secret" not in variables(kept)["OPTIONS"]
+
+
+def test_a_proxy_that_the_client_would_refuse_installs_nothing(machine, monkeypatch, capsys):
+    monkeypatch.setenv("https_proxy", "socks5://127.0.0.1:1")
+    monkeypatch.setenv("no_proxy", "")
+    words = ["install", "a.invite", "--data", "notes", "--keep-names"]
+    assert main(words) == 2 and "proxy's URL" in capsys.readouterr().err
+    assert not (machine / "etc/splitlap/client-nobody.env").exists()
+    assert main([*words, "--proxy", "none"]) == 0

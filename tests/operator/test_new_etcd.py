@@ -4,13 +4,13 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
+from msgspec.structs import replace
 from ports import reserved_address
 from test_deployment import launcher, site  # noqa: F401
 
@@ -18,8 +18,9 @@ from splitlap.cli import init
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.lab.network.base import loopback_hosts
-from splitlap.operator.etcd_authority import EtcdAuthority
-from splitlap.storage.registry import RegistrySettings
+from splitlap.operator.cluster import Cluster
+from splitlap.operator.etcd_authority import MEMBER_FILES, EtcdAuthority
+from splitlap.storage.registry import RegistryUnavailable, open_registry
 from splitlap.wire.invite import read_invite
 
 # ruff: noqa: F811 (the fixtures are imported)
@@ -68,7 +69,7 @@ def test_a_cluster_is_made_and_a_machine_shut_out_with_no_openssl(site, monkeypa
         assert invite("s0", "--etcd-member=none") == invite("s1", "--etcd-member", hosts[1]) == 0
         assert invite("s2", "--etcd-member", hosts[1]) == 2  # that machine has a server
         key_file = site.cluster / "etcd/members" / hosts[1] / "member-key.pem"
-        assert read_invite(Path("s1.invite")).registry["key"] == (old := key_file.read_text())
+        assert read_invite(Path("s1.invite")).registry["key"] != (old := key_file.read_text())
         site.run("revoke cluster s1")  # which tries that key, on members that read the new list
         assert invite("s2", "--etcd-member", hosts[1]) == 0 and key_file.read_text() != old
         site.run("revoke cluster s2")
@@ -116,8 +117,45 @@ def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site, capsys)
         invite("cluster", "kept")
         assert listed("cluster/etcd/crl.pem") == {"stolen", "retired", "replaced"}
         assert "may still open etcd" not in capsys.readouterr().out
-        invite("before-the-invite", "kept")  # which never saw the last certificate
-        assert "may still open etcd" in capsys.readouterr().out
+        serials["unseen"] = serials["kept"]
+        invite("before-the-invite", "kept")
+        assert listed("before-the-invite/etcd/crl.pem") == {*serials} - {"kept", "successor"}
+        assert "may still open etcd" not in capsys.readouterr().out
+
+
+def opens_etcd(site, certificate, key):
+    settings = replace(Cluster.open(site.cluster).settings, certificate=certificate, key=key)
+    with suppress(RegistryUnavailable):
+        return bool(open_registry(settings).get("job"))
+    return False
+
+
+@pytest.mark.parametrize("has_members_key", [False, True], ids=["today's", "of release 0.3.0"])
+def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site, has_members_key):
+    hosts = list(loopback_hosts("abc").values())
+    site.cluster.mkdir()
+    authority = EtcdAuthority.create(site.cluster)
+    files = [authority.member_folder(hosts[0]) / name for name in MEMBER_FILES]
+
+    def invite(options=f"--etcd-member {hosts[0]}"):
+        site.run(f"invite cluster s --server {reserved_address()} --replace {options}")
+        return [read_invite(Path("s.invite")).registry[part] for part in ("certificate", "key")]
+
+    with ExitStack() as cleanup:
+        for at, host in enumerate(hosts):
+            authority.member_pair(host)
+            start_member(cleanup, hosts, at)
+        urls = " ".join(f"https://{host}:22379" for host in hosts)
+        site.run(f"init job.toml --out cluster --new-etcd --etcd {urls}")
+        shutil.copytree("cluster", "older")
+        old = invite("--etcd-cert {} --etcd-key {}".format(*files)) if has_members_key else invite()
+        assert opens_etcd(site, *old)
+        new, member = invite(), [path.read_text() for path in files]
+        assert [opens_etcd(site, *each) for each in (old, new, member)] == [False, True, True]
+        site.run("revoke older s --now --erased")
+        for host in hosts:
+            shutil.copy("older/etcd/crl.pem", authority.member_folder(host))
+        assert not any(opens_etcd(site, *each) for each in (old, new, member))
 
 
 @pytest.mark.parametrize("words", ["", "--etcd http://127.0.0.1:1", "--etcd nowhere"])
@@ -136,14 +174,3 @@ def test_the_revocation_list_is_in_the_only_encoding_that_every_etcd_reads(tmp_p
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 0
     authority.revoke([serial(certificate)])
     assert len(x509.load_der_x509_crl(listed.read_bytes())) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd may still need that member")
-def test_a_replaced_invite_that_had_a_members_certificate_is_shut_out(tmp_path):
-    authority, cluster = EtcdAuthority.create(tmp_path), Mock()
-    pairs = authority.client_pair("server"), authority.member_pair("localhost")
-    new, old = (RegistrySettings(certificate=x, key=key) for x, key in pairs)
-    cluster.settings = authority.access(RegistrySettings())
-    cluster.refresh().members = {"s": Mock(role="server", state="active")}
-    cluster.ways_into_etcd.return_value = [new, old]
-    assert authority._of_ended_invites(cluster) == {serial(old.certificate)}

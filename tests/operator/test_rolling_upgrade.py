@@ -289,3 +289,14 @@ def test_a_boxs_second_office_is_restarted_for_a_release_that_the_first_installe
     assert (first.is_told("9.3"), second.is_told("9.3")) == (RESTART, RESTART)
     assert ends_trial("9.3 failed") == RESTART
     assert (second.tick(), second.release, second.tick()) == (RESTART, "9.2", SKIP)
+
+
+def test_the_timers_of_one_box_take_turns(tmp_path, monkeypatch):
+    def is_locked(*_):
+        return subprocess.call(["flock", "--nonblock", tmp_path, "true"])
+
+    monkeypatch.setattr(upgrader, "step", is_locked)
+    monkeypatch.setattr("sys.argv", [str(tmp_path / "bin/splitlap-upgrade")])
+    for name in "SOURCE", "STATE":
+        monkeypatch.setenv(name, str(tmp_path))
+    assert upgrader.main() and not is_locked()

@@ -1,22 +1,29 @@
 """A command never replaces another cluster's job or invite, nor an invite that is in use."""
 
+import asyncio
+import dataclasses
 import shutil
+from contextlib import closing, nullcontext
 from pathlib import Path
 from unittest.mock import AsyncMock
 
 import pytest
+from ports import reserved_address
 
 from splitlap.cli.main import main
 from splitlap.errors import UserError
 from splitlap.job import Job, Model
 from splitlap.operator.cluster import Cluster, init_cluster
+from splitlap.operator.control import request_stop
 from splitlap.server import peers
-from splitlap.storage.commit import JOB_KEY, Commit, read_job
+from splitlap.server.enrol import open_server, serve
+from splitlap.storage.commit import JOB_KEY, Commit, read_commit, read_job
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import RegistryCopy, write_copy
 from splitlap.storage.sqlite import SqliteRegistry
 from splitlap.wire.credentials import Identity
 from splitlap.wire.invite import read_invite
+from splitlap.wire.sockets import split_address
 
 SHARED = RegistrySettings(path="shared.sqlite")
 
@@ -157,6 +164,34 @@ def test_a_copy_can_take_the_first_folders_place(how):
     else:
         assert main(["invite", "copy", "server", "--server", "127.0.0.1:1", "--replace"]) == 0
     assert main(["stop", "copy"]) == 0
+
+
+def test_a_copy_on_another_machine_takes_no_command(monkeypatch, capsys):
+    copied_cluster()
+    shutil.rmtree("first")
+    monkeypatch.setattr("socket.gethostname", lambda: "a-laptop")
+    assert main(["revoke", "copy", "office"]) == 2 and "is a copy" in capsys.readouterr().err
+    assert main(["invite", "copy", "server", "--server", "127.0.0.1:1", "--replace"]) == 0
+    assert main(["revoke", "copy", "office"]) == 0
+
+
+@pytest.mark.parametrize(("read", "code"), [("first", 0), ("copy", 2)])
+def test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy(read, code, monkeypatch):
+    """As with the same path on another machine, or a folder from before a move to another etcd."""
+    monkeypatch.setattr(peers, "CENSUS_SECONDS", 50)
+    cluster = init("first", RegistrySettings(path="first/registry.sqlite"))
+    cluster.invite_server("server", address := reserved_address(), Path("server.invite"))
+    shutil.copytree("first", "copy")
+    registry = open_registry(RegistrySettings(path=f"{read}/registry.sqlite"))
+    server = dataclasses.replace(open_server(Path("server.invite")), registry=registry)
+
+    async def stop():
+        with closing(await serve(server, *split_address(address), None, lambda _: 60)):
+            await asyncio.to_thread(request_stop, Path("first"))
+
+    with pytest.raises(UserError, match="is a copy") if code else nullcontext():
+        asyncio.run(stop())
+    assert read_commit(cluster.shared)[0].orders.is_stopping == (not code)
 
 
 def test_a_copy_takes_no_command_while_one_server_still_reads_the_first():

@@ -3,15 +3,12 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from splitlap.job import Job, Model
 from splitlap.protocol.ledger import Record
 from splitlap.server import tier
 from splitlap.storage.commit import Commit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiting status has no counts")
 def test_a_notice_during_a_regrouping_still_counts_what_is_saved(monkeypatch):
     monkeypatch.setattr(tier, "require_workable", AsyncMock())
     leader = Mock(
@@ -20,6 +17,7 @@ def test_a_notice_during_a_regrouping_still_counts_what_is_saved(monkeypatch):
         _rules=Mock(phase="probing", notice="b sits out."),
         _survives=lambda _: False,
     )
+    leader.watch.own_commit, leader.watch.offices = Commit(), frozenset()
     leader.notices.publish.side_effect = lambda _: setattr(leader._rules, "phase", "leading")
     asyncio.run(tier.Tier._prepare(leader))
     assert leader.notices.publish.call_args.args[0].tokens_saved == 900

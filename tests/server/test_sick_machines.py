@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 from contextlib import nullcontext
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 from tier_helpers import credentials_of
@@ -17,6 +17,7 @@ from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import Commit
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.wire.channel import ChannelClosed
+from splitlap.wire.connect import listen
 from splitlap.wire.credentials import load_key_pair
 
 
@@ -134,3 +135,15 @@ def test_an_earlier_jobs_deleted_model_keeps_no_other_from_being_sent(tmp_path, 
     monkeypatch.setattr(delivery, "deliver", Mock())
     assert "deleted" in delivery.deliver_wanted(cluster)
     assert [call.args[1] for call in delivery.deliver.mock_calls] == ["kept"]
+
+
+@pytest.mark.parametrize(
+    ("host", "address", "bound"),
+    [("train0", "127.0.1.1", ""), ("train0", "127.0.0.1", "train0"), ("127.0.1.1",) * 3],
+)
+def test_a_machines_own_name_is_not_bound_on_loopback_alone(monkeypatch, host, address, bound):
+    monkeypatch.setattr("socket.getaddrinfo", lambda *_: [(2, 1, 6, "", (address, 0))])
+    binding = AsyncMock(return_value=MagicMock())
+    monkeypatch.setattr(asyncio.BaseEventLoop, "create_server", binding)
+    asyncio.run(listen(host, 443, credentials_of("here"), None, None))
+    assert binding.call_args.args[1] == bound

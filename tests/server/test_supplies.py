@@ -3,6 +3,7 @@
 import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -153,6 +154,23 @@ def test_a_new_server_gets_the_files_of_every_job_from_an_old_one(tmp_path):
     uvloop.run(replace_it())
     assert fingerprint(tmp_path / "new" / "files" / keys[0]) == keys[0]
     assert adapter_digest(tmp_path / "new" / "files" / keys[1]) == keys[1]
+
+
+@pytest.mark.parametrize("is_current", [True, False])
+def test_only_the_current_jobs_model_may_take_the_room_of_its_checkpoints(tmp_path, is_current):
+    write_builtin_model(base := tmp_path / "base", layers=2, width=32)
+    key, credentials = fingerprint(base), credentials_of("here")
+    earlier = KeptJob(Commit(model=key, checkpoints=(Mock(),)), Job(Model("gone")))
+    old, new = (supplies(tmp_path / x, Job(Model("any")), [earlier]) for x in ("old", "new"))
+    old._found[key], new.model, new.to_spare = base, key if is_current else "", lambda: 2**70
+
+    async def fetch():
+        with closing(await listen(HOST, 0, credentials, old.serve, lambda _: 600)) as door:
+            new._watch.roster = SimpleNamespace(servers={"old": f"{HOST}:{door.port}"})
+            new._watch.server = Mock(credentials=credentials)
+            return await new.secure(key)
+
+    assert uvloop.run(fetch()) == (tmp_path / "new/files" / key).exists() == is_current
 
 
 def test_a_full_disk_does_not_keep_a_server_from_a_starting_adapter_that_it_can_read(tmp_path):

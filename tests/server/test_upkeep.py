@@ -1,7 +1,13 @@
 """Servers with real doors, disks and a registry, whose rounds of upkeep the tests call."""
 
 import asyncio
+import errno
+import fcntl
+import itertools
+import math
+import os
 import shutil
+import threading
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -33,7 +39,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.commands import Open, Save
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.protocol.status import Status
-from splitlap.server import absentees, peers, upkeep, watch
+from splitlap.server import absentees, health, peers, upkeep, watch
 from splitlap.server import node as node_module
 from splitlap.server.committer import open_generation
 from splitlap.server.enrol import open_server, serve
@@ -649,6 +655,79 @@ def test_the_only_copy_of_unlisted_work_is_given_up_only_with_now(story, capsys)
         assert "does not list (1)" in capsys.readouterr().err
         shutil.rmtree(store_of(Path("a"), "1").path(stray.reference))
         assert await tier.run("revoke cluster a") == 0
+
+
+def test_unlisted_work_holds_up_a_revocation_though_its_server_is_down(story, capsys):
+    @story
+    async def _(tier):
+        tier.write(1, "a")
+        tier.kept = [tier.write(5, "ax")]
+        tier.commit()
+        await tier.start("a", "x")
+        await tier.nodes["a"].upkeep.note_strays()
+        tier.nodes["a"].watch.server.sightings.write()
+        tier.stop("a")
+        assert await tier.run("revoke cluster a") == 2
+        assert "does not list (1)" in capsys.readouterr().err
+
+
+def test_a_revocation_passes_over_a_server_whose_writes_hang(story, monkeypatch):
+    mended, sync = threading.Event(), os.fsync
+    monkeypatch.setattr(health, "HUNG_SECONDS", 0.1)
+
+    def hanging(file):
+        if Path(f"/proc/self/fd/{file}").readlink().is_relative_to(Path("b").absolute()):
+            mended.wait()
+        sync(file)
+
+    @story
+    async def _(tier):
+        await tier.start("a", "b", "c")
+        tier.save(1, "a")
+        await tier.look()
+        monkeypatch.setattr(os, "fsync", hanging)
+        trying = asyncio.create_task(tier.nodes["b"].health.run())
+        try:
+            assert await tier.run("revoke cluster a") == 0 and tier.copies() == [{"a", "c"}]
+        finally:
+            mended.set()
+            trying.cancel()
+
+
+def test_a_revocation_takes_no_lock_that_nfs_would_refuse(story, monkeypatch):
+    def as_on_nfs(file, how, lock=fcntl.flock):
+        if os.path.isfile(file) and not fcntl.fcntl(file, fcntl.F_GETFL) & os.O_ACCMODE:
+            raise OSError(errno.EBADF, "Bad file descriptor")
+        lock(file, how)
+
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        monkeypatch.setattr(fcntl, "flock", as_on_nfs)
+        assert await tier.run("revoke cluster a") == 0
+
+
+@pytest.mark.parametrize(("refused", "makes_way"), [("ab", True), ("abc", False)])
+def test_a_leader_that_cannot_commit_makes_way_only_if_another_could(
+    story, monkeypatch, refused, makes_way
+):
+    monkeypatch.setattr(watch, "INQUIRY_GAP_SECONDS", 0)
+    asking = AsyncMock(side_effect=peers.none_can_write)
+    monkeypatch.setattr(watch, "none_can_write", asking)
+
+    @story
+    async def _(tier):
+        await tier.start(*OLD)
+        for name, call in itertools.product(refused, ["put", "swap"]):
+            refusal = Mock(side_effect=RegistryUnavailable("database or disk is full"))
+            monkeypatch.setattr(tier.nodes[name].watch.server.registry, call, refusal)
+        leader = tier.nodes["a"]
+        await leader.watch.take_commit()
+        committing = asyncio.create_task(leader.watch.apply(opening("a")))
+        while asking.await_count < 2:
+            await asyncio.sleep(0.01)
+        assert outage.Outage().cannot_commit(leader.tier._view(), math.inf) == makes_way
+        committing.cancel()
 
 
 def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):

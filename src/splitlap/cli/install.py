@@ -19,6 +19,7 @@ from splitlap.client.policy import load_policy
 from splitlap.errors import UserError
 from splitlap.service import installer
 from splitlap.wire.invite import Invite, read_invite
+from splitlap.wire.sockets import proxy_for, split_address
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -126,7 +127,9 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     if given.hours:
         Hours.parse(given.hours)
     load_policy(given.policy)
-    use_proxy(given)
+    proxy = use_proxy(given)
+    for address in read_invite(given.invite).servers:
+        proxy_for(*split_address(address), proxy)
     text_options(given)
     # Every user can read a command line, so a proxy goes by the variables that are now set.
     proxies = {f"{x}_proxy": url for x, url in getproxies().items() if x in ("http", "https", "no")}

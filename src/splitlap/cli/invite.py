@@ -3,6 +3,7 @@
 import argparse
 import os
 import shlex
+from functools import partial
 from pathlib import Path
 
 from splitlap.cli.common import add_cluster_argument
@@ -11,6 +12,7 @@ from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import supply_servers
 from splitlap.operator.etcd_authority import EtcdAuthority
+from splitlap.operator.etcd_keys import has_key
 from splitlap.operator.holdings import announce, before_replacing
 from splitlap.operator.opening import require_current
 from splitlap.selection import included, unmatched
@@ -96,16 +98,13 @@ def run(arguments: argparse.Namespace) -> int:
     quoted = shlex.quote(str(files[arguments.names[0]])) if len(files) == 1 else "NAME.invite"
     if arguments.server is not None:
         (name,) = arguments.names
-        pair = _issued(authority, arguments.etcd_member) if authority else pair
+        host = _member(authority, arguments.etcd_member) if authority else ""
+        issued = partial(authority.server_pair, cluster, name, host) if authority else pair
         stranded = before_replacing(cluster, name)
-        cluster.invite_server(name, arguments.server, files[name], pair, arguments.site)
-        if earlier and (listing := EtcdAuthority.of(cluster)):
-            print(f"Install {listing.revoked_file} on etcd's members again.")
-            if not listing.ends_earlier_invites(cluster, name):
-                print(
-                    "An earlier invite may still open etcd. If one was stolen, revoke this server "
-                    "and then invite it."
-                )
+        cluster.invite_server(name, arguments.server, files[name], issued, arguments.site)
+        if earlier:
+            with reaching_registry():
+                _shut_out_earlier(cluster, name, host)
         if stranded:
             print(f"Start it with the folder that it had, which may have the only {stranded[0]}.")
         print(f"Wrote {quoted}. Keep it secret. On the server: splitlap server {quoted} --dir DIR")
@@ -126,20 +125,34 @@ def run(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _issued(authority: EtcdAuthority, member: str | None) -> tuple[str, str]:
-    """A machine has one certificate, so that revoking its server shuts out its member too."""
+def _shut_out_earlier(cluster: Cluster, server: str, host: str) -> None:
+    if authority := EtcdAuthority.of(cluster):
+        if host:
+            authority.note_member(cluster, server, host)
+        print(f"Install {authority.revoked_file} on etcd's members again.")
+    if has_key(cluster.settings) and not (
+        authority and authority.ends_earlier_invites(cluster, server)
+    ):
+        print(
+            "An earlier invite may still open etcd. Shut its certificate out, as docs/security.md "
+            "says, and give this one another."
+        )
+
+
+def _member(authority: EtcdAuthority, member: str | None) -> str:
+    """Returns the host of the member that is shut out with this server, if there is one."""
     if member is None:
         raise UserError(
             "say which member of etcd runs on this server's machine, so that `revoke` can shut out "
             "both: --etcd-member HOST, or --etcd-member none."
         )
     if member == "none":
-        return authority.client_pair("server")
+        return ""
     folder = authority.member_folder(host := member_host(member.lower()))
     whose = "its member" if folder.exists() else "a new member, which `init` was not given,"
-    pair = authority.member_pair(host)
+    authority.member_pair(host)
     print(f"The files for {whose} are in {folder}.")
-    return pair
+    return host
 
 
 def _tell_of_selection(cluster: Cluster, names: list[str]) -> None:

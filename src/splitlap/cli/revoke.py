@@ -6,7 +6,6 @@ from splitlap.cli.common import add_cluster_argument
 from splitlap.errors import UserError
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.etcd_authority import EtcdAuthority
-from splitlap.operator.etcd_keys import same_key
 from splitlap.operator.holdings import revoke
 
 
@@ -27,10 +26,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     cluster = Cluster.open(arguments.cluster)
-    cluster.require_obeyed()
+    cluster.require_obeyed(but=arguments.name)
     revoke(cluster, arguments.name, arguments.now)
-    own = [x for x in cluster.ways_into_etcd(arguments.name) if not same_key(x, cluster.settings)]
-    if own and (authority := EtcdAuthority.of(cluster)):
+    is_server = cluster.roster.last_read().members[arguments.name].role == "server"
+    if is_server and (authority := EtcdAuthority.of(cluster)):
         print(f"{authority.revoked_file} now lists its certificates. Install it on etcd's members.")
     if not arguments.erased and cluster.can_reach_etcd(arguments.name):
         raise UserError(

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import math
 import random
+import secrets
 import time
 from collections.abc import Collection
 from contextlib import closing, suppress
@@ -28,6 +29,7 @@ from splitlap.client.release import note_release, note_trial, upgrade_advice
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
+from splitlap.protocol.outage import NO_WITNESS as NO_WITNESS
 from splitlap.protocol.outage import needs_witness
 from splitlap.records.early import EarlyReading
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
@@ -35,7 +37,14 @@ from splitlap.storage.jobs import job_folder
 from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
-from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, Servers
+from splitlap.wire.revocation import (
+    SERVERS_BYTES,
+    SERVERS_PATH,
+    VOUCHER_PATH,
+    Challenge,
+    Servers,
+    ask_voucher,
+)
 
 if TYPE_CHECKING:
     from splitlap.client.parts import LaterParts
@@ -52,7 +61,6 @@ LONGEST_PAUSE_SECONDS = 5.0
 ASK_SECONDS = 60.0  # between two questions of who has been revoked
 ASK_NEXT_SECONDS = 0.5
 WITNESS_SECONDS = 180.0  # for which another server's word holds: a question or two may be lost
-NO_WITNESS = "no other server answers, so this one may have been revoked"
 UPGRADE_SECONDS, UPGRADE_NEWS_SECONDS = 30.0, 3600.0
 
 
@@ -116,6 +124,7 @@ class Dialler:
         self._kept: Channel | None = None
         self._revocations = set(kept_revocations(options.folder))
         self._answered_at: dict[str, float] = {}  # by each server's serial
+        self._vouched_at: dict[str, dict[str, float]] = {}  # for whom, and by whom
         self._asked_at = -math.inf
         self._named_release = ""  # in a rolling upgrade
         self._asker: asyncio.Task[None] | None = None
@@ -175,30 +184,44 @@ class Dialler:
 
     def trusts(self, channel: Channel) -> bool:
         """Tells whether that server may have tensors: another would have named it if revoked."""
-        others = self._answered_at.keys() - self.credentials.revoked - {channel.peer.serial}
-        has_word = any(time.monotonic() - self._answered_at[x] < WITNESS_SECONDS for x in others)
+        serial, since = channel.peer.serial, time.monotonic() - WITNESS_SECONDS
+        words = [*self._answered_at.items(), *self._vouched_at.get(serial, {}).items()]
+        has_word = any(at > since and self._may_speak(other, serial) for other, at in words)
         return has_word or not needs_witness(len(self.servers))
 
-    async def ask_around(self, seconds: float | None = None) -> None:
-        """Learns who has been revoked from two servers, since none would say so of itself."""
-        answers: dict[str, Servers] = {}
+    def _may_speak(self, witness: str, serial: str) -> bool:
+        return witness != serial and witness not in self.credentials.revoked
 
-        async def ask(address: str) -> None:
+    async def ask_around(self, seconds: float | None = None) -> None:
+        """Learns who has been revoked from two servers, since none would say so of itself.
+
+        If all are asked and only one answers, that one may bring a second's word instead.
+        """
+        answers: dict[str, Servers] = {}
+        reached: list[str] = []
+
+        async def ask(address: str) -> bool:
             with suppress(ChannelClosed, TimeoutError):
                 async with asyncio.timeout(seconds or self._patience):
                     with closing(channel := await self._dial(address, SERVERS_PATH)):
                         channel.limit = SERVERS_BYTES
                         answers[channel.peer.serial] = await self._trade_revocations(channel)
+                        reached.append(address)
+            return len(answers) > 1
 
         untried = random.sample(self.servers, len(self.servers))
-        asking: set[asyncio.Task[None]] = set()
+        asking: set[asyncio.Task[bool]] = set()
         try:
-            while len(answers) < 2 and (untried or asking):
+            while untried or asking or (reached and needs_witness(len(self.servers))):
                 if untried:
                     asking.add(asyncio.create_task(ask(untried.pop())))
-                _, asking = await asyncio.wait(
+                elif reached and needs_witness(len(self.servers)):
+                    asking.add(asyncio.create_task(self._ask_for_voucher(reached.pop(), seconds)))
+                done, asking = await asyncio.wait(
                     asking, timeout=ASK_NEXT_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
+                if any(task.result() for task in done):
+                    break
         finally:
             for task in asking:
                 task.cancel()
@@ -216,6 +239,18 @@ class Dialler:
             self._named_release = max(each.release for each in honest)
             note_release(self.options.folder, self._named_release)
         self._note_servers([address for each in honest for address in each.addresses], gone)
+
+    async def _ask_for_voucher(self, address: str, seconds: float | None) -> bool:
+        challenge, asked_at = Challenge(secrets.token_bytes(16)), time.monotonic()
+        with suppress(ChannelClosed, TimeoutError):
+            async with asyncio.timeout(seconds or self._patience):
+                with closing(channel := await self._dial(address, VOUCHER_PATH)):
+                    voucher, serial = await ask_voucher(channel, challenge), channel.peer.serial
+            signer = voucher.signer(self.credentials.root, serial, challenge)
+            if signer and self._may_speak(signer, serial):
+                self._vouched_at[serial] = {signer: asked_at}
+                return True
+        return False
 
     async def _trade_revocations(self, channel: Channel) -> Servers:
         """Hands back those that a restore has made the server forget."""

@@ -1,5 +1,11 @@
-"""The certificate authority that `init --new-etcd` makes for etcd, in the cluster's folder."""
+"""The certificate authority that `init --new-etcd` makes for etcd, in the cluster's folder.
 
+Each server's invite has a certificate of its own, which ends with it. Its number follows from the
+invite's, so the roster alone says which to refuse. That of the member on the same machine is in no
+invite, and ends only if the server is revoked.
+"""
+
+import hashlib
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -16,14 +22,21 @@ from splitlap.operator import etcd_keys
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.storage.files import encode_sealed, locked, read_sealed, write_file
 from splitlap.storage.registry import RegistrySettings
+from splitlap.storage.roster import Member
 
 FOLDER, AUTHORITY_FILE, REVOKED_FILE = "etcd", "authority.json", "crl.pem"
 MEMBER_FILES = "member.pem", "member-key.pem"
 REVOKED_KEYS = "etcd/revoked/"  # in the registry, one for each certificate's serial number
+# Each is INVITE/NUMBER: an invite that it has signed for, and its member's certificate or 0.
+INVITE_KEYS, INVITES_FILE = "etcd/invites/", "invites.json"
 
 
 class _Kept(Struct):
     authority: RegistrySettings  # its certificate and key
+
+
+class _Invites(Struct):
+    keys: list[str]
 
 
 class EtcdAuthority:
@@ -61,15 +74,32 @@ class EtcdAuthority:
             own.revoke(stored | own._of_ended_invites(cluster))
             for serial in own._revoked() - stored:
                 cluster.shared.put(f"{REVOKED_KEYS}{serial}", b"revoked")
+        own._renew_members()
         return own
 
     def access(self, settings: RegistrySettings) -> RegistrySettings:
         """Adds this authority, and a new certificate for the operator."""
-        certificate, key = self.client_pair("operator")
+        certificate, key = etcd_keys.issue(self._own, "operator")
         return replace(settings, ca=self._own.ca, certificate=certificate, key=key)
 
-    def client_pair(self, holder: str) -> tuple[str, str]:
-        return etcd_keys.issue(self._own, holder)
+    def server_pair(self, cluster: Cluster, server: str, host: str, invite: str) -> tuple[str, str]:
+        """Returns an invite's certificate and key. `host` is that of its member, if it has one."""
+        number = _serial(self.member_pair(host)[0]) if host else 0
+        invites = self._invites(cluster)
+        for other in _servers(cluster):
+            held = {*_given_to(cluster, other.name), *_members_of(other, invites)}
+            if other.name != server and number in held:
+                raise UserError(
+                    f"the member at {host} is on the machine of {other.name!r}, and is shut out "
+                    "with it. Give the member on this server's machine, or none."
+                )
+        self._invites(cluster, [f"{invite}/{number}"])
+        return etcd_keys.issue(self._own, "server", serial=_number_for(invite))
+
+    def note_member(self, cluster: Cluster, server: str, host: str) -> None:
+        """Ties the certificate that the member has now to that server's present invite."""
+        invite = cluster.roster.read().members[server].serial
+        self._invites(cluster, [f"{invite}/{_serial(self.member_pair(host)[0])}"])
 
     def member_folder(self, host: str) -> Path:
         return self.folder / "members" / host
@@ -103,23 +133,77 @@ class EtcdAuthority:
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
 
+    def _renew_members(self) -> None:
+        """etcd may still need a member whose certificate is on the list."""
+        for path in sorted(self.folder.glob(f"members/*/{MEMBER_FILES[0]}")):
+            with writing(path):
+                is_new = path.read_bytes() != self.member_pair(path.parent.name)[0].encode()
+            if is_new:
+                print(
+                    f"{self.revoked_file} shuts out etcd's member at {path.parent.name}. Remove "
+                    f"that member, or first give it the new files in {path.parent} and restart it."
+                )
+
     def ends_earlier_invites(self, cluster: Cluster, server: str) -> bool:
         """Whether the list has the certificate of each invite that this server had before."""
-        earlier = {
-            _serial(x.certificate) for x in cluster.ways_into_etcd(server)[1:] if x.certificate
-        }
-        invites = {each.serial for each in cluster.roster.read().members[server].revocations}
-        return len(earlier & self._revoked()) >= len(invites)
+        earlier = {each.serial for each in cluster.roster.read().members[server].revocations}
+        numbered = earlier & {invite for invite, _ in self._invites(cluster)}
+        others = {*_given_to(cluster, server)} & self._revoked() - {*map(_number_for, numbered)}
+        return len(others) >= len(earlier - numbered)
 
     def _of_ended_invites(self, cluster: Cluster) -> set[int]:
-        """A server that is invited again keeps only its new one, and those of etcd's members."""
-        members = {x.read_text() for x in self.folder.glob(f"members/*/{MEMBER_FILES[0]}")}
-        ended: set[str | None] = set()
-        for server in (x for x in cluster.refresh().members.values() if x.role == "server"):
-            ways = cluster.ways_into_etcd(server.name)
-            own = {x.certificate for x in ways if not etcd_keys.same_key(x, cluster.settings)}
-            ended |= own if server.state == "revoked" else own - {ways[0].certificate, *members}
-        return set(map(_serial, filter(None, ended)))
+        ended, invites = set[int](), self._invites(cluster)
+        for server in _servers(cluster):
+            own = {*_given_to(cluster, server.name)}  # which need not be numbered after an invite
+            own |= {_number_for(each.serial) for each in server.revocations}
+            if server.state == "revoked":
+                own |= _members_of(server, invites)
+            elif cluster.has_invited(server) and (
+                present := cluster.ways_into_etcd(server.name)[0].certificate
+            ):
+                own.discard(_serial(present))
+            elif not any(invite == server.serial for invite, _ in invites):
+                own -= {
+                    *_given_to(cluster, server.name)
+                }  # it may have been given one of them again
+            ended |= own
+        return ended
+
+    def _invites(self, cluster: Cluster, new: Iterable[str] = ()) -> set[tuple[str, int]]:
+        """Merges this folder's record of invites with the registry's, both ways."""
+        path = self.folder / INVITES_FILE
+        stored = {key.removeprefix(INVITE_KEYS) for key in cluster.shared.scan(INVITE_KEYS)}
+        with writing(path), locked(self.folder):
+            try:
+                kept = read_sealed(path, _Invites).keys if path.exists() else []
+            except (OSError, ValueError) as error:
+                raise _damaged(path, error) from error
+            if (keys := sorted({*kept, *stored, *new})) != kept:
+                write_file(path, encode_sealed(_Invites(keys)))
+        for key in {*keys} - stored:
+            cluster.shared.put(INVITE_KEYS + key, b"issued")
+        return {(invite, int(number)) for invite, number in (key.split("/") for key in keys)}
+
+
+def _servers(cluster: Cluster) -> list[Member]:
+    return [each for each in cluster.refresh().members.values() if each.role == "server"]
+
+
+def _given_to(cluster: Cluster, server: str) -> list[int]:
+    """Numbers the certificates in the invites that this folder made, but for the operator's."""
+    ways = (
+        x for x in cluster.ways_into_etcd(server) if not etcd_keys.same_key(x, cluster.settings)
+    )
+    return [_serial(each.certificate) for each in ways if each.certificate]
+
+
+def _members_of(server: Member, invites: Iterable[tuple[str, int]]) -> set[int]:
+    own = {server.serial, *(each.serial for each in server.revocations)}
+    return {number for invite, number in invites if number and invite in own}
+
+
+def _number_for(invite: str) -> int:
+    return int.from_bytes(hashlib.sha256(invite.encode()).digest()[:19])
 
 
 def _serial(certificate: str) -> int:

@@ -32,7 +32,9 @@ def self_signed(hosts: Sequence[str] = ()) -> tuple[str, str]:
     return certificate.public_bytes(serialization.Encoding.PEM).decode(), key_to_text(key)
 
 
-def issue(operator: RegistrySettings, holder: str, hosts: Sequence[str] = ()) -> tuple[str, str]:
+def issue(
+    operator: RegistrySettings, holder: str, hosts: Sequence[str] = (), serial: int = 0
+) -> tuple[str, str]:
     """Returns a new certificate and key. The operator's certificate must be able to sign."""
     chain = x509.load_pem_x509_certificates(_pem(operator))
     signer, key = chain[0], new_key()
@@ -45,7 +47,7 @@ def issue(operator: RegistrySettings, holder: str, hosts: Sequence[str] = ()) ->
         )
     signing_key = serialization.load_pem_private_key(_pem(operator), None)
     certificate = (
-        _builder(hosts)
+        _builder(hosts, serial)
         .subject_name(x509.Name.from_rfc4514_string(f"O=splitlap {holder}"))
         .issuer_name(signer.subject)
         .public_key(key.public_key())
@@ -85,13 +87,13 @@ def has_key(settings: RegistrySettings) -> bool:
     return bool(settings.endpoints and (settings.certificate or settings.key))
 
 
-def _builder(hosts: Sequence[str]) -> x509.CertificateBuilder:
+def _builder(hosts: Sequence[str], serial: int = 0) -> x509.CertificateBuilder:
     def named(host: str) -> x509.GeneralName:
         with suppress(ValueError):
             return x509.IPAddress(ip_address(host))
         return x509.DNSName(host)
 
-    builder = x509.CertificateBuilder().serial_number(x509.random_serial_number())
+    builder = x509.CertificateBuilder().serial_number(serial or x509.random_serial_number())
     if not hosts:
         return builder
     names = x509.SubjectAlternativeName(map(named, sorted({*hosts})))

@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 
 from splitlap.errors import UserError
 from splitlap.job import job_number
-from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
+from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.opening import require_current
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.lifecycle import state
@@ -16,19 +16,22 @@ from splitlap.protocol.lifecycle.retention import only_on
 from splitlap.protocol.lifecycle.state import listed, still_awaiting
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
+from splitlap.protocol.status import Sighting
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import ALIVE_LEASES, Commit, RegistryLost, read_commit, read_job
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
-from splitlap.storage.files import locked
+from splitlap.storage.files import locked, make_folder
 from splitlap.storage.jobs import all_jobs, supplies_of
 from splitlap.storage.members_lease import leased_members
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.sightings import read_sightings
 from splitlap.text import printable
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.transfer import FILES_PATH, require_listed
 
+REVOKING_FOLDER = "revoking"  # only to be locked. NFS locks no file that is open for reading
 MOVE_SECONDS = 1800.0  # for one server to get one checkpoint
 SLACK_SECONDS = 4.0  # for the rest of a server's look at the registry, and the gap to its next
 
@@ -97,7 +100,9 @@ def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
                 ) from error
             return
     # Two that are revoked together must not count on each other.
-    with reaching_registry(), locked(cluster.folder / CLUSTER_FILE):
+    with writing(turn := cluster.folder / REVOKING_FOLDER):
+        make_folder(turn)
+    with reaching_registry(), locked(turn):
         try:
             require_current(cluster)  # or it does not list all that the server has
         except UserError as error:
@@ -130,8 +135,10 @@ def _drain(cluster: Cluster, name: str) -> None:
 def _only_strays(cluster: Cluster, name: str) -> list[int]:
     told = asyncio.run(peers.holdings(cluster.roster.servers(), cluster.credentials))
     census = {server: each.names for server, each in told.items()}
-    strays = told[name].strays if name in told else ()
-    return sorted(each.number for each in only_on(name, strays, census))
+    if name in told:
+        return sorted(each.number for each in only_on(name, told[name].strays, census))
+    last_word = read_sightings(cluster.shared).get(name, Sighting()).strays
+    return sorted(int(x.partition("-")[0]) for x in {*last_word}.difference(*census.values()))
 
 
 def announce(cluster: Cluster, names: Sequence[str], is_revoked: bool = False) -> None:

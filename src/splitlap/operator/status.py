@@ -13,8 +13,7 @@ from splitlap.errors import UserError
 from splitlap.operator.checkpoints import load_record
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.opening import is_run, open_cluster, published, require_current
-from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.overview import overview
+from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
@@ -67,9 +66,8 @@ def _with_figures(
     except UserError:
         notice = "Its figures are in its checkpoint, which is out of reach."
         return replace(final, notice=f"{notice} {awaited_notice([commit])}".strip())
-    leader = Leader(read_job(cluster.registry), commit.generation, record, 0, [""], "", 0)
-    leader.set_roster(included(leader.job, record.accounts))
-    figures = replace(overview(leader, 0, 0), leader="", servers=[], notice="")
+    job = read_job(cluster.registry)
+    figures = saved_figures(job, commit.generation, record, included(job, record.accounts))
     return replace(figures, ending=final.ending, began_at=commit.began_at, time=final.time)
 
 

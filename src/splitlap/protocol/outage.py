@@ -18,6 +18,7 @@ OUTAGE_SECONDS = 300.0
 CUT_OFF_DRAIN_SECONDS = 20.0  # for the others to save the work of a follower that is cut off
 MEMBERS_RENEWAL_SECONDS = 10.0
 MEMBERS_LEASE_SECONDS = 360.0  # more than all of those together
+NO_WITNESS = "no other server answers, so this one may have been revoked"
 
 
 def has_registry(view: View, now: float) -> bool:
@@ -30,7 +31,7 @@ def knows_roster(seen_at: float, now: float) -> bool:
 
 
 def needs_witness(servers: int) -> bool:
-    """Tells whether offices train only while they reach a second server.
+    """Tells whether offices train only on a second server's word.
 
     Only that one would tell of the first one's revocation. But two must bear the loss of either.
     """

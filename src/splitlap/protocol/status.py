@@ -86,6 +86,8 @@ class Sighting(Struct, frozen=True):
     activity: Activity | None = None  # while it gets ready to train
     timer: str = ""  # what an office's upgrade timer last reported
     by: str = ""  # the server whose clock gave `at`
+    ailment: str = ""  # what a server finds wrong with its own machine
+    strays: tuple[str, ...] = ()  # its copies that the registry does not list
 
 
 # The leader knows the first nine. The rest are from the roster and the sightings.

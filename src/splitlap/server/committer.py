@@ -15,6 +15,7 @@ from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
@@ -51,6 +52,14 @@ def waiting_status(job: Job, commit: Commit, notice: str) -> Status:
         salvages=commit.salvages,
         checkpoint=commit.start.number if commit.start else 0,
     )
+
+
+def regrouping_status(job: Job, watch: Watch, record: Record, notice: str) -> Status:
+    """Builds the status between two generations, with the figures of the next one's start."""
+    commit = watch.own_commit
+    figures = saved_figures(job, commit.generation, commit.updated(record), watch.offices)
+    figures = replace(figures, rollbacks=commit.rollbacks, salvages=commit.salvages)
+    return replace(figures, notice=notice, began_at=commit.began_at)
 
 
 async def newest_files(

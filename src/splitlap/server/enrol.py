@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.server import peers
 from splitlap.server.guests import Guests, is_guest
+from splitlap.server.vouching import fetch_voucher, vouch
 from splitlap.server.waves import Waves
 from splitlap.storage.commit import has_cluster, read_ahead, read_commit
 from splitlap.storage.registry import Registry, RegistrySettings, RegistryUnavailable, open_registry
@@ -31,7 +33,7 @@ from splitlap.wire.credentials import (
     public_key,
 )
 from splitlap.wire.invite import ENROL_PATH, CertificateReply, CertificateRequest, read_invite
-from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, Servers
+from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, VOUCHER_PATH, Servers
 
 _REQUEST = msgspec.msgpack.Decoder(CertificateRequest)
 _SERVERS = msgspec.msgpack.Decoder(Servers)
@@ -92,6 +94,7 @@ class ServerIdentity:
             "serial": self.credentials.identity.serial,
             "enrolled_at": time.time(),
             "enrolled_from": self.address,
+            "ailment": "",
         }
         self.sightings.note(self.name, event="starting", process=self.sightings.process)
 
@@ -165,6 +168,10 @@ async def serve(
             roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
             channel.send(Servers(list(roster.servers.values()), roster.revocations, release))
             await _take_forgotten(channel, server)
+        elif channel.path == VOUCHER_PATH and channel.peer.role == "client":
+            await fetch_voucher(channel, server.credentials, server.roster.last_read().servers)
+        elif channel.path == VOUCHER_PATH and channel.peer.role == "server":
+            await vouch(channel, server.credentials, partial(_objection_now, server, channel.peer))
         elif channel.path == peers.PROBE_PATH and channel.peer.role == "server":
             await peers.answer_probe(channel)
         elif channel.path == peers.KNOWN_PATH and channel.peer.role in ("server", "operator"):
@@ -196,14 +203,27 @@ async def _take_forgotten(channel: Channel, server: ServerIdentity) -> None:
 
 async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
     endpoints: tuple[str, ...] = ()
-    if await channel.receive(peers.DECODER) == peers.AskKnown(endpoints=True):
+    question, sees_mark = await channel.receive(peers.DECODER), None
+    if question == peers.AskKnown(endpoints=True):
         endpoints = await asyncio.wrap_future(server.door.submit(server.registry.learn_endpoints))
+    elif isinstance(question, peers.AskKnown) and question.mark:
+        with contextlib.suppress(RegistryUnavailable):
+            looking = server.door.submit(server.registry.holders, question.mark)
+            sees_mark = bool(await asyncio.wrap_future(looking))
     members = list(server.roster.last_read().members.values())
-    channel.send(peers.TellKnown(members, endpoints, server.sightings.process))
+    channel.send(peers.TellKnown(members, endpoints, server.sightings.process, sees_mark=sees_mark))
 
 
 async def _objection(server: ServerIdentity, identity: Identity, issuer: str = "") -> str | None:
     """Says why a peer is refused, never from an old view. Known peers need no registry."""
+    if server.roster.vouches_for(identity):
+        return None
+    return await _objection_now(server, identity, issuer)
+
+
+async def _objection_now(
+    server: ServerIdentity, identity: Identity, issuer: str = ""
+) -> str | None:
     roster = server.roster
 
     def by_the_registry() -> str | None:
@@ -214,8 +234,6 @@ async def _objection(server: ServerIdentity, identity: Identity, issuer: str = "
             raise ChannelClosed(NO_REGISTRY)  # it may have forgotten this invite
         return objection
 
-    if roster.vouches_for(identity):
-        return None
     try:
         return await asyncio.wrap_future(server.door.submit(by_the_registry))
     except RegistryUnavailable as error:

@@ -5,11 +5,11 @@ import gc
 import logging
 import random
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import psutil
 from msgspec.structs import asdict, replace
@@ -23,7 +23,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import unsent
 from splitlap.protocol.lifecycle import fetching
-from splitlap.protocol.outage import knows_roster
+from splitlap.protocol.outage import NO_WITNESS, knows_roster
 from splitlap.protocol.regrouping import CUT_OFF_SECONDS, may_wait
 from splitlap.protocol.shard.effects import HangUp
 from splitlap.protocol.status import ServerLoad
@@ -38,6 +38,7 @@ from splitlap.server.engine import Engine
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity, open_server, serve
 from splitlap.server.gathering import Gathering
 from splitlap.server.gpu import require_gpu
+from splitlap.server.health import Health
 from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.loans import LOANS_PATH
 from splitlap.server.member import FROM_CLIENT
@@ -79,7 +80,9 @@ CUT_OFF_WAITS_SECONDS = 0.5
 LATE_LOOK_SECONDS, PEERS_ASKED = 2.0, 3
 LOAD_EVENT_SECONDS = 5.0
 GIVE_WAY_SECONDS = 300.0
+CHECKPOINTS_BEYOND_KEEP = 4
 UNPREPARED = "it was not ready to train, and its own log says why"
+UNVOUCHED = "it reaches only one server, for which no other could vouch. Let it reach them all"
 ADDED_TOO_LATE = (
     "the job ended before this office reread its files, and has not learnt {} of its text. Ask the "
     "operator for `splitlap resume`, and run this again within a minute of it."
@@ -172,6 +175,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.keep_reporting(),
             node.keep_noting(),
             node.upkeep.run(),
+            node.health.run(),
             supplies.keep_all(),
             keep_telling(watch),
         )
@@ -243,6 +247,8 @@ class Node:
         store = CheckpointStore(watch.folder / CHECKPOINTS_FOLDER)
         self.copies = Copies(watch.server.credentials, store, self._write_event)
         self.upkeep = Upkeep(watch, self.copies, folder)
+        self.health = Health(watch, self.copies, folder)
+        supplies.to_spare = self._bytes_to_spare
         self.tier = Tier(watch, self.copies, log, self._track)
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
@@ -258,7 +264,7 @@ class Node:
         self._track(channel)
         with suppress(ChannelClosed):
             if channel.path == FILES_PATH:
-                await self._supplies.serve(channel)
+                await self._from_disk(channel, self._supplies.serve(channel))
                 return
             if channel.peer.role == "server" and channel.path.startswith(LOANS_PATH):
                 if self.tier.member:
@@ -278,10 +284,7 @@ class Node:
                 case peers.Get() as request:
                     await self.upkeep.copies_of(request.reference).serve(channel, request)
                 case peers.AskCopies() as question:
-                    if question.supply:
-                        await self._supplies.secure(question.supply)
-                    with suppress(TimeoutError):
-                        channel.send(await self.upkeep.answer(question))
+                    await self._from_disk(channel, self._tell_copies(channel, question))
                 case peers.TellKnown() as news:
                     self._doubt(news.members)
                     self.watch.hear(channel.peer.serial, news)
@@ -289,8 +292,30 @@ class Node:
                 case peers.Leave() if channel.peer.role == "operator":
                     await self.leave()
                     channel.send(peers.Leave())
-                case peers.AskStatus():
-                    channel.send(peers.TellStatus(self.tier.notices.status, self.watch.obstacle))
+                case peers.AskStatus(tries_write):
+                    refused = tries_write and await self.watch.is_refused_writes()
+                    status = self.tier.notices.status
+                    channel.send(peers.TellStatus(status, self.watch.obstacle, refused))
+
+    async def _from_disk(self, channel: Channel, answering: Coroutine[Any, Any, None]) -> None:
+        """The operator allows long for a transfer, so it is let go if this disk hangs."""
+        if channel.peer.role == "operator":
+            await first_of(answering, self.health.disk_hangs.wait())
+        else:
+            await answering
+
+    async def _tell_copies(self, channel: Channel, question: peers.AskCopies) -> None:
+        if question.supply:
+            await self._supplies.secure(question.supply)
+        with suppress(TimeoutError):
+            channel.send(await self.upkeep.answer(question))
+
+    def _bytes_to_spare(self) -> int | None:
+        """Counts what this job's checkpoints may yet take of the disk. None until that is known."""
+        if not (size := self.copies.room.checkpoint_bytes):
+            return 0 if self.watch.commit.final else None
+        most = self.watch.job.checkpoint.keep + CHECKPOINTS_BEYOND_KEEP
+        return size * max(1, most - len(self.copies.store.names()))
 
     async def leave(self) -> None:
         if self.tier.member:
@@ -479,6 +504,8 @@ class Node:
         is_back = any(each.peer.name == name for each in self._arrived)
         # Between jobs, each office comes and goes every few seconds.
         if not (reason is None or is_back or self.watch.commit.final):
+            if channel.was_told(NO_WITNESS):
+                reason = UNVOUCHED
             reason = (
                 reason or channel.why_closed.replace("the peer", "it") or "no server took it on"
             )

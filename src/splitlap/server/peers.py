@@ -120,6 +120,7 @@ class AskKnown(Message, frozen=True):
     """From a server or an operator that cannot reach the registry."""
 
     endpoints: bool
+    mark: str = ""  # is this lease in your registry?
 
 
 class TellKnown(Message, frozen=True):
@@ -131,6 +132,7 @@ class TellKnown(Message, frozen=True):
     serial: str = ""  # of its invite, which the asker takes from the certificate
     job: str = ""
     generation: int = 0  # that job's newest, as the registry has it
+    sees_mark: bool | None = None  # if it can tell
 
 
 class Leave(Message, frozen=True):
@@ -138,12 +140,13 @@ class Leave(Message, frozen=True):
 
 
 class AskStatus(Message, frozen=True):
-    pass
+    tries_write: bool = False  # to the registry, first
 
 
 class TellStatus(Message, frozen=True):
     status: Status | None
     obstacle: str = ""  # why it cannot use the registry
+    is_refused_writes: bool = False  # though it can read it
 
 
 DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -234,6 +237,13 @@ async def ask(
 async def ask_known(address: str, credentials: Credentials, endpoints: bool) -> TellKnown:
     told = await ask(address, credentials, AskKnown(endpoints), CENSUS_SECONDS, KNOWN_PATH)
     return told if isinstance(told, TellKnown) else TellKnown([], ())
+
+
+async def see_mark(servers: Mapping[str, str], credentials: Credentials, mark: str) -> set[bool]:
+    """Returns what those that can tell say: whether that lease is in their registry."""
+    question = AskKnown(False, mark)
+    answers = (await _ask_each(servers, credentials, question, CENSUS_SECONDS, KNOWN_PATH)).values()
+    return {x.sees_mark for x in answers if isinstance(x, TellKnown) and x.sees_mark is not None}
 
 
 def believed_endpoints(
@@ -327,6 +337,13 @@ async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dic
     """Asks each server what keeps it from the registry, and leaves out the slow to answer."""
     answers = (await _ask_each(servers, credentials, AskStatus(), PROBE_SECONDS)).items()
     return {server: told.obstacle for server, told in answers if isinstance(told, TellStatus)}
+
+
+async def none_can_write(servers: Mapping[str, str], credentials: Credentials) -> bool:
+    """Tells whether some of them can read the registry, and it refuses the writes of all those."""
+    answers = (await _ask_each(servers, credentials, AskStatus(True), CENSUS_SECONDS)).values()
+    readers = [each for each in answers if isinstance(each, TellStatus) and not each.obstacle]
+    return {each.is_refused_writes for each in readers} == {True}
 
 
 async def answer_probe(channel: Channel) -> None:

@@ -2,7 +2,9 @@
 
 A server gets the first two from its own disk, the hub, another server or the operator, and passes
 them on. Every server keeps them for every job that has a checkpoint, since any may be the last one
-left. An office may have the detector and its own jobs' base models, but not the adapter.
+left. An earlier job's take no room that the current one's checkpoints need.
+
+An office may have the detector and its own jobs' base models, but not the adapter.
 """
 
 import asyncio
@@ -71,6 +73,7 @@ class Supplies:
         self._patience: defaultdict[str, float] = defaultdict(lambda: t.STALL_SECONDS)  # by address
         self._has_base = asyncio.Event()
         self._problem = ""  # with the last transfer
+        self.to_spare: Callable[[], int | None] = lambda: 0  # bytes of the disk, once known
         self.model = watch.commit.model
         if not self.model:  # the first server to lead will name it
             folder = base_folder(watch.job, given)
@@ -115,9 +118,14 @@ class Supplies:
         await self._has_base.wait()
         while True:
             for key in supplies_of(self._jobs):
-                if not await self.secure(key):
+                if await self._room_to_leave(key) is not None and not await self.secure(key):
                     await self._want(key, 2 * KEEP_GAP_SECONDS)
             await asyncio.sleep(KEEP_GAP_SECONDS)
+
+    async def _room_to_leave(self, key: str) -> int | None:
+        current = self.model, self._watch.job.model.start_digest
+        is_earlier = key not in current and key in supplies_of(self._watch.other_jobs)
+        return await self._on_disk(self.to_spare) if is_earlier else 0
 
     async def secure(self, key: str) -> bool:
         """Looks on this disk, then asks each other server once. Tells whether it has the files."""
@@ -276,8 +284,9 @@ class Supplies:
             if key in self._found:
                 return await t.decline(channel)
             try:
+                spare = await self._room_to_leave(key) or 0
                 await t.receive_folder(
-                    channel, self._kept / key, partial(has_digest, key), patience
+                    channel, self._kept / key, partial(has_digest, key), patience, spare
                 )
             except UserError as error:  # it stays up, for its copies of earlier jobs
                 self._note(str(error))

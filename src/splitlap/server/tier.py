@@ -26,8 +26,8 @@ from splitlap.server.committer import (
     Committer,
     newest_files,
     open_generation,
+    regrouping_status,
     require_workable,
-    waiting_status,
 )
 from splitlap.server.copies import Copies, Files, without_tensors
 from splitlap.server.engine import Engine
@@ -462,11 +462,12 @@ class Tier:
         self._prepared = job, await self._load(job, commit.start, fetch)
         base = self._prepared[1]
         self._rules.prepared(await self._offer(commit, base) if self._survives(commit) else None)
+        record = base.record
         del base
         self._poller.soon()
         while self._rules.phase == "probing":
             if notice := self._rules.notice:
-                self.notices.publish(waiting_status(job, commit, notice))
+                self.notices.publish(regrouping_status(job, self.watch, record, notice))
             await asyncio.sleep(1)
 
     async def _lead(
@@ -485,7 +486,7 @@ class Tier:
         gathered = (
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
-        self._spawn(self._report_unwritten(job))
+        self._spawn(self._report_unwritten(job, base))
         begin = await open_generation(job, start, members, watch, engine, kept)
         if salvage:
             # The last leader may have died before it logged the commit of `base`.
@@ -520,11 +521,11 @@ class Tier:
         self._rules.replicate(checkpoint, time.monotonic())
         self._poller.now()
 
-    async def _report_unwritten(self, job: Job) -> None:
+    async def _report_unwritten(self, job: Job, record: Record) -> None:
         """Publishes why a generation's first commit waits, since it has no other status yet."""
         while not self._committer:
             if notice := self.watch.unwritten:
-                self.notices.publish(waiting_status(job, self.watch.own_commit, notice))
+                self.notices.publish(regrouping_status(job, self.watch, record, notice))
             await asyncio.sleep(1)
 
     async def _report(self) -> None:

@@ -112,6 +112,14 @@ class Upkeep:
             await asyncio.sleep(TICK_SECONDS)
             if not self._watch.obstacle:  # a recovery may need what the operator has copied in
                 await self._current.prune(await self._watch.settled_record())
+                await self.note_strays()
+
+    async def note_strays(self) -> None:
+        """Leaves word of them in the registry, for a `revoke` while this server is down."""
+        names, server = tuple(map(copy_name, await self._watch.strays())), self._watch.server
+        if self._watch.record and names != server.sightings.own.get("strays"):
+            server.sightings.own["strays"] = names
+            server.sightings.note(server.name, strays=names)
 
     async def _keep_repairing(self) -> NoReturn:
         watch, seen, due_at = self._watch, None, 0.0

@@ -21,7 +21,7 @@ from splitlap.protocol.status import Status
 from splitlap.protocol.terms import undecided
 from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
-from splitlap.server.peers import TellKnown
+from splitlap.server.peers import PADDING, TellKnown, none_can_write
 from splitlap.server.witness import JobChanged, Witness, unless_lost
 from splitlap.storage import commit as keys
 from splitlap.storage.changes import change
@@ -45,7 +45,7 @@ from splitlap.text import printable
 _log = logging.getLogger(__name__)
 
 ALIVE_SECONDS = 6.0
-RETRY_SECONDS = 0.5
+RETRY_SECONDS, INQUIRY_GAP_SECONDS = 0.5, 2.0
 
 NOTICE_GAP_SECONDS = 15.0
 
@@ -73,7 +73,7 @@ class Watch:
         self.is_loading = True  # the model, so it cannot yet dial a leader
         self.unwritten = ""  # why a commit waits, though the registry may still be read
         self.unwritten_since: float | None = None
-        self.is_full = False
+        self.is_full = False  # or for another cause takes no server's writes
         self.own_commit = Commit()  # as this server last read it to change it
         self._threads = ThreadPoolExecutor(3, "registry")
         self._looks = ThreadPoolExecutor(1, "registry-look")  # so that none undoes a later one
@@ -199,6 +199,7 @@ class Watch:
         Raises `GenerationOver` if another server has changed the record since this one last did.
         """
         command, asked_at = Lead(self.own_commit, step), time.monotonic()
+        inquiry: asyncio.Task[None] | None = None
         try:
             while True:
                 try:
@@ -209,13 +210,35 @@ class Watch:
                     self.unwritten = UNWRITABLE.format(error)
                     self.is_full |= isinstance(error, RegistryFull)
                     self.unwritten_since = self.unwritten_since or time.monotonic()
+                    inquiry = inquiry or asyncio.create_task(self._ask_who_can_write())
                     await asyncio.sleep(RETRY_SECONDS)
         finally:
+            if inquiry:
+                inquiry.cancel()
             self.unwritten, self.unwritten_since, self.is_full = "", None, False
         self.own_commit = commit
         self._witness.note_commit(commit, revision, asked_at)
         self._show_commit()
         self.publish(keys.HEAD_FILE, commit)
+
+    async def _ask_who_can_write(self) -> None:
+        """To make way costs the unsaved work, and is of use only if another server could commit."""
+        if self.is_full:  # as etcd itself has said
+            return
+        while True:
+            await asyncio.sleep(INQUIRY_GAP_SECONDS)
+            others = {x: at for x, at in self.roster.servers.items() if x != self.server.name}
+            if not self.obstacle:
+                self.is_full = await none_can_write(others, self.server.credentials)
+
+    async def is_refused_writes(self) -> bool:
+        registry, key = self.server.registry, f"probe/{self.server.name}"
+        try:
+            await asyncio.wrap_future(self.server.door.submit(registry.put, key, PADDING))
+            await asyncio.wrap_future(self.server.door.submit(registry.delete, key))
+        except RegistryUnavailable:
+            return True
+        return False
 
     def _change(self, command: Lead) -> tuple[Commit, int]:
         try:

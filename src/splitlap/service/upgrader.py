@@ -11,6 +11,7 @@ A box may have several offices, so `offices` links each to the one that it was l
 """
 
 import contextlib
+import fcntl
 import hashlib
 import os
 import re
@@ -187,11 +188,15 @@ def main() -> int:
     if not (os.environ.get("SOURCE") and os.environ.get("STATE")):
         print("Set SOURCE and STATE in /etc/splitlap/upgrade.env.", file=sys.stderr)
         return FAILURE
+    turn = os.open(box.root, os.O_RDONLY)
     try:
+        fcntl.flock(turn, fcntl.LOCK_EX)  # each office of a box has a timer
         return step(box, Path(os.environ["STATE"]), os.environ["SOURCE"], os.getenv("UNIT", ""))
     except (OSError, subprocess.CalledProcessError) as error:
         print(f"The release in use stays: {error}", file=sys.stderr)
         return FAILURE
+    finally:
+        os.close(turn)
 
 
 if __name__ == "__main__":

@@ -41,7 +41,7 @@ class Room:
     """Gives buffers to any thread. Their bytes are free again once nothing refers to them."""
 
     def __init__(self, folder: Path) -> None:
-        self.limit = 0
+        self.limit = self.checkpoint_bytes = 0
         self.disk_to_spare = 0  # bytes that scratch files leave free, for the copies that are kept
         self._folder, self._taking = folder, threading.Lock()
         self._sizes: list[int] = []

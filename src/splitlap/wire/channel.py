@@ -113,6 +113,10 @@ class Channel:
         """In this end's own words. What the peer said follows a colon, and is left out."""
         return self._stream.closed.reason.partition(":")[0] if self._stream.closed else ""
 
+    def was_told(self, reason: str) -> bool:
+        """Whether the peer closed it with those words."""
+        return self._stream.closed is not None and reason in self._stream.closed.reason
+
     @property
     def address(self) -> str:
         return self._stream.address

@@ -23,7 +23,7 @@ from splitlap.service.upgrader import REPORT, last_report
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
-from splitlap.wire.sockets import allow_most_open_files, open_socket, split_address
+from splitlap.wire.sockets import allow_most_open_files, host_to_bind, open_socket, split_address
 from splitlap.wire.tls import TlsStream
 
 PROTOCOL_VERSION = 6
@@ -168,7 +168,8 @@ class Listener:
         self._credentials.context(listening=True)
         loop = asyncio.get_running_loop()
         try:
-            self._server = await loop.create_server(self._accept, host, port, backlog=4096)
+            bound = await host_to_bind(host)
+            self._server = await loop.create_server(self._accept, bound, port, backlog=4096)
         except OSError as error:
             may_pass = isinstance(error, socket.gaierror) or error.errno == errno.EADDRNOTAVAIL
             raise (NoAddressYet if may_pass else UserError)(

@@ -14,6 +14,7 @@ from typing import Literal, Self, cast, get_args
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat, PublicFormat
@@ -89,6 +90,17 @@ def issuer_of(certificate: x509.Certificate) -> str:
     """The serial of the server that signed it. Empty if the root did."""
     (attribute,) = certificate.issuer.get_attributes_for_oid(NameOID.PSEUDONYM)
     return str(attribute.value).partition(_ISSUER)[2]
+
+
+def delegated_to(certificate: x509.Certificate, root: str) -> str:
+    """The serial of the server whose authority this is. ValueError if it is no server's."""
+    try:
+        certificate.verify_directly_issued_by(x509.load_pem_x509_certificate(root.encode()))
+        certificate.extensions.get_extension_for_class(x509.NameConstraints)
+    except (TypeError, InvalidSignature, x509.ExtensionNotFound) as error:
+        raise ValueError("the root has not delegated to it") from error
+    (attribute,) = certificate.subject.get_attributes_for_oid(NameOID.PSEUDONYM)
+    return str(attribute.value).removeprefix(_ISSUER)
 
 
 def _dns_name(identity: Identity) -> x509.DNSName:

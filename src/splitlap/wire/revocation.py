@@ -1,5 +1,9 @@
-"""The root key's word that an invite has ended, which anyone may pass on and none can forge."""
+"""Signed words about invites, which anyone may pass on and none can forge.
 
+The root key says that one has ended. A server says that another's has not.
+"""
+
+from contextlib import suppress
 from typing import Self, cast
 
 import msgspec
@@ -8,9 +12,10 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from splitlap.wire.credentials import Authority
+from splitlap.wire.channel import Channel
+from splitlap.wire.credentials import Authority, delegated_to
 
-SERVERS_PATH = "/servers"
+SERVERS_PATH, VOUCHER_PATH = "/servers", "/voucher"
 SERVERS_BYTES = 2**22  # tens of thousands of revocations
 _SCHEME = ec.ECDSA(hashes.SHA256())
 
@@ -26,12 +31,7 @@ class Revocation(msgspec.Struct, frozen=True, order=True):
 
     def is_signed_by(self, root: str) -> bool:
         certificate = x509.load_pem_x509_certificate(root.encode())
-        key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
-        try:
-            key.verify(self.signature, _statement(self.serial, self.address), _SCHEME)
-        except InvalidSignature:
-            return False
-        return True
+        return _has_signed(certificate, self.signature, _statement(self.serial, self.address))
 
 
 class Servers(msgspec.Struct, frozen=True):
@@ -40,6 +40,48 @@ class Servers(msgspec.Struct, frozen=True):
     addresses: list[str]
     revocations: list[Revocation]
     release: str = ""  # that this office is to install now, in a rolling upgrade
+
+
+class Challenge(msgspec.Struct, frozen=True):
+    nonce: bytes
+
+
+class Voucher(msgspec.Struct, frozen=True):
+    """A server's word that, after a challenge was made, another was still on the roster."""
+
+    authority: str  # the signer's certificate
+    signature: bytes
+
+    @classmethod
+    def signed(cls, own: Authority, serial: str, challenge: Challenge) -> Self:
+        return cls(own.text, own.key.sign(_vouching(serial, challenge), _SCHEME))
+
+    def signer(self, root: str, serial: str, challenge: Challenge) -> str | None:
+        """The serial of the server that vouches for that invite, if one does."""
+        with suppress(ValueError, x509.InvalidVersion):
+            certificate = x509.load_pem_x509_certificate(self.authority.encode())
+            signer = delegated_to(certificate, root)
+            if _has_signed(certificate, self.signature, _vouching(serial, challenge)):
+                return signer
+        return None
+
+
+async def ask_voucher(channel: Channel, challenge: Challenge) -> Voucher:
+    channel.send(challenge)
+    return await channel.receive(msgspec.msgpack.Decoder(Voucher))
+
+
+def _has_signed(certificate: x509.Certificate, signature: bytes, statement: bytes) -> bool:
+    key = cast(ec.EllipticCurvePublicKey, certificate.public_key())
+    try:
+        key.verify(signature, statement, _SCHEME)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def _vouching(serial: str, challenge: Challenge) -> bytes:
+    return msgspec.json.encode(["splitlap current server", serial, challenge.nonce])
 
 
 def _statement(serial: str, address: str) -> bytes:

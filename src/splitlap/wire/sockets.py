@@ -24,6 +24,7 @@ TCP_NOTSENT_LOWAT = 25  # Linux's. A Python built on old headers, as conda's is,
 MAX_PROXY_REPLY = 16 * 1024
 NEXT_ADDRESS_SECONDS = 0.25
 OWN_ADDRESS_SECONDS = 3.0
+OWN_NAME_ADDRESS = "127.0.1.1"
 ENVIRONMENT_PROXY = "environment"  # in place of a URL: as https_proxy and no_proxy say
 
 log = logging.getLogger(__name__)
@@ -85,7 +86,8 @@ async def leads_here(address: str, listen: str) -> bool:
         writer.close()
 
     with contextlib.suppress(OSError, EOFError):
-        door = await asyncio.start_server(answer, *split_address(listen))
+        host, port = split_address(listen)
+        door = await asyncio.start_server(answer, await host_to_bind(host), port)
         with contextlib.closing(door):
             async with asyncio.timeout(OWN_ADDRESS_SECONDS):
                 reader, writer = await asyncio.open_connection(*split_address(address))
@@ -94,16 +96,25 @@ async def leads_here(address: str, listen: str) -> bool:
     return False
 
 
-async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:
-    """A connected socket whose next byte goes to `target`."""
+async def host_to_bind(host: str) -> str:
+    """Debian maps a machine's own name to an address that no other can reach. That means all."""
+    found = await asyncio.get_running_loop().getaddrinfo(host, 0, type=socket.SOCK_STREAM)
+    is_own_name = host != OWN_NAME_ADDRESS and OWN_NAME_ADDRESS in {x[-1][0] for x in found}
+    return "" if is_own_name else host
+
+
+def proxy_for(host: str, port: int, proxy_url: str | None) -> Proxy | None:
     if proxy_url == ENVIRONMENT_PROXY:
-        is_direct = proxy_bypass(f"{target.host}:{target.port}")
-        proxy_url = None if is_direct else getproxies().get("https")
+        proxy_url = None if proxy_bypass(f"{host}:{port}") else getproxies().get("https")
         if proxy_url and "://" not in proxy_url:  # as curl and the hub's client read it
             proxy_url = f"http://{proxy_url}"
-    if proxy_url is None:
+    return None if proxy_url is None else check_proxy(proxy_url)
+
+
+async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.socket:
+    """A connected socket whose next byte goes to `target`."""
+    if (proxy := proxy_for(target.host, target.port, proxy_url)) is None:
         return await _connect(target.host, target.port)
-    proxy = check_proxy(proxy_url)
     try:
         sock = await _connect(proxy.host, proxy.port)
     except OSError as error:

@@ -127,7 +127,11 @@ async def _send_pieces(channel: Channel, pieces: Iterator[bytes], threads: Execu
 
 
 async def receive_folder(
-    channel: Channel, folder: Path, is_right: Callable[[Path], bool], patience: float | None = None
+    channel: Channel,
+    folder: Path,
+    is_right: Callable[[Path], bool],
+    patience: float | None = None,
+    spare_bytes: int = 0,
 ) -> None:
     """`is_right` judges by what was known beforehand. Raises `ChannelClosed` or `UserError`."""
     channel.limit = PIECE_BYTES + DEFAULT_LIMIT
@@ -135,26 +139,31 @@ async def receive_folder(
         (await _next(channel, _LISTING, patience)).files,
         folder.with_suffix(".partial"),
     )
-    try:
+    needed, had = sum(size for size, _ in files.values()), 0
+
+    def begin() -> int:
         partial.mkdir(parents=True, exist_ok=True)
         had = sum(path.stat().st_size for path in _files_in(partial))
-        needed = sum(size for size, _ in files.values())
-        if needed > had + shutil.disk_usage(partial).free:
-            raise OSError(errno.ENOSPC, f"it needs {needed / 2**20:,.0f} MiB")
+        if needed + spare_bytes > had + shutil.disk_usage(partial).free:
+            raise OSError(errno.ENOSPC, f"it needs {(needed + spare_bytes) / 2**20:,.0f} MiB")
+        return had
 
-        def count(size: int) -> None:
-            nonlocal had
-            advance("model", had := had + size, needed)
+    def count(size: int) -> None:
+        nonlocal had
+        advance("model", had := had + size, needed)
 
-        for name, (size, _) in files.items():
-            await _receive_file(channel, partial, name, size, patience, count)
-        if not await asyncio.to_thread(
-            lambda: list_files(partial, _files_in(partial)).files == files and is_right(partial)
-        ):
+    def finish() -> None:
+        if not (list_files(partial, _files_in(partial)).files == files and is_right(partial)):
             shutil.rmtree(partial)
             raise ChannelClosed("its copy fails the check of its digest")
         shutil.rmtree(folder, ignore_errors=True)  # a damaged one
         partial.rename(folder)
+
+    try:
+        had = await asyncio.to_thread(begin)
+        for name, (size, _) in files.items():
+            await _receive_file(channel, partial, name, size, patience, count)
+        await asyncio.to_thread(finish)
     except OSError as error:
         raise UserError(f"cannot write to {partial}: {error.strerror}. Make room.") from error
     channel.send(Enough())

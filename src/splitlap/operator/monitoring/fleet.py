@@ -140,7 +140,7 @@ def joined(
     current = is_running(status)
     known_offices = {each.name: each for each in status.clients}
     known_servers = {each.name: each for each in status.servers}
-    offices, servers = [], []
+    offices, servers, notices = [], [], [status.notice]
     for name, member in sorted(members.items()):
         if member.role == "client":
             office = known_offices.get(name) or ClientStatus(
@@ -162,8 +162,10 @@ def joined(
                 _explain_server(server, member, name in alive, now)
             elif server.seen:
                 server.seen = replace(server.seen, at=now)
+            if member.state == "active" and name in up and up[name].ailment:
+                notices.append(f"{name} needs mending: {up[name].ailment}.")
             servers.append(server)
-    status = replace(status, clients=offices, servers=servers)
+    status = replace(status, clients=offices, servers=servers, notice=" ".join(notices).strip())
     return replace(status, seconds_left=_seconds_left(status, now)) if current else status
 
 
