@@ -15,3 +15,8 @@
 **Not covered.** A folder that knows of no invite to the live registry: one from before any server was invited, or one that is left behind when the servers are invited from its copy.
 
 **The first fix had a hole,** which the next test of the operator's tools found. It passed a folder if any one server had been invited from it. Now all must have been.
+
+**A copy on another machine** still passed, since the first registry's path does not exist there. So did a folder from before a move to another etcd. Now, if no server holds a lease in the folder's registry, the command
+puts a mark there and asks the servers whether they see it. It refuses if all that can tell say no. For servers that it cannot reach, the folder also remembers the machine on which they were invited.
+That costs up to 5 s while all servers are silent. A copy at the very same path on another machine, which reaches no server, looks like a restore, and passes.
+The tests are `test_a_copy_on_another_machine_takes_no_command` and `test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy`.

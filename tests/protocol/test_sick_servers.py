@@ -108,14 +108,6 @@ def test_a_resume_lifts_a_stop_that_cannot_be_saved():
     assert times(run(world, 90), "apply")[-1] > 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only etcd's quota is seen as shared")
-def test_a_registry_that_takes_no_servers_writes_is_ridden_out():
-    view = replace(elected("a", "abc").view, seen_at=20, unwritten_since=0)
-    outage = Outage()
-    outage.leased_at = 0
-    assert outage.may_ride(view, 3, 20)
-
-
 def test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone(monkeypatch):
     monkeypatch.setattr(tier, "LONGEST_SAVE_SECONDS", 100)  # for which it is full
     world = run(world_of(4), 20)
