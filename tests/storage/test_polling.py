@@ -102,6 +102,17 @@ def test_a_date_that_has_passed_is_read_again_before_it_counts(monkeypatch):
     assert expiries.read(roster) == {"c"}
 
 
+def test_late_word_of_an_enrolment_does_not_hide_that_the_office_has_come(tmp_path):
+    registry = SqliteRegistry(tmp_path / "registry")
+    first, second = (sightings.Sightings(registry, name) for name in "st")
+    first.note("a", serial="1", event="", enrolled_at=5)
+    second.note("a", serial="1", event="came", process=second.process)
+    second.write()
+    first.write()
+    seen = sightings.read_sightings(registry)["a"]
+    assert (seen.event, seen.enrolled_at) == ("came", 5)
+
+
 def test_a_date_has_passed_only_by_the_clock_of_every_server_that_is_up(tmp_path):
     registry, now = SqliteRegistry(tmp_path / "registry"), time.time()
     roster = RosterView({"a": Member("client", "a", "1", key="key")})

@@ -130,6 +130,8 @@ class Sightings:
         new = replace(old, **(self.own if name == self._name else {}) | fields, by=self._name)
         if fields.get("event") == "left" and new.process != self.process:
             return True  # it has come to another server since
+        if new.serial == old.serial and not new.event and old.event == "came":
+            new = replace(new, event="came")  # word of its enrolment elsewhere has come later
         if new.serial == old.serial and old.enrolled_at:
             new = replace(new, enrolled_at=old.enrolled_at, enrolled_from=old.enrolled_from)
         if new == replace(old, at=new.at, by=new.by) and abs(new.at - old.at) < self._gap(name):
