@@ -12,7 +12,6 @@ from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_j
 from splitlap.lab.simulator.world import World
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.generation import Failover
-from splitlap.protocol.outage import Outage
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.standstill import Standstill
