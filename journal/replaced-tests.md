@@ -175,3 +175,5 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_reread_histories.py`, three tests of `test_rereading.py`, one of `test_office_commands.py` | They required that an office with no record adds nothing, which lost its text. | **Looser by design:** a passage may come twice across a lost record, or if it was learnt in part. Every new passage must now be added, and no learnt one held out. |
 | `test_deal.py`, `test_folder_histories.py` | A run withdraws where it refused to resume. The client tries the rest twice. | The refusal is asserted for a deal with no `sources.json`. The model tries twice, in eight more histories. |
 | Six expected failures of rereads and exclusions | They pass | Unmarked. Two now pause between their steps, and the quicker case is a new expected failure. |
+| The expected failure of a replaced invite, and two assertions of `test_new_etcd.py` | Those pinned the bug: an invite's key was its member's, and an older folder only warned. | Both are reversed. `test_a_replaced_invite_is_shut_out...` has a real etcd. |
+| The expected failures of a registry that takes no writes, and of `status` in a regrouping | The first asked a function that the fix does not use. The second passes. | `test_a_leader_that_cannot_commit_makes_way_only_if_another_could`, and the second unmarked |
