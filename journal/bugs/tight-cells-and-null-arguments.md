@@ -5,6 +5,7 @@
 | Cause | Fix | Test in `tests/records/` |
 |---|---|---|
 | With no gutter, a cell's second line came after its row. | A lone line that starts at a cell's edge joins it, if it is in lower case or is drawn before the row ends. | `test_cells_that_nearly_touch_are_parted_where_several_start_at_one_edge` |
+| Where two cells wrap, the second began a row of its own. | Parts that start level, in later columns, are one row. | `test_two_cells_of_a_tight_row_may_wrap_if_each_is_drawn_whole` |
 | Arrow pads absent keys with nulls, so all were dropped. | A call cannot lack an argument that its tool requires, so that null stays. | `test_a_null_argument_survives_parquet` |
 | Tesseract got an empty environment. | It gets `TESSDATA_PREFIX`. | `test_tesseract_looks_for_its_language_where_the_office_says` |
 

@@ -232,6 +232,14 @@ def test_cells_that_nearly_touch_are_parted_where_several_start_at_one_edge():
     assert "\tFee for copies and for postage\t50\n01/" in text and problems == [("page 1", WRAPPED)]
 
 
+def test_two_cells_of_a_tight_row_may_wrap_if_each_is_drawn_whole():
+    rows = [{50: b"01/03/2021", 127: b"Fee for copies", 350: b"50"}] * 2
+    page = table(HEAD, *rows, {50: b"01/03/2021", 127: b"Fee for copies"}, {127: b"and postage"})
+    page += words(b"50", 350, 555) + words(b"each", 350, 540)
+    page += words(b"03/03/2021", 50, 525) + words(b"9", 350, 525)
+    assert "copies and postage\t50 each\n03/03/2021\t\t9" in read_back("a.pdf", pdf(page))[0]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second line looks like a row")
 def test_two_cells_of_one_row_may_wrap_in_a_tight_table():
     rows = [{50: b"01/03/2021", 127: b"Fee for copies", 350: b"50"}] * 3

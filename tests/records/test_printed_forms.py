@@ -103,10 +103,10 @@ def test_other_small_shapes_are_no_ticks(shape, said):
 COSTS = [b"Rent", b"Car insurance", b"Child care", b"Total"]
 LEADERS = b"".join(
     words(cost, y=y)
-    + b"-4 Tc "
-    + words(b"." * 90, 54 + 7.2 * len(cost), y)
+    + b"-4.5 Tc "
+    + words(b"." * 111, 52 + 7.2 * len(cost), y)
     + b"0 Tc "
-    + words(b"$%d.00" % y, 350 + 7.2 * len(cost), y)
+    + words(b"$%d.00" % y, 356 + 7.2 * len(cost), y)
     for cost, y in zip(COSTS, range(600, 0, -24), strict=False)
 )
 

@@ -128,6 +128,11 @@ def _lists_entries(cell: list[Row], lines: list[Row]) -> bool:
 def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
     """Yields each table line's index and its words in each column. A doubt has its line's index."""
     aligned = dict(_aligned(lines, doubts))
+    # Cells that wrap are read one after another, so a row may come in parts.
+    for first, rest in reversed([*pairwise(sorted(filter(aligned.get, aligned)))]):
+        width = len(aligned[first])
+        if abs(lines[first][0].y - lines[rest][0].y) < 1 and not any(aligned[rest][:width]):
+            aligned[first], aligned[rest] = aligned[first] + aligned[rest][width:], []
     yield from aligned.items()
     for is_ruled, run in groupby(enumerate(lines), lambda each: all(x.walls for x in each[1])):
         table = {at: line for at, line in run if is_ruled and at not in aligned}
