@@ -1,11 +1,14 @@
-# Restarts hide a ruin while offices take turns
+# Restarts hid a ruin while offices took turns
 
-**Open.** The first case of this bug held with shifts. It fails again under the rule for any absence, in 1 run of 1 at 2f22253f: the loss stayed 3 nats above its best through eight restarts and 62% of an office's work, and the job trained on.
+**Found by** running the first cases again on the merged code. The loss stayed 2.5 nats above its best through eight restarts and 63% of an office's work, and the job trained on.
 
-**Found by** running the first cases again on the merged code.
+**Causes.** A trace of the leader showed that after each restart only one of the two offices at work scored. One of three cannot judge, so the verdict of the very first score stood: "too early to tell". The next score was due 45 s later, and met the next restart.
+Besides, the count of how long a rise had lasted began again whenever an office that had not scored made a step. Among hundreds, one always does.
 
-**Cause.** Not traced. `Evaluator._is_ruin` is where to look.
+**Fix.** If too few score though enough are at work, the next checkpoint is scored too. The count begins with the first score that rose, and only a real turn of other offices begins it again.
 
-**What failed.** That function takes every office that did not score for the other group, so one at work that misses a score begins the count again. Counting only absent offices mended that in a test of the leader alone, but the real case still failed in 3 runs of 3, and the change was undone.
+**What failed.** Mending only the count. The real case still failed in 3 runs of 3.
 
-**Test.** None yet.
+**Cost.** Up to three more evaluations after one that fell short.
+
+**Tests.** `tests/protocol/test_ruin_in_turns.py`.

@@ -1,8 +1,6 @@
-# Three verdicts that held-out scores cannot give
+# Two verdicts that held-out scores cannot give
 
 **Found by** the review of what the docs admit. Each stays open, with an expected failure.
-
-**A model that no office scored goes out with a notice.** It was tried to put it in doubt. That checks nothing, and withholds the model of every job too small to hold text out. Scoring training text would pass the very overfitting that such jobs risk. `test_a_model_that_no_office_scored_is_not_handed_over_unasked`.
 
 **A sound `start_from` job can be held.** An office with no record may score text that the start had learnt. Forgetting that text and real damage can give the same scores, so no rule on scores passes one and holds the other. [Four rules were run](../held-out-families.md). `test_a_model_that_has_only_forgotten_the_held_out_text_is_handed_over`.
 

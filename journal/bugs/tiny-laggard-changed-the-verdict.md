@@ -15,10 +15,12 @@ On real processes, case 1 now ends as diverged and hands over the best (4.16, ag
 
 **Cost.** If a tiny laggard itself raises the others' loss by over 0.15 nats, long after the best, the job ends as diverged. The notice names it.
 
-**Left,** for lack of time. No fix was tried.
+**A second fix** made that sixteenth the one rule for what a turn can explain: rule 5 of `protocol/turns.py`.
 
-- Case 3. That score is the only sign of anchors that failed, so the wait stays. It lasts up to half a grace.
-- A latecomer still keeps the last checkpoint at a rise of under 0.15 nats that came before its first step. The best would lack its text.
-- Offices need not score between their last step and a laggard's first. Their own rise since their latest score then counts as forgetting, as does any once turns have begun.
+- Case 3 ends without the absent office's score, if most have scored and none of them is forgotten.
+- An office's rise between two of its scores is its own, if it trained and missed no turn that counts. That holds during turns too, and excuses no earlier loss.
+- A latecomer kept the last checkpoint at any rise under 0.15 nats. Now the others' own rise is weighed by their steps, against the most that its text could gain: all of its loss. Its measured gain was not chosen, since a large office's prose would then be left out for a slight rise.
 
-**Tests.** `tests/protocol/test_tiny_laggard.py`, with an expected failure for each of those three.
+**Cost of that.** If a tiny turn damages only an office that is switched off, though its anchors are held, no score shows it. A complete job can hand over a best that lacks a tiny laggard's text, and names that office.
+
+**Tests.** `tests/protocol/test_tiny_laggard.py`.

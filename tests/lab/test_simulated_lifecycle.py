@@ -6,12 +6,14 @@ from collections import Counter
 
 import pytest
 
+from splitlap.lab.simulator.lifecycle.operator import Operator
 from splitlap.lab.simulator.lifecycle.referee import Broken
 from splitlap.lab.simulator.lifecycle.world import simulate
 from splitlap.protocol.handover import hand_over
 from splitlap.protocol.lifecycle import backups, commands, orders, recovery, retention, witness
 from splitlap.protocol.lifecycle.progress import Progress
 from splitlap.protocol.lifecycle.sources import Sources
+from splitlap.storage import rebuilding
 
 # Each has a function, a piece of its source, what takes its place, and the seed to search from.
 MUTATIONS = {
@@ -83,6 +85,12 @@ MUTATIONS = {
     ),
     "a later turn is progress": (Sources.jobs, "commit.progress", "commit.recency", 4476),
     "two folders count apart": (orders.serial_after, "int(now)", "0", 314),
+    "each folder has its clock": (
+        Operator._next_serial,
+        "self._registry.now()",
+        "self._now()",
+        436,
+    ),
 }
 # `_was_left_out` does these rules' work too, unless release 0.3.0 made the recovery.
 FOR_OLDER_RECORDS = {
@@ -120,3 +128,20 @@ def test_breaking_a_rule_is_caught(monkeypatch, name):
 @pytest.mark.parametrize("seed", [1616, 1932, 2035, 2706, 3211, 3306, 4476, 8426])
 def test_saved_work_outlives_restores_that_meet_hidden_disks_or_old_leaders(seed):
     assert simulate(seed)
+
+
+@pytest.mark.parametrize(
+    ("seed", "mutation"),
+    [
+        (953, (Sources.listed, ".difference(commit.lost)", "")),
+        (3155, (rebuilding._undo, "if each.commit.job in given_up)\n", ")\n")),
+        (5094, (Progress._lost_again, " - back.spared", "")),
+    ],
+)
+def test_a_recovery_keeps_a_best_that_was_lost_and_a_hold_that_it_restored(
+    monkeypatch, seed, mutation
+):
+    assert simulate(seed, has_one_clock=True)
+    mutate(monkeypatch, *mutation)
+    with pytest.raises(Broken):
+        simulate(seed, has_one_clock=True)

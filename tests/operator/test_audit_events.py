@@ -534,6 +534,21 @@ def test_a_power_loss_may_take_a_commit_and_the_next_generation_from_the_logs(wa
     assert ("none of generation 1" in report.describe()) != was_cut
 
 
+@pytest.mark.parametrize("repeats", [False, True])
+def test_an_offices_steps_are_checked_in_a_generation_that_a_power_loss_took(repeats):
+    story = Story()
+    story.record = replace(story.record, generation=3)
+    between = [line("resume", 2, checkpoint=1), update(2, 0 if repeats else 1)]
+    for node, log in story.logs.items():
+        at = [each["generation"] for each in log].index(2)
+        log[at:] = between * (node == "office") + [each | {"generation": 3} for each in log[at:]]
+    for server in SERVERS:
+        story.find(server, "resume", 1)["restore"] = 0
+    report = story.audit()
+    assert report.broken == {*["once"] * repeats} and report.counts["checked"] == 1
+    assert report.unchecked == Story().audit().unchecked
+
+
 def test_a_followers_lost_log_does_not_excuse_a_withdrawal():
     story = Story()
     story.change_ledger(rereads=Rereads(("a",), 1, all_numbers(0, 1, JOB.train.epochs)))

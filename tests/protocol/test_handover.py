@@ -13,7 +13,6 @@ from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.lifecycle.commands import Lead, State, Stop, apply, ended
-from splitlap.protocol.lifecycle.orders import Orders, merged, serial_after
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
 from splitlap.protocol.tier_messages import Claim, Confirm
 from splitlap.server.committer import _save
@@ -54,7 +53,7 @@ def test_offices_are_set_against_those_that_prefer_the_best(late, had, others_ha
         scores = {x: Sums(9000 * (4 - number if x in late else loss), 9000) for x in names}
         last = Candidate(number, steps=at(others, "abc") | at(own, late), scores=scores)
         history = history.with_scores(last, len(names))
-    assert hand_over(history, last) == (model, False, False, tuple(late) * (model == 2))
+    assert hand_over(history, last)[:4] == (model, False, False, tuple(late) * (model == 2))
 
 
 def test_a_slight_doubt_stands_when_scoring_is_turned_off():
@@ -124,9 +123,28 @@ def test_a_new_leader_knows_since_when_the_loss_has_been_high(monkeypatch):
     assert began == [(2, {"a": 2})] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score speaks against it")
 def test_a_model_that_no_office_scored_is_not_handed_over_unasked():
-    assert end(leader_with(History(), 1, "abc")).is_doubted
+    leader = leader_with(History(), 1, "abc")
+    assert not overview(leader, 0, 0).is_doubted  # while it trains
+    assert end(leader).is_doubted and "no office has scored it" in overview(leader, 0, 0).notice
+
+
+def test_a_job_that_holds_nothing_out_needs_no_score():
+    assert not end(leader_with(History(non_scorers=tuple("abc")), 1, "abc")).is_doubted
+    assert not end(leader_with(History(), 1, "abc", held_out_batches=0)).is_doubted
+
+
+@pytest.mark.parametrize("last_scored", [1, 2])
+def test_a_stop_with_no_leader_hands_over_only_what_has_been_scored(last_scored):
+    history = scored(scored(History(), 0, 1, a=9), last_scored, 1, a=3)
+    leader, job = leader_with(history, 2, "a"), make_job(train())
+    last = Kept(Reference(2, 1, "0" * 64), ())
+    save = _save(last, job, leader.measures.record, leader.history, leader.history.to_keep)
+    commit = apply(State(Commit(), job), Lead(Commit(), save))
+    assert not commit.is_doubted
+    for each in commit, commit.judged_by([commit]):
+        stopping = apply(State(each, job), Stop())
+        assert ended(State(stopping, job)).is_doubted == (last_scored == 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stops would hold ever more")
@@ -136,20 +154,3 @@ def test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer()
         history = history.with_row(Candidate(number, scores={"a": Sums(300 * loss, 300)}))
     history = replace(history, batches=1, held=(1, 2, 3))
     assert 2 in history.handing_over(4, Candidate(4)).to_keep
-
-
-@pytest.mark.parametrize(
-    "skew",
-    [
-        0,
-        pytest.param(
-            3600,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the clocks can order the two"
-            ),
-        ),
-    ],
-)
-def test_a_stop_from_another_folder_outranks_an_earlier_resume_that_the_registry_lost(skew):
-    resume, stop = serial_after(5, 1e9 + skew), serial_after(0, 1e9 + 60)
-    assert merged([Orders(resume=resume), Orders(stop=stop)]).is_stopping

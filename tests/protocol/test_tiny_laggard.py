@@ -11,23 +11,28 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.turns import Turns
 
 
-def ended_by_a_laggard(before, after, steps=8, scored_at=140):
+def ended_by_a_laggard(before, after, steps=8, scored_at=140, was_over=False):
     """Three offices pass their best, 3, and finish at `before`. Then a fourth has a turn."""
     history = scored(History(), 0, 3, **at(4, "abc"))
     checkpoints = (1, 3, 35, 0), (2, before, scored_at, 0), (3, after, 140, steps)
     for number, loss, theirs, own in checkpoints:
         leader = leader_with(history, number, "abc")
         train_up_to(leader, **at(theirs, "abc"), t=own)
-        turns = leader.measures.crew.turns = {"t": Turns(alone=own)} if own else {}
+        turns = at(Turns().missing_one(140, True), "abc") | {"t": Turns(alone=own)} if own else {}
+        leader.measures.crew.turns = turns
+        leader.measures.record = replace(leader.measures.record, turns=turns)
         leader.measures.crew._steps = {"t": own}
         evaluate(leader, number, **at(loss, "abc"))
         history = leader.history
-    return replace(leader.measures.record, turns=turns).handover(history), history.forgotten(3)
+        if was_over and number > 1:
+            leader._finish("complete")
+            history = leader.take_effects()[-1].history
+    return leader.measures.record.handover(history), history.forgotten(3)
 
 
 def test_eight_late_steps_do_not_excuse_overfitting():
     handover, _ = ended_by_a_laggard(3.4, 3.4)
-    assert handover == (1, False, True, ("t",))
+    assert handover[:4] == (1, False, True, ("t",))
 
 
 def test_a_long_turn_may_cost_the_others_more():
@@ -46,18 +51,40 @@ def test_only_a_rise_since_an_offices_own_turn_is_forgetting(before, after, name
     assert ended_by_a_laggard(before, after)[1] == set(names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a latecomer vetoes the best")
 def test_a_slight_rise_from_before_a_laggards_first_step_is_not_its_price():
     assert ended_by_a_laggard(3.14, 3.14)[0].number == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a turn of any size needs its score")
+@pytest.mark.parametrize(("loss", "steps"), [(3.14, 20), (3.07, 8)])
+def test_a_laggards_text_stays_if_it_could_outweigh_the_others_rise(loss, steps):
+    assert ended_by_a_laggard(loss, loss, steps)[0][:4] == (3, False, False, ("t",))
+
+
+def test_a_finished_job_that_is_resumed_for_a_tiny_office_has_its_text():
+    assert ended_by_a_laggard(3.14, 3.14, was_over=True)[0].number == 3
+
+
 def test_a_tiny_laggard_does_not_make_the_ending_wait_for_a_finished_office():
     faults = Fault("crash", 1.5, 100, 3), Fault("crash", 90, WEEK, 0)
     result = run([200, 200, 200, 12], *faults, grace_seconds=WEEK)
     assert max(each["time"] for each in events(result, "finish")) < 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no score tells whose rise it is")
 def test_a_rise_in_an_offices_last_unscored_steps_is_not_forgetting():
     assert not ended_by_a_laggard(3, 3.4, scored_at=70)[1]
+    assert ended_by_a_laggard(3, 3.4, steps=30, scored_at=70)[1] == set("abc")
+
+
+@pytest.mark.parametrize(("after_their_turn", "names"), [(3, ""), (3.3, "abc")])
+def test_an_offices_rise_within_its_own_turn_is_not_forgetting(after_their_turn, names):
+    history = scored(History(), 0, 3, **at(4, "abc"))
+    rows = (1, 3, 35, 0), (2, after_their_turn, 40, 100), (3, after_their_turn + 0.3, 140, 100)
+    for number, loss, own, theirs in rows:
+        leader = leader_with(history, number, "abc")
+        train_up_to(leader, **at(own, "abc"), t=theirs)
+        turns = at(Turns().missing_one(35, True), "abc") | {"t": Turns(theirs)} if theirs else {}
+        leader.measures.crew.turns, leader.measures.crew._steps = turns, {"t": theirs}
+        leader.measures.record = replace(leader.measures.record, turns=turns)
+        evaluate(leader, number, **at(loss, "abc"))
+        history = leader.history
+    assert history.forgotten(3) == set(names)

@@ -114,6 +114,15 @@ def test_a_cut_with_too_few_offices_leaves_its_sum_for_the_next_merge(contributo
     assert merge(replica, Merging(), count=0).any() == waits
 
 
+@pytest.mark.parametrize(("second", "is_mixed"), [("bc", False), ("cd", True)])
+def test_an_office_that_has_moved_counts_once_towards_a_merges_four(second, is_mixed):
+    batching = Batching(["s", "t"])
+    for server, names in ("s", "ab"), ("t", second):
+        few = frozenset(names)
+        batching.tallies[server] = Tally(contributors=2, could_contribute=3, few_contributors=few)
+    assert batching.has_mixed_merge() == is_mixed
+
+
 def test_no_merge_is_held_beside_a_server_that_would_step_on_it():
     batching = Batching(["new", "old"])
     batching.tallies["new"] = Tally(contributors=1, could_contribute=7, can_hold=True)

@@ -1,6 +1,5 @@
 """Numbers the operator's commands. The cluster folder counts too, in case of a restore."""
 
-import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -26,7 +25,7 @@ def last_serial(folder: Path) -> int:
 
 def next_serial(folder: Path, shared: Registry) -> int:
     """Takes a number above all that the folder, the registry and waiting servers know of."""
-    serial = serial_after(max(newest_serial(shared), last_serial(folder)), time.time())
+    serial = serial_after(max(newest_serial(shared), last_serial(folder)), shared.now())
     _note(folder, serial)
     return serial
 

@@ -54,9 +54,11 @@ class History(Ranking, frozen=True):
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
-    lows: Scores = field(default_factory=dict)  # each one's best score since `with_own_rises`
+    lows: Scores = field(default_factory=dict)  # each one's best score, plus its own rises
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
+    rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
+    finished_at: int = -1  # the last checkpoint when the job first ran its course, since the best
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
 
@@ -92,6 +94,9 @@ class History(Ranking, frozen=True):
         ):
             doubters = Candidate(0, scores=self.latest).worse_for(self.row(0), CLEAR_NATS)
         return replace(history, doubted_by=tuple(sorted(doubters)))
+
+    def finishing(self, last: int) -> "History":
+        return self if self.finished_at >= self.best_checkpoint else replace(self, finished_at=last)
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
         """Forgets the rest. If the best is lost, `start` takes its place and is scored again."""
@@ -224,14 +229,12 @@ class History(Ranking, frozen=True):
         return replace(history, doubted_by=tuple(sorted(still)))
 
     def with_own_rises(self, before: Candidate, offices: Iterable[str]) -> "History":
-        """Measures forgetting from their latest scores, if they scored `before` and trained on.
-
-        What an office loses while it trains beside the rest is not lost to anyone's turn.
-        """
-        latest = self.row(self.latest_checkpoint)
-        scores = sane(latest.compared_with(before).scores)
-        own = {x: scores[x] for x in offices if x in scores and latest.steps_since(before, [x])}
-        return replace(self, lows=self.lows | own)
+        """Excuses what these offices have lost since `before`, which was to nobody's turn."""
+        scores, lows = sane(self.latest), dict(self.lows)
+        for name in (scores.keys() & before.scores.keys() & lows.keys()).intersection(offices):
+            rise = max(0, scores[name].loss - before.scores[name].loss)
+            lows[name] = replace(lows[name], loss=min(scores[name].loss, lows[name].loss + rise))
+        return replace(self, lows=lows)
 
     def back_at_best(self) -> "History":
         """Takes the history back to the best checkpoint, which is then scored again."""
@@ -307,6 +310,13 @@ class History(Ranking, frozen=True):
             and (rise := now.mean - low.mean) > max(FINAL_NATS, CHANCE_NATS / sqrt(now.tokens))
             and rise > LITTLE * (self.first.get(name, low).mean - low.mean)
         }
+
+    def lacks_scores(self, last: Candidate) -> bool:
+        """Tells whether no office has scored those weights, though some that taught them could."""
+        can_score = any(steps and x not in self.non_scorers for x, steps in last.steps.items())
+        scored = [0, *(each.checkpoint for each in self.points[-1:])]
+        scored += [number for number, row in self.table.items() if row.scores]
+        return bool(self.batches) and can_score and max(scored) < (last.same_as or last.number)
 
     def is_in_doubt(self, checkpoint: int) -> bool:
         """Tells whether that model must wait for the operator's approval."""

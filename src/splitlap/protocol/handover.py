@@ -3,16 +3,19 @@
 1. As a rule it is the last one, and after a divergence the best.
 2. It is the best if that is clearly better than the last.
 3. But the scores of offices that were there before cannot speak for a latecomer's text. So short of
-   a ruin, the last one stays if the best would leave out an office that has no wish for that.
+   a ruin, the last one stays if the best would leave out an office that has no wish for that,
+   unless the others have lost more by their own training than its text could possibly gain.
 4. One that is clearly worse than the job's start is in doubt, and waits for the operator.
+   Once the job ends, so is one that no office has scored, though some could have.
 """
 
 from collections.abc import Collection
+from statistics import median_low
 from typing import NamedTuple
 
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate
-from splitlap.protocol.turns import LITTLE
+from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate, rises_between
+from splitlap.protocol.turns import did_much
 
 
 class Handover(NamedTuple):
@@ -20,6 +23,10 @@ class Handover(NamedTuple):
     is_doubted: bool = False
     is_ruin: bool = False  # the last checkpoint is so bad that the job cannot end as complete
     latecomers: tuple[str, ...] = ()  # offices whose steps the best lacks, if that was an option
+    is_unscored: bool = False
+
+    def at_ending(self) -> "Handover":
+        return self._replace(is_doubted=self.is_doubted or self.is_unscored)
 
 
 def hand_over(
@@ -34,10 +41,7 @@ def hand_over(
     unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
     late = tuple(sorted(last.late_for(best, unwilling)))
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
-    in_turns = any(
-        last.steps_since(start, apart) > LITTLE * last.steps_since(start, last.steps)
-        for start in (Candidate(0), best)
-    )
+    in_turns = any(did_much(apart, start, last) for start in (Candidate(0), best))
     if in_turns:  # each group likes best the end of its own turn
         late = tuple(x for x in sorted({*last.steps} - unwilling) if last.steps_since(best, [x]))
     if has_diverged or history.has_no_model(weights):
@@ -49,7 +53,8 @@ def hand_over(
     else:
         number = better
     is_worse = bool(number) and number == last.number != best.number and better == 0
-    return Handover(number, is_worse or history.is_in_doubt(number), is_ruin, late)
+    is_unscored = bool(number) and number == last.number and history.lacks_scores(last)
+    return Handover(number, is_worse or history.is_in_doubt(number), is_ruin, late, is_unscored)
 
 
 def _is_their_price(
@@ -62,4 +67,19 @@ def _is_their_price(
     best = history.row(history.best_checkpoint)
     did_most = 2 * last.steps_since(best, late) > last.steps_since(best, last.steps)
     rise = max(history.rise, history.doubt)
-    return rise <= (DIVERGED_NATS if did_most or in_turns else FINAL_NATS)
+    if did_most or in_turns:
+        return rise <= DIVERGED_NATS
+    return rise <= FINAL_NATS and not _are_outweighed(history, last, late)
+
+
+def _are_outweighed(history: History, last: Candidate, late: tuple[str, ...]) -> bool:
+    """Tells whether the best suits the job's text better, had the last no loss at all on theirs.
+
+    That is never so for offices which a finished job was resumed for.
+    """
+    if history.best_checkpoint <= history.finished_at < (last.same_as or last.number):
+        return False
+    own_rise = median_low(rises_between(history.best, history.lows) or [0])
+    most_gain = max((x.mean for x in (history.best | history.first).values()), default=0)
+    theirs, steps = (last.steps_since(Candidate(0), each) for each in (late, last.steps))
+    return own_rise * (steps - theirs) > most_gain * theirs

@@ -183,8 +183,11 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
     def handover(self, history: History, has_diverged: bool = False) -> Handover:
         """Says what a job with these scores hands over, if this checkpoint is its last."""
         last = replace(self.candidate, number=self.number)
-        apart = [x for x, own in self.turns.items() if own.is_apart(last.steps.get(x, 0))]
-        return hand_over(history, last, has_diverged, apart)
+        return hand_over(history, last, has_diverged, self.apart)
+
+    @property
+    def apart(self) -> list[str]:
+        return [x for x, own in self.turns.items() if own.is_apart(self.candidate.steps.get(x, 0))]
 
     @property
     def steps(self) -> dict[str, int]:

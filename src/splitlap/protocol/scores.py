@@ -55,7 +55,7 @@ class Candidate(Struct, frozen=True, omit_defaults=True):
     lacks: tuple[str, ...] = ()  # its scorers whose held-out text has changed since
 
     def speaks_for(self, voters: int) -> bool:
-        return len(self.scores) >= min(voters // 2 + 1, max(MANY_OFFICES, voters / SHIFTS))
+        return speak_for(len(self.scores), voters)
 
     def joined_by(self, scores: Scores) -> "Candidate":
         """Adds more scores of the same checkpoint."""
@@ -120,6 +120,10 @@ class Rise(NamedTuple):
     nats: float  # at least this much, at most of the offices that can tell
     chance: float  # what the scores could show though the model is no worse
     is_early: bool  # they have yet to catch up
+
+
+def speak_for(scorers: int, voters: int) -> bool:
+    return scorers >= min(voters // 2 + 1, max(MANY_OFFICES, voters / SHIFTS))
 
 
 def sane(scores: Scores) -> Scores:

@@ -77,6 +77,7 @@ class Tally(Message, frozen=True):
     can_hold: bool = False  # it heeds `Close.holding`, which servers of 0.3.0 do not
     # Each office's micro-batches left, and whether it keeps up, if either has changed.
     work: dict[str, tuple[int, bool]] = field(default_factory=dict)
+    few_contributors: frozenset[str] = frozenset()  # by name, while under `FEWEST_CONTRIBUTORS`
 
 
 class Closed(Message, frozen=True):
@@ -194,6 +195,8 @@ class Slots(Message, frozen=True):
 
 
 # "idle": no text is on its way for now, as at a stop. "last": the job has had all of its text.
+FEWEST_CONTRIBUTORS = 4  # offices in a merge
+
 Holding = Literal["usual", "unmixed", "idle", "last"]
 
 

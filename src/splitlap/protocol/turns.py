@@ -9,6 +9,8 @@ Anchors have no labels, so only an office that teaches again shows that its answ
 3. A model is in doubt if an office is apart, and more than a little of the text is not mended.
    Anchors can fail, so no office counts as mended if its held-out score says that it is forgotten.
 4. It is also in doubt until those are mended whose anchors a crew needed, and went on without.
+5. A turn explains a change in held-out scores only if it is more than a little of the training
+   between them.
 """
 
 from collections.abc import Collection, Mapping
@@ -16,6 +18,8 @@ from math import ceil
 from typing import Literal
 
 from msgspec import Struct
+
+from splitlap.protocol.scores import Candidate
 
 LITTLE = 1 / 16  # of the text
 MIXED = 1 / 3  # of an office's steps, if it made them beside most of the text
@@ -44,9 +48,26 @@ class Turns(Struct, frozen=True, array_like=True):
         needed = due if is_needed and not is_held else self.needed_mended_at
         return Turns(self.alone, first, self.unheld_mended_at if is_held else due, due, needed)
 
+    def has_missed_one_since(self, steps: int) -> bool:
+        return self.last_mended_at >= max(1, ceil(MENDING * steps))
+
     def mended_at(self, reach: Reach) -> int:
         due = {"complete": 0, "limit": self.first_mended_at, "cut off": self.last_mended_at}
         return max(self.unheld_mended_at, due[reach])
+
+
+def did_much(offices: Collection[str], before: Candidate, after: Candidate) -> bool:
+    """Applies rule 5 to these offices' turns between two checkpoints."""
+    return after.steps_since(before, offices) > LITTLE * after.steps_since(before, after.steps)
+
+
+def undisturbed(turns: Mapping[str, Turns], before: Candidate, after: Candidate) -> set[str]:
+    """Names the offices that trained between two checkpoints, and missed no turn that counts."""
+    missed = {x for x, own in turns.items() if own.has_missed_one_since(before.steps.get(x, 0))}
+    apart = {x for x, own in turns.items() if own.is_apart(after.steps.get(x, 0))}
+    if apart and not did_much(after.steps.keys() - missed | apart, before, after):
+        missed &= apart
+    return {x for x in after.steps.keys() - missed if after.steps_since(before, [x])}
 
 
 def in_doubt(

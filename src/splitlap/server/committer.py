@@ -291,7 +291,7 @@ class Committer:
             close = endings.after_finding(found, leader.history, leader.measures.record)
         else:
             close = Close(effect.history, effect.start, effect.preferred, effect.score_in_seconds)
-            close = replace(close, is_doubted=effect.is_doubted)
+            close = replace(close, is_doubted=effect.is_doubted, is_unscored=effect.is_unscored)
             if effect.ending != "regroup":
                 await prune_everywhere(self.watch, self.copies)
                 close = replace(close, end=End(await self._final(effect.ending), self.job, offices))

@@ -77,6 +77,9 @@ class JobRegistry:
     def release(self, key: str, holder: str) -> None:
         self.shared.release(key, holder)
 
+    def now(self) -> float:
+        return self.shared.now()
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         return self.shared.learn_endpoints(known)
 

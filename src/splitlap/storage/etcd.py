@@ -12,6 +12,7 @@ import math
 import secrets
 import zlib
 from collections.abc import Sequence
+from email.utils import parsedate_to_datetime
 from typing import Any
 
 from msgspec import Struct
@@ -139,6 +140,10 @@ class EtcdRegistry:
         pair = self._read(self._leases + key.encode())
         if pair and pair.value == holder.encode():
             self._remove(pair)
+
+    def now(self) -> float:
+        self.members()
+        return parsedate_to_datetime(self._gateway.last_date).timestamp()
 
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         if known:

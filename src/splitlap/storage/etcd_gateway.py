@@ -75,6 +75,7 @@ class Gateway:
         self._tls = _tls_context(settings)
         self._idle: dict[tuple[int, str], Idle] = defaultdict(list)
         self._first = ""  # the member that answered last
+        self.last_date = ""  # the `Date` header of the last answer
         self._slow: dict[str, tuple[float, float]] = {}  # its last call's seconds, and when
         for endpoint in self.endpoints:
             _check_endpoint(endpoint, self._tls_given, needs_tls)
@@ -179,7 +180,7 @@ class Gateway:
             with connection.getresponse() as response:
                 if response.status != http.client.OK:
                     raise http.client.HTTPException(f"{response.status} {response.read(200)!r}")
-                reply = response.read(ANSWER_LIMIT)
+                reply, self.last_date = response.read(ANSWER_LIMIT), response.headers["Date"]
             on_failure.pop_all()
         idle.append((connection, time.monotonic()))
         return reply

@@ -60,5 +60,8 @@ class Registry(Protocol):
     def release(self, key: str, holder: str) -> None:
         """Ends the lease if `holder` has it."""
 
+    def now(self) -> float:
+        """Reads the Unix time on the registry's machine, which all its users have in common."""
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         """Asks etcd for its members, at `known` too, and uses them from now on. Never raises."""

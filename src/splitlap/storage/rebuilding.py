@@ -82,7 +82,9 @@ def _undo(shared: Registry, evidence: Evidence, plan: Plan) -> None:
         shared.put(keys.ENDED_KEYS + was.job, msgspec.json.encode(was))
     now = read_commit(shared)[0]  # a command that has come since may rely on the settings
     if (now.resumed_at, now.orders.resume) == (current.resumed_at, current.orders.resume):
-        _undo_settings(shared, stored, [*plan.others, plan.current])
+        # Any other job keeps the orders that it was given, and so the settings that go with them.
+        put_back = (each for each in plan.others if each.commit.job in given_up)
+        _undo_settings(shared, stored, [*put_back, plan.current])
 
 
 def _undo_settings(shared: Registry, before: Sequence[KeptJob], written: Sequence[KeptJob]) -> None:

@@ -97,6 +97,9 @@ class SqliteRegistry:
         statement = "DELETE FROM leases WHERE key = :key AND holder = :holder"
         self._leases.run(statement, tuple, key=key, holder=holder)
 
+    def now(self) -> float:
+        return time.time()
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         return ()
 

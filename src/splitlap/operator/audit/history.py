@@ -195,7 +195,8 @@ class History:
 
         It is known to be in the servers' once it holds a block that they made.
         """
-        breaks = [*self._breaks, *(each.generation + 1 for each in self.evidence.restores)]
+        breaks = [each.generation + 1 for each in self.evidence.restores]
+        breaks += filter(self._may_hide_a_restore, self._breaks)
         joined, doubted = Counter[str](), set()
         last = {life.last_block for life in self.evidence.lives}
         blocks = self._blocks() if breaks and last else ()
@@ -211,6 +212,11 @@ class History:
             self.report.pass_over(
                 f"Some steps of {listed(doubted)}: a restore may have given up their history."
             )
+
+    def _may_hide_a_restore(self, after_gap: int) -> bool:
+        """Not after a release that records its restores. A power loss leaves such gaps too."""
+        earlier = (x for number, x in self.evidence.generations.items() if number < after_gap)
+        return not any("restore" in line for each in earlier for line in each.resumes.values())
 
     def _check_starts(self, final: int | None) -> None:
         newest = 0

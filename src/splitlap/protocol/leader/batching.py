@@ -16,9 +16,8 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from heapq import heappop, heappush
 
-from splitlap.protocol.tier_messages import Holding, Tally
+from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS, Holding, Tally
 
-FEWEST_CONTRIBUTORS = 4
 SHORTEST = 0.5  # of a batch: no loss of learning was seen with batches that vary by half
 
 
@@ -109,8 +108,10 @@ class Batching:
         """Tells whether the open merge has enough offices.
 
         Every office sees a merge, so none covers only a few while others could join it.
+        One that has moved may have contributed through several servers.
         """
-        contributors = self.total("contributors")
+        named = [name for tally in self.tallies.values() for name in tally.few_contributors]
+        contributors = self.total("contributors") - len(named) + len(set(named))
         enough = contributors >= FEWEST_CONTRIBUTORS or not self.total("could_contribute")
         return enough and contributors > 0
 

@@ -100,13 +100,15 @@ class Leader(Core):
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
+        if was_over and self.history.finished_at < 0:  # under release 0.3.0
+            self.evaluator.history = self.history.finishing(record.number)
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
         self._older: set[str] = set()  # servers of release 0.3.0, which know of no crew
         self.open: OpenCheckpoint | None = None
         self._merge_ledger = MergeLedger(servers, record.accounts)
-        self.finished = False
+        self.finished = self._has_ended_job = False
         self.excuses_absence = False  # while the servers keep offices out
         self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
@@ -159,7 +161,8 @@ class Leader(Core):
 
     @property
     def handover(self) -> Handover:
-        return self.measures.record.handover(self.history, self.has_diverged)
+        model = self.measures.record.handover(self.history, self.has_diverged)
+        return model.at_ending() if self._has_ended_job else model
 
     def _has_blown_up(self) -> bool:
         """Tells whether most offices are paused.
@@ -653,7 +656,7 @@ class Leader(Core):
         self._finish(ending)
 
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
-        self.finished = True
+        self.finished, self._has_ended_job = True, ending != "regroup"
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
@@ -663,10 +666,13 @@ class Leader(Core):
         history = self.history
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
-            history = history.handing_over(model.number, last.candidate)
+            history, model = history.handing_over(model.number, last.candidate), model.at_ending()
+        if ending in ("complete", "incomplete", "limit"):
+            history = history.finishing(last.number)
         if ending == "diverged":
             history, start = history.back_at_best(), model.number
-        self.emit(Finish(ending, history, start, model.number, wait, model.is_doubted))
+        doubts = model.is_doubted, model.is_unscored
+        self.emit(Finish(ending, history, start, model.number, wait, *doubts))
 
     def _broadcast(self, message: Message) -> None:
         for server in self.servers:

@@ -40,3 +40,4 @@ class Finish(Effect):
     preferred: int  # and the one to hand over
     score_in_seconds: float = 0  # after a regrouping; 0: the next generation scores its start
     is_doubted: bool = False  # `preferred` waits for the operator
+    is_unscored: bool = False

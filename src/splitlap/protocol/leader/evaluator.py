@@ -15,7 +15,8 @@ from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.scorecard import Scorecards, scorecards
-from splitlap.protocol.turns import LITTLE
+from splitlap.protocol.scores import speak_for
+from splitlap.protocol.turns import LITTLE, did_much, undisturbed
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -47,6 +48,7 @@ class Evaluator:
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
+        self._near_misses = 0  # in a row
         self._kept: int | None = None  # the earlier checkpoint that this round scores, to compare
         self._kept_tries: Counter[tuple[int, str]] = Counter()  # in this evaluation
         self.scored_last = -1  # the checkpoint that this generation has judged as the last
@@ -79,17 +81,24 @@ class Evaluator:
 
         Where offices take turns, their loss also rises in the others' turn. A rise then counts only
         if the others have not trained since the best, or if it outlasts a tenth of their own work.
+        Only another such turn begins that count again, and no score that an office misses.
         """
         history, first = self.history, self._rose_at
-        self._rose_at = None
-        if not (history.diverged and self.measures.crew.takes_turns):
+        if not ((history.diverged or history.may_have_diverged) and self.measures.crew.takes_turns):
+            self._rose_at = None
             return history.diverged
-        other = scored.steps.keys() - scored.scores.keys()
-        self._rose_at = scored if not first or scored.steps_since(first, other) else first
-        own = scored.scores.keys()
+        if history.judged != scored.number:
+            return False
+        own, other = scored.scores.keys(), scored.steps.keys() - scored.scores.keys()
+        group = {*own, *self._present()}
+        group.update(() if group.isdisjoint(history.rose_for) else history.rose_for)
+        if not first or did_much(other - group, first, scored):
+            self._rose_at, first, group = scored, scored, {*own, *self._present()}
+        self.history = replace(history, rose_for=tuple(sorted(group)))
         work = sum(scored.steps.get(x, 0) + scored.left.get(x, 0) for x in own)
-        has_lasted = scored.steps_since(self._rose_at, own) >= max(1, SETTLED * work)
-        return has_lasted or not scored.steps_since(Candidate(0, steps=history.best_steps), other)
+        has_lasted = scored.steps_since(first, own) >= max(1, SETTLED * work)
+        had_turn = scored.steps_since(Candidate(0, steps=history.best_steps), other)
+        return history.diverged and (has_lasted or not had_turn)
 
     @property
     def fallbacks(self) -> set[int]:
@@ -177,6 +186,7 @@ class Evaluator:
         """Tells whether the verdict on the last checkpoint waits for offices with other hours.
 
         Where offices take turns, those who end the job cannot tell whether it forgot the rest.
+        After only a little of that, most can speak for all, if none of them has been forgotten.
         """
         measures, history = self.measures, self.history
         scored = history.row(newest.trained).scores.keys()
@@ -191,7 +201,11 @@ class Evaluator:
         }
         text = {client: newest.accounts[client].whole_epoch for client in taught}
         at_risk = sum(text[x] for x in owing if measures.crew.has_missed_a_turn(x))
-        if 2 * len(scored) > self._voters() and at_risk <= LITTLE * sum(text.values()):
+        is_slight = not did_much(newest.apart, Candidate(0), newest.candidate)
+        has_witness = bool(scored - {*newest.apart})
+        is_vouched_for = is_slight and has_witness and not history.forgotten(newest.trained)
+        is_safe = is_vouched_for or at_risk <= LITTLE * sum(text.values())
+        if 2 * len(scored) > self._voters() and is_safe:
             return False
         if owing & self._present():
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
@@ -376,14 +390,13 @@ class Evaluator:
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
-        if not (crew := self.measures.crew).takes_turns:
-            steady = (x for x in scores if not crew.has_missed_a_turn(x))
-            before = self.history.row(self.history.latest_checkpoint)
-            history = history.with_own_rises(before, steady)
+        before = self.history.row(self.history.latest_checkpoint)
+        history = history.with_own_rises(before, undisturbed(record.turns, before, scored))
         self.history = history
         self.loss_rose = self._is_ruin(scored)
         first = self._rose_at and Candidate(self._rose_at.number, steps=self._rose_at.steps)
-        history = self.history = replace(history, rose_at=first)
+        group = self.history.rose_for if first else ()
+        history = self.history = replace(history, rose_at=first, rose_for=group)
         if scores and (loss := history.loss_of(scored.number)) is not None:
             self.core.log("evaluate", checkpoint=record.number, loss=loss)
         elif record is self._start and not history.points:
@@ -393,9 +406,18 @@ class Evaluator:
         took = now - self._began_at
         self._rests_until = self._began_at + LEAST_GAP_FOR_EACH_SECOND_TAKEN * took
         gap = max(LEAST_EVALUATION_GAP_SECONDS, GAP_FOR_EACH_SECOND_TAKEN * took)
-        self.due_at = max(now, self._began_at + gap)
+        self._near_misses = self._near_misses + 1 if self._was_near_miss(scored, now) else 0
+        is_due_again = 0 < self._near_misses <= MOST_TRIES
+        self.due_at = now if is_due_again else max(now, self._began_at + gap)
         if scores and not self._order.last:  # a salvage may replace the checkpoint before any cut
             self.core.emit(KeepScores())
+
+    def _was_near_miss(self, scored: Candidate, now: float) -> bool:
+        """Tells whether too few scored, though enough are at work: they were changing servers."""
+        moving = {x for x, at in self._left_at.items() if now - at < ARRIVAL_SECONDS}
+        able = self._present() | (moving & self.directory.scorers) | scored.scores.keys()
+        voters = self._voters()
+        return speak_for(len(able), voters) and not scored.speaks_for(voters)
 
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint([*part.scores, *part.marks]):

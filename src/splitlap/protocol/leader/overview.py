@@ -6,6 +6,7 @@ from splitlap.choices import choices
 from splitlap.protocol.evaluation import FINAL_NATS, History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account
+from splitlap.protocol.lifecycle.state import UNSCORED
 from splitlap.protocol.status import (
     ClientLoad,
     ClientStatus,
@@ -259,6 +260,8 @@ def _doubt(leader: Leader) -> str:
     history, (model, is_doubted, *_) = leader.history, leader.handover
     if not is_doubted or (history.unbalanced and not history.doubters(model)):
         return ""
+    if leader.handover.is_unscored and not history.doubters(model):
+        return UNSCORED
     latest = history.row(history.latest_checkpoint)
     names = sorted(history.doubters(model) or latest.worse_for(history.row(0), 0))
     if not leader.job.model.start_from:

@@ -136,6 +136,7 @@ class Close(Struct, frozen=True):
     end: End | None = None
     absent_seconds: dict[str, float] | None = None
     is_doubted: bool = False
+    is_unscored: bool = False
     found: tuple[Reference, ...] = ()  # lost ones, of which a good copy has turned up
 
 
@@ -257,7 +258,8 @@ def _step(state: State, step: Step) -> Commit:
             return commit.awaiting({*commit.awaited} - {reference})
         case Close(history, start, preferred, score_in_seconds, lost, end):
             commit = commit.without(lost).with_found(step.found)
-            verdict = _verdict(commit, history, start, Handover(preferred, step.is_doubted))
+            model = Handover(preferred, step.is_doubted, is_unscored=step.is_unscored)
+            verdict = _verdict(commit, history, start, model)
             if not end:  # a job that is resumed goes by its checkpoint's
                 verdict = replace(verdict, absent_seconds=step.absent_seconds)
             commit = replace(
@@ -273,7 +275,7 @@ def _step(state: State, step: Step) -> Commit:
 
 def _verdict(commit: Commit, history: History, start: int, model: Handover) -> Verdict:
     verdict = Verdict(commit.newest, history.best_checkpoint, start, model.number, history)
-    return replace(verdict, is_doubted=model.is_doubted)
+    return replace(verdict, is_doubted=model.is_doubted, is_unscored=model.is_unscored)
 
 
 def _saved(commit: Commit, save: Save) -> Commit:
@@ -285,7 +287,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
     return replace(
         commit,
         checkpoints=(*(each for each in older if each.number in pinned), *newer),
-        verdict=replace(verdict, is_doubted=model.is_doubted),
+        verdict=replace(verdict, is_doubted=model.is_doubted, is_unscored=model.is_unscored),
         next_checkpoint=number + 1,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,

@@ -48,7 +48,8 @@ def after_finding(found: Mapping[Reference, Record], history: History, last: Rec
 
 def _regrouping(history: History, last: Record) -> Close:
     model = last.handover(history)
-    return Close(history, last.number, model.number, is_doubted=model.is_doubted)
+    close = Close(history, last.number, model.number)
+    return replace(close, is_doubted=model.is_doubted, is_unscored=model.is_unscored)
 
 
 def final_status(figures: Status, ending: Ending, tokens: int) -> Status:

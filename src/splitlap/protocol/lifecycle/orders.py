@@ -51,7 +51,8 @@ class Orders(Struct, frozen=True, omit_defaults=True):
 def serial_after(known: int, now: float) -> int:
     """Numbers a command, above all that are `known` and no lower than the Unix time.
 
-    Only the clock can order it after one that another folder gave, and the registry has lost.
+    Only a clock can order it after one that another folder gave, and the registry has lost.
+    So `now` is by the registry's, since two folders' machines may disagree.
     """
     return max(known + 1, int(now))
 

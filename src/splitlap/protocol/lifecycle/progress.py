@@ -158,10 +158,16 @@ class Progress:
         return job.gone_back((), at)
 
     def _lost_again(self, back: Commit) -> Commit:
-        """Marks pinned ones that were lost as its newest was saved: its scores omit them."""
+        """Marks pinned ones that were lost as its newest was saved: its scores omit them.
+
+        A verdict that has taken one back since then stands.
+        """
         if not (back.newest and (timeline := self._sources.timeline_in(back.newest))):
             return back
-        known, pinned = {x.reference for x in timeline.checkpoints}, self.commit.spared
+        known, pinned = (
+            {x.reference for x in timeline.checkpoints},
+            self.commit.spared - back.spared,
+        )
         older = (each.reference for each in back.checkpoints[:-1])
         return back.without([x for x in older if x.number in pinned and x not in known])
 

@@ -195,7 +195,7 @@ class Sources(ABC):
     def listed(self, commit: Commit) -> tuple[Kept, ...]:
         """Lists a commit's checkpoints, with the ancestors here that another record lists.
 
-        It leaves out those that the servers pruned.
+        It leaves out those that the servers pruned, and lost ones, which only a leader takes back.
         """
         found = {each for _, copies in self._of(commit.job) for each in copies}
         newest = commit.newest.number if commit.newest else 0
@@ -203,7 +203,7 @@ class Sources(ABC):
             kept.reference.number: kept
             for record, _ in self._of(commit.job)
             for kept in record.checkpoints
-            if kept.reference in found
+            if kept.reference in found.difference(commit.lost)
             and kept.reference.number < newest
             and commit.descends_from(record, kept.reference)
             and not self._was_pruned(kept.reference, commit)

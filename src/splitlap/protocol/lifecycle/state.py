@@ -17,6 +17,10 @@ Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 
 JOB_FILE, RECORD_FILE, TIMELINE_FILE = "job.json", "record.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
+UNSCORED = (
+    "Its model is not handed over, since it is unchecked: no office has scored it. `resume` asks "
+    "again. Or export it with --checkpoint, `evaluate` it, and `approve` it if it is good."
+)
 STILL_IN_DOUBT = (
     "Its model is not handed over, since the last scores put it in doubt. `resume` scores it "
     "again. Or export it with --checkpoint, `evaluate` it, and `approve` it if it is good."
@@ -60,6 +64,7 @@ class Verdict(Struct, frozen=True):
     absent_seconds: dict[str, float] | None = None  # if those of `start` are outdated
     is_doubted: bool = False  # `preferred` may be worse than its start, or have forgotten a shift
     is_inherited: bool = False  # through a recovery, which tells only the model and its doubt
+    is_unscored: bool = False  # `preferred`, so an ending puts it in doubt
 
 
 class Timeline(Struct, frozen=True):
@@ -210,9 +215,12 @@ class Commit(Struct, frozen=True, kw_only=True):
         """Ends it where it is, with no leader to give figures."""
         last = self.start.number if self.start else 0
         final = Status(mode=job.train.mode, ending="stopped", checkpoint=last)
-        if self.is_doubted:
-            final = replace(final, is_doubted=True, notice=STILL_IN_DOUBT)
-        return replace(self, final=final)
+        commit, notice = self, STILL_IN_DOUBT
+        if (verdict := self._verdict) and verdict.is_unscored:
+            commit, notice = replace(self, verdict=replace(verdict, is_doubted=True)), UNSCORED
+        if commit.is_doubted:
+            final = replace(final, is_doubted=True, notice=notice)
+        return replace(commit, final=final)
 
     def resumed(self, now: float) -> "Commit":
         if self.final is None:
@@ -303,7 +311,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         else:
             spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
             verdict = Verdict(self.newest, best, start, preferred, history, spared)
-        return replace(self, verdict=replace(verdict, is_doubted=doubt))
+        is_unscored = next((v.is_unscored for x, v in judged if x.newest == self.newest), False)
+        is_unscored &= preferred == last and all(x.newest == self.newest for x, _ in knowing)
+        return replace(self, verdict=replace(verdict, is_doubted=doubt, is_unscored=is_unscored))
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
         """Tells whether it is known to descend from that checkpoint of `earlier`, or its newest."""

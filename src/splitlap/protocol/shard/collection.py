@@ -25,7 +25,7 @@ from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.effects import Fold, ToClient
 from splitlap.protocol.shard.session import Session, Trip, Unmerged
-from splitlap.protocol.tier_messages import Plan
+from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS, Plan
 
 BUDGET_SHARE = 0.5  # the rest stays with training
 MOST_DOUBLINGS = 8
@@ -145,10 +145,12 @@ class Collection:
                     uncollected += bool(held)
                     trips += len(held)
                     tokens += sum(each.tokens for each in held.values())
+        are_few = len(self._contributors) < FEWEST_CONTRIBUTORS
         return {
             "can_hold": True,
             "oldest": oldest,
             "contributors": len(self._contributors),
+            "few_contributors": frozenset(self._contributors if are_few else ()),
             "could_contribute": others,
             "uncollected": uncollected,
             "uncollected_trips": trips,

@@ -11,7 +11,7 @@ def main(seeds: range) -> int:
     totals: Counter[str] = Counter()
     for seed in seeds:
         try:
-            totals += simulate(seed)
+            totals += simulate(seed) + simulate(seed, has_one_clock=True)
         except Broken as error:
             print(f"seed {seed}: {error}", flush=True)
             totals["failed"] += 1

@@ -51,10 +51,13 @@ class Operator:
         self._tier, self._registry, self._referee, self._rng = tier, registry, referee, rng
         self._skew = rng.choice([0, 3600])  # between the machines that commands come from
 
+    @property
+    def time(self) -> float:
+        return 1e6 + 10 * self.tick
+
     def change_folder(self) -> None:
-        """Goes on from another copy of the folder. Only clocks that agree can order the two."""
-        if not self._skew:
-            self._serial, self._other_serial = self._other_serial, self._serial
+        """Goes on from another copy of the folder."""
+        self._serial, self._other_serial = self._other_serial, self._serial
 
     def stop(self) -> None:
         job = read_commit(self._registry)[0].job
@@ -158,11 +161,12 @@ class Operator:
         referee.brought = set(filter(sources.has, missing))
 
     def _next_serial(self) -> int:
-        self._serial = serial_after(max(self._serial, newest_serial(self._registry)), self._now())
+        known = max(self._serial, newest_serial(self._registry))
+        self._serial = serial_after(known, self._registry.now())
         return self._serial
 
     def _now(self) -> float:
-        return 1e6 + 10 * self.tick + self._rng.choice([0, self._skew])
+        return self.time + self._rng.choice([0, self._skew])
 
     def _current(self) -> JobRegistry:
         commit = read_commit(self._registry)[0]

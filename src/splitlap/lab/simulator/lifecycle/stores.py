@@ -14,6 +14,7 @@ class MemoryRegistry:
     def __init__(self) -> None:
         self.entries: dict[str, Entry] = {}
         self.leases: dict[str, str] = {}
+        self.clock: Callable[[], float] = float
         self.knows: frozenset[int] = frozenset()
         self.writes_left = -1  # the answer to the last one is lost
         self.before_swap: list[Callable[[], None]] = []  # each runs once, as a rival writer
@@ -51,6 +52,9 @@ class MemoryRegistry:
     def release(self, key: str, holder: str) -> None:
         if self.leases.get(key) == holder:
             del self.leases[key]
+
+    def now(self) -> float:
+        return self.clock()
 
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         return ()

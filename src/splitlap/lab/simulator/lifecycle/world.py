@@ -20,11 +20,12 @@ EVENTS = 120
 
 
 class World:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, has_one_clock: bool = False) -> None:
         self.rng, self.registry, self.referee = Random(seed), MemoryRegistry(), Referee()
         self.tier: list[Server] = []
         self.tier += (Server(x, self.tier, self.registry, self.referee, self.rng) for x in SERVERS)
         self.operator = operator = Operator(self.tier, self.registry, self.referee, self.rng)
+        self._has_one_clock, self.registry.clock = has_one_clock, self._registry_time
         self.registry.put(HEAD_KEY, msgspec.json.encode(Commit(model="m")))
         self.registry.put(JOB_KEY, msgspec.json.encode(JOB))
         self._snapshots = [(dict(self.registry.entries), self.registry.knows)]
@@ -157,6 +158,10 @@ class World:
             goes_back = numbers and rng.random() < 0.3
             self.operator.recover(folders, rng.choice(numbers) if goes_back else None)
 
+    def _registry_time(self) -> float:
+        """etcd's members each have a clock, and any may answer."""
+        return self.operator.time + (0 if self._has_one_clock else self.rng.choice([0, 1]))
+
     def _all_follow(self) -> bool:
         for each in self.tier:  # so that every report is fresh
             each.look()
@@ -167,9 +172,9 @@ def _copies(folder: Folder) -> list[Reference]:
     return sorted((each for copies in folder.copies.values() for each in copies), key=copy_name)
 
 
-def simulate(seed: int) -> Counter[str]:
+def simulate(seed: int, has_one_clock: bool = False) -> Counter[str]:
     """Returns how often each thing happened. Raises `Broken`."""
-    world = World(seed)
+    world = World(seed, has_one_clock)
     for _ in range(EVENTS):
         world.step()
     world.settle()

@@ -1,0 +1,13 @@
+# Two operators' clocks put commands in the wrong order
+
+**Found by** the review of what the docs admit. A `resume` from a machine whose clock was ahead outranked a later `stop` from another copy of the folder, once the registry had lost the first.
+
+**Cause.** A command's number was at least the time on the operator's own machine.
+
+**Fix.** It is the time on the registry's, which etcd gives in each answer's `Date` header. SQLite is on the operator's machine anyway.
+
+**Not covered.** etcd's own machines, if their clocks differ by more than the time between two commands that have a loss of the registry between them. No record is left that could order those.
+
+**Cost.** Two more requests to etcd for each command.
+
+**Tests.** `tests/storage/test_registry_clock.py`, on a real etcd. The life cycle's simulator now changes folders between machines that are an hour apart, too.
