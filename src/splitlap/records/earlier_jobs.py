@@ -36,8 +36,10 @@ class History:
     held_out: set[bytes] = field(default_factory=set)
     doubtful: set[bytes] = field(default_factory=set)  # held out, but perhaps taught before that
     is_lacking: bool = False  # no record shows that what is held out now was never taught
+    is_blind: bool = False  # this very job may have taught any text, so none is held out
     start: str = ""  # as in `Taught`
     learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
+    spellings: dict[bytes, int] = field(default_factory=dict)  # of those lines
     accepted: str = ""  # the digest with which the office joined this job
     last: Listing = field(default_factory=Listing)  # of its job before this one
 
@@ -105,7 +107,10 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     history.accepted = own.digest if (own := read_accepted(job_dir)) else ""
     history.last = _listing_before(node, job_dir)
     for taught in model.start_taught or ():
-        history.learnt = _learnt(taught, _manifests(x for x in _jobs(node) if x != job_dir))
+        gave = [x for x in _manifests(x for x in _jobs(node) if x != job_dir) if x.gave(taught)]
+        history.learnt = _learnt(taught, gave)
+        for manifest in gave:
+            history.spellings |= manifest.read_contents().spellings
     return history
 
 
