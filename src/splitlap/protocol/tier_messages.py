@@ -80,6 +80,7 @@ class Tally(Message, frozen=True):
     work: dict[str, tuple[int, bool]] = field(default_factory=dict)
     outlasting: int = 0  # trips on poor links, which only a checkpoint may make any older
     unheard: tuple[str, ...] = ()  # at the limit, offices still getting their first step through
+    few_contributors: frozenset[str] = frozenset()  # by name, while under `FEWEST_CONTRIBUTORS`
 
 
 class Closed(Message, frozen=True):
@@ -199,6 +200,8 @@ class Slots(Message, frozen=True):
 
 
 # "idle": no text is on its way for now, as at a stop. "last": the job has had all of its text.
+FEWEST_CONTRIBUTORS = 4  # offices in a merge
+
 Holding = Literal["usual", "unmixed", "idle", "last"]
 
 
