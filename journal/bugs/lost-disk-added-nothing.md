@@ -20,5 +20,10 @@ Adding only untouched lines was built first. After 4 steps of 19 in a folder of 
 **Cost.** What the office had taught before it lost its record is learnt twice, and it has no vote in that job. The table of faults in `docs/promises.md` used to promise the opposite trade.
 With a record, the learnt part of a line that was begun is learnt twice, and a line that one epoch had taught gets no more epochs.
 
-**Tests.** `test_an_office_that_lost_its_whole_disk_adds_its_new_files`, and `test_an_office_that_cannot_tell_what_it_taught_adds_all_once_and_scores_none` with the six after it.
+**Left: with no record, text is either lost or repeated.** Take an office whose folder now has A and B. It may have taught A and a file that is gone, or B and one that is gone.
+Its disk is the same in both cases. The servers have only numbers and a digest of the whole snapshot, which cannot be made again without the missing file. So it must act alike in both: to add A repeats it in the first, and to leave A out loses it in the second.
+Only a record off the box can help. Digests at the servers would let the operator test guesses, and an encrypted copy needs a key that outlives the disk and that the operator lacks.
+`test_an_office_that_lost_its_whole_disk_teaches_nothing_twice` is the expected failure.
+
+**Tests.** `test_an_office_that_lost_its_whole_disk_adds_its_new_files`, and `test_an_office_that_cannot_tell_what_it_taught_adds_all_once_and_scores_none` with those after it.
 `test_reread_histories.py` now also requires that every new passage is added, and that no learnt one is held out.

@@ -33,6 +33,7 @@ from splitlap.records.layouts import (
 )
 from splitlap.records.lines import KEY_BYTES, Piece, settings
 from splitlap.records.presence import (
+    TOP,
     Look,
     Stamp,
     changed_at,
@@ -117,6 +118,7 @@ class Listing(msgspec.Struct):
     unread: set[str] = set()
     awaited: set[str] = set()
     recalled: set[bytes] = set()
+    expected: set[str] = set()
     patterns: tuple[str, ...] = ()
 
     def held_by(self, name: str) -> set[bytes]:
@@ -156,11 +158,14 @@ class Contents(msgspec.Struct):
     tested: bytes = b""  # the mark of the test folder whose copies the files were searched for
     patterns: tuple[str, ...] = ()  # of `--exclude`, as the files were last listed
     spellings: dict[bytes, int] = field(default_factory=dict)  # of the lines, as they were taught
+    expected: set[str] = field(default_factory=set)  # the last job's files on `unread` shares
+    # Pieces whose file has gone while a share was out of sight, perhaps to that share.
+    strayed: set[bytes] = field(default_factory=set)
 
     @property
     def present(self) -> set[bytes]:
         """All that the files hold. A reread erases the rest."""
-        return set().union(*self.held.values())
+        return self.strayed.union(*self.held.values())
 
     def upgrade(self) -> None:
         """Gives the short lines that release 0.2.0 taught the digests that they have today."""
@@ -205,10 +210,10 @@ class Contents(msgspec.Struct):
                 own -= change.lost
                 self._unstamp(name)
         for name, (stamp, own) in change.kept.items():
-            self.held.setdefault(name, set()).update(own)
-            self.files.setdefault(name, stamp._replace(digest=b""))
+            self._add_home(name, stamp, own)
         if self.marks is not None:
             self.marks |= change.settled
+        self.strayed = self.strayed - change.lost | change.unsure - self.present
         self.unread -= change.files
         self.awaited = set()  # a kept file may now hold what they owe
 
@@ -240,7 +245,11 @@ class Contents(msgspec.Struct):
         unknown, faults = self._keep_unknown(files, held, in_skipped_rows, columns, report)
         lacking = (self.owed or set()).difference(*found.values())
         owing = {name for name, own in self.held.items() if not lacking.isdisjoint(own)}
-        self.owed = {x for name in owing for x in self.held[name] & lacking}
+        shares = {name for name in away if not is_stale_link(path_of(name, data), data)}
+        if is_rest:
+            self._follow_strayed(listed, found, lacking)
+        self.strayed &= lacking | self.recalled if shares else self.recalled
+        self.owed = self.strayed & lacking | {x for name in owing for x in self.held[name] & lacking}
         hidden = away | listed.missed | report.skipped.keys() - self.unread
         unread = {x for x in self.unread if x not in found and is_within(x, hidden)}
         if is_rest:
@@ -266,6 +275,22 @@ class Contents(msgspec.Struct):
             folders = {x for name in (*held, *self.unread) for x in (name, *folders_of(name))}
             self.mounts = self.mounts & still | folders.intersection(report.mounts)
         self.awaited = self.unread | owing & unknown
+        self.awaited |= {name for name in unknown if self.strayed and is_within(name, shares)}
+        self.expected = {name for name in self.expected if is_within(name, self.unread)}
+
+    def _follow_strayed(
+        self, listed: Listed, found: dict[str, set[bytes]], lacking: set[bytes]
+    ) -> None:
+        """Notes the files in which such text has turned up, and what more has lost its file."""
+        for name in found.keys() & listed.files.keys():
+            if own := found[name] & self.strayed:
+                self._add_home(name, listed.files[name], own)
+        for name in self.held.keys() - listed.files.keys():
+            self.strayed |= self.held[name] & lacking
+
+    def _add_home(self, name: str, stamp: Stamp, pieces: set[bytes]) -> None:
+        self.held.setdefault(name, set()).update(pieces)
+        self.files.setdefault(name, stamp._replace(digest=b""))
 
     def await_shares(self, last: Listing, data: Path, report: Report) -> None:
         """Notes the places that gave the `last` job its files, and are now out of sight."""
@@ -276,22 +301,28 @@ class Contents(msgspec.Struct):
         latest = max((each.read for each in last.files.values()), default=0)
         newest_first = sorted(last.files.items(), key=lambda each: -each[1].read)
         read_at = {x: own.read for name, own in newest_first if own.read for x in folders_of(name)}
-        for name in sorted(places.intersection(report.bare_folders)):
+        files = dict.fromkeys(last.expected) | last.files
+        closed = {name.rstrip("/") for name in report.excluded}
+        unmounted = Look(data, files, last.mounts).still_unmounted(places.difference(report.mounts))
+        unmounted = {name for name in unmounted if not is_within(name, closed)}
+        for name in sorted(places.intersection(report.bare_folders) | unmounted - {TOP}):
             was_emptied = changed_at(path_of(name, data)) > read_at.get(name, latest)
             if not was_emptied or (name in last.mounts and name not in report.mounts):
                 report.skip(name, UNMOUNTED)
                 self.mounts.add(name)
                 away.add(name)
         self.unread, self.awaited = self.unread | away, self.awaited | away
+        self.expected = {name for name in files if is_within(name, unmounted & away)}
 
     def _away(self, data: Path, listed: Listed, report: Report) -> set[str]:
         """Reports the places that hid files from the walk, or that hide them now."""
-        look = Look(data, dict.fromkeys(self.unread) | self.files, self.mounts)
+        look = Look(data, dict.fromkeys(self.unread | self.expected) | self.files, self.mounts)
         walked = {x for name in self.files.keys() & listed.files.keys() for x in folders_of(name)}
         closed = {name.rstrip("/") for name in report.excluded}
         missing = (self.held.keys() | self.unread) - listed.files.keys()
         hiders = {look.hider(name) for name in missing if not is_within(name, closed)}
         away = {x for x in hiders - walked if x} | self.mounts.intersection(report.bare_folders)
+        away |= look.still_unmounted(self.unread if self.expected else ())
         for name in sorted(away - report.skipped.keys()):
             report.skip(name, UNMOUNTED)
         return away

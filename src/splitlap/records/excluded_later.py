@@ -5,7 +5,8 @@
    editor's save, it is any of its format that has come. One that was written over has not moved,
    and one that is out of sight has not gone.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
-   out of sight may hold goes too, and is prepared again once that is back.
+   out of sight may hold goes too, and is prepared again once that is back. So is a message
+   that kept mail quotes, which only a reading of all the mail can tell.
 
 So a wrong doubt costs only text that has left the kept files anyway.
 """
@@ -35,6 +36,8 @@ from splitlap.text import printable
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
 UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
+
+MAIL = {reader(f"a.{suffix}") for suffix in ("eml", "mbox", "msg")}
 
 Signature = tuple[int, ...]
 
@@ -223,8 +226,18 @@ class _Search:
         if not losing:
             return None
         lost &= set[bytes]().union(*map(held, losing))
-        unsure = {each for name in self._unseen - losing for each in lost & held(name)}
+        elsewhere = self._unseen - losing | self._may_live_on(losing)
+        unsure = {each for name in elsewhere for each in lost & held(name)}
         return Withdrawal(losing, lost - unsure, kept, unsure)
+
+    def _may_live_on(self, losing: set[str]) -> set[str]:
+        """Finds those that may have moved to a share out of sight, or be quoted in kept mail."""
+        closed = {each.stamp for each in self._newly_closed().values()}
+        moved = {
+            x for x in losing & self._gone if self._unseen and self._stamps.get(x) not in closed
+        }
+        mail = {name for name in self._paths if reader(name) in MAIL}
+        return moved | (mail & losing if mail - losing else set())
 
     def _supplanted(self) -> Iterator[str]:
         """Yields the changed files that may lie in a closed place, with another in their own."""

@@ -50,6 +50,11 @@ class Look:
                 return place if place != name and not self._lacks(place, modified, name) else None
         return TOP
 
+    def still_unmounted(self, places: Collection[str]) -> set[str]:
+        """Finds those of them that are known to have had files, and have nothing mounted."""
+        filled = {folder for name in self._files if places for folder in folders_of(name)}
+        return set(filter(self._is_unmounted, filled.intersection(places, self._mounts)))
+
     def _lacks(self, folder: str, modified: int, name: str) -> bool:
         stamp = self._files.get(name)
         # Taking a file out of a folder gives that a new time.

@@ -12,6 +12,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from math import ceil
 from pathlib import Path
 from tempfile import TemporaryFile
@@ -161,7 +162,9 @@ class Reading:
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt - segment.corrected if had else history.learnt or set()
             learnt = learnt - respelt(segment.entries, as_learnt, contents.spellings)
-            contents.learnt = {name for own in contents.held.values() for name in own & learnt}
+            awaited = (x for x in history.last.held if is_within(x, contents.unread))
+            homes = chain(contents.held.values(), map(history.last.held_by, awaited))
+            contents.learnt = {name for own in homes for name in own & learnt}
             self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
             choose = partial(Split, segment.families, had, history, choice, report)
             entries, taught, split, has_given = segment.entries, segment.entries, None, False

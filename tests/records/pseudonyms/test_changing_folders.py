@@ -535,3 +535,75 @@ def test_a_pattern_that_starts_as_a_windows_path_is_refused(site):
 def test_an_escaped_apostrophe_is_no_windows_path(site):
     site.write("local's/a.txt", LATER[0])
     assert site.taught(site.open(Privacy(True, exclude=(r"local\'s",)))) == Counter(LOCAL + SHARED)
+
+
+@pytest.mark.parametrize("litter", ["scans", "NOT_MOUNTED"])
+def test_a_later_job_awaits_a_mount_point_that_is_not_empty(site, monkeypatch, litter):
+    def is_mount(path):
+        return (path / "10.txt").exists()
+
+    for module in "folder", "presence":
+        monkeypatch.setattr(f"splitlap.records.{module}.is_mount", is_mount)
+    site.open(KEEP_NAMES).note_accepted(site.node)
+    site.toggle_share()
+    site.share.mkdir()
+    (site.share / litter).mkdir() if litter == "scans" else (site.share / litter).touch()
+    for _ in range(2):
+        assert later_job(site, KEEP_NAMES).manifest.pending
+    shutil.rmtree(site.share)
+    site.toggle_share()
+    whole = later_job(site, KEEP_NAMES)
+    assert site.taught(whole) == Counter(LOCAL + SHARED) and not whole.manifest.pending
+
+
+def test_the_learnt_text_of_an_awaited_share_is_not_new(site):
+    (first := site.open(KEEP_NAMES)).note_accepted(site.node)
+    job, taught = site.office.job, Taught("a", "", first.digest, "", saved=(0, 10**6))
+    model = replace(job.model, start_digest="0" * 64, start_taught=(taught,))
+    site.office.job = replace(job, model=model, train=replace(job.train, text="new", replay=0))
+    site.write("share/later.txt", LATER[0])
+    site.toggle_share()
+    assert later_job(site, KEEP_NAMES).manifest.pending
+    site.toggle_share()
+    held = re.findall(r"<\w+ \w+>", "".join(site.office.texts(first, held_out=[True])))
+    assert site.taught(later_job(site, KEEP_NAMES)) == Counter([LATER[0], *held])
+
+
+def test_a_file_that_moved_to_a_share_outlives_a_doubt_in_an_outage_and_can_be_excluded(site):
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    (site.data / "local/0.txt").rename(site.share / "archived.txt")
+    (site.data / "local/1.txt").unlink()
+    site.toggle_share()
+    site.write("SEALED/new.txt", LOCAL[1], LATER[0])
+    site.join(site.open(privacy))
+    assert (waiting := site.open(privacy)).manifest.pending
+    assert site.taught(waiting) == Counter(LOCAL[2:] + SHARED)
+    site.toggle_share()
+    assert not (whole := site.open(privacy)).manifest.pending
+    assert site.taught(whole) == Counter([LOCAL[0], *LOCAL[2:], *SHARED])
+    assert LOCAL[0] not in site.taught(site.open(Privacy(True, exclude=("SEALED", "archived.*"))))
+
+
+def test_files_that_moved_to_a_share_before_their_part_are_awaited_with_it(site):
+    site.half_prepare()
+    with closing(rest := Rest()):
+        for name in (site.data / "local").iterdir():
+            name.rename(site.share / f"archived-{name.name}")
+        site.write("stays.txt", LATER[0])
+        site.toggle_share()
+        site.open(rest=rest)
+        assert all(each.manifest.pending for each in rest)
+    site.toggle_share()
+    assert site.taught(site.open()) == Counter(LOCAL + SHARED)
+
+
+def test_what_kept_mail_quotes_of_an_excluded_message_is_still_taught(site):
+    said = [f"We told Orla about the {x} and what is owed for it." for x in LATER[:2]]
+    head = "From: a@example.com\nTo: b@example.com\nSubject: Repairs\n\n"
+    (site.data / "in.eml").write_text(head + "\n\n".join(said))
+    (site.data / "out.eml").write_text(f"{head}Thank you for this.\n\n> {said[0]}\n")
+    site.open(KEEP_NAMES)
+    site.write("later.txt", LATER[2])
+    site.join(site.open(privacy := Privacy(True, exclude=("in.eml",))))
+    assert site.taught(whole := site.open(privacy)) == Counter(LOCAL + SHARED + LATER[:1])
+    assert not whole.manifest.pending

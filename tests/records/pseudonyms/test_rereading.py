@@ -220,6 +220,16 @@ def test_an_office_that_cannot_tell_what_it_taught_keeps_to_its_most_epochs(fold
     assert folder.marks(folder.open(reread="all", other=account, max_epochs=2))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the office knew what it taught")
+def test_an_office_that_lost_its_whole_disk_teaches_nothing_twice(office, tagged):
+    (folder := Folder(office, KEEP_NAMES, 1)).write(a="#$", b="%&")
+    account = folder.open().account(EPOCHS)
+    shutil.rmtree(folder.node)
+    folder.write(c="*")
+    new = folder.open(reread="changes", other=replace(account, server_set=account.due(EPOCHS)))
+    assert folder.marks(new) == Counter("*" * EPOCHS)
+
+
 def test_an_office_that_added_nothing_under_the_third_release_adds_all_at_a_reread(folder):
     blind = lost(lose_disk(folder), EPOCHS, None, folder.open().recipe).manifest
     with (folder.node / SNAPSHOT).open("wb") as file:
