@@ -249,7 +249,9 @@ class Contents(msgspec.Struct):
         if is_rest:
             self._follow_strayed(listed, found, lacking)
         self.strayed &= lacking | self.recalled if shares else self.recalled
-        self.owed = self.strayed & lacking | {x for name in owing for x in self.held[name] & lacking}
+        self.owed = self.strayed & lacking | {
+            x for name in owing for x in self.held[name] & lacking
+        }
         hidden = away | listed.missed | report.skipped.keys() - self.unread
         unread = {x for x in self.unread if x not in found and is_within(x, hidden)}
         if is_rest:

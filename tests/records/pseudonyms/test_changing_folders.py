@@ -585,6 +585,11 @@ def test_a_file_that_moved_to_a_share_outlives_a_doubt_in_an_outage_and_can_be_e
 
 
 def test_files_that_moved_to_a_share_before_their_part_are_awaited_with_it(site):
+    ready = next(iter(site.taught(site.half_prepare())))
+    shutil.rmtree(site.node)
+    for name in site.share.iterdir():
+        name.rename(site.data / "local" / name.name)
+    site.write("share/copy.txt", ready)  # so the share itself owes nothing
     site.half_prepare()
     with closing(rest := Rest()):
         for name in (site.data / "local").iterdir():
