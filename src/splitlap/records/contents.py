@@ -295,7 +295,7 @@ class Contents(msgspec.Struct):
         self.files.setdefault(name, stamp._replace(digest=b""))
 
     def await_shares(self, last: Listing, data: Path, report: Report) -> None:
-        """Notes the places that gave the `last` job its files, and are now out of sight."""
+        """Notes the places that gave the `last` listing its files, and are now out of sight."""
         places = {x for name in (*last.held, *last.unread) for x in (name, *folders_of(name))}
         failed = (name for name in places.difference(last.held) if has_failed(name, report))
         away = {name for name in failed if not is_shut(path_of(name, data))}
@@ -305,16 +305,20 @@ class Contents(msgspec.Struct):
         read_at = {x: own.read for name, own in newest_first if own.read for x in folders_of(name)}
         files = dict.fromkeys(last.expected) | last.files
         closed = {name.rstrip("/") for name in report.excluded}
-        unmounted = Look(data, files, last.mounts).still_unmounted(places.difference(report.mounts))
-        unmounted = {name for name in unmounted if not is_within(name, closed)}
-        for name in sorted(places.intersection(report.bare_folders) | unmounted - {TOP}):
+        filled = {x for name in files.keys() & self.files.keys() for x in folders_of(name)}
+        unmounted = {
+            name
+            for name in (places & last.mounts).difference(report.mounts, filled, [TOP])
+            if os.path.isdir(path_of(name, data)) and not is_within(name, closed)
+        }
+        for name in sorted(places.intersection(report.bare_folders) | unmounted):
             was_emptied = changed_at(path_of(name, data)) > read_at.get(name, latest)
             if not was_emptied or (name in last.mounts and name not in report.mounts):
                 report.skip(name, UNMOUNTED)
                 self.mounts.add(name)
                 away.add(name)
         self.unread, self.awaited = self.unread | away, self.awaited | away
-        self.expected = {name for name in files if is_within(name, unmounted & away)}
+        self.expected |= {name for name in files if is_within(name, unmounted & away)}
 
     def _away(self, data: Path, listed: Listed, report: Report) -> set[str]:
         """Reports the places that hid files from the walk, or that hide them now."""

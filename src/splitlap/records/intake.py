@@ -12,6 +12,7 @@ from splitlap.records.contents import Listed, has_failed, stamp_of
 from splitlap.records.folder import Placed, list_files, read_listed
 from splitlap.records.presence import Look, Stamp, size_and_time
 from splitlap.records.report import Report
+from splitlap.records.shares import note_shares
 from splitlap.records.tree import marks_of
 
 
@@ -38,6 +39,7 @@ def read_now(
         paths[name] = path
         if os.path.islink(path) and not os.path.exists(path):
             broken.add(name)
+    note_shares(data, node_dir, paths, report)
 
     def stamped() -> Iterator[tuple[str, Path]]:
         for name, path in paths.items():

@@ -40,6 +40,7 @@ from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.rereading import Earlier
 from splitlap.records.segment import Entry, Segment, estimate
+from splitlap.records.shares import seen_shares
 from splitlap.records.snapshot_file import NAMES_KEPT, TAGS, Manifest, Recipe, Writer
 from splitlap.records.tokenising import Encoded, Passage, Tokeniser, Tokens
 from splitlap.records.withheld import withheld
@@ -153,8 +154,9 @@ class Reading:
             owed = contents.owed or set()  # which includes old text that was drawn for replay
             unread, finds = contents.unread, (segment.held, segment.unread)
             contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
-            if is_first:
-                contents.await_shares(history.last, self.data, report)
+            if is_afresh := not (had or contents.sources):
+                for before in history.last, seen_shares(self.data, self.node_dir):
+                    contents.await_shares(before, self.data, report)
             if earlier:
                 earlier.corrected = segment.corrected
                 for name in (x for x, own in segment.held.items() if own & earlier.begun):
@@ -184,7 +186,6 @@ class Reading:
                 split = split if had else choose(entries)
                 held = [each for each in entries if split and split.holds_out(each)]
                 rest = [each for each in entries if not (split and split.holds_out(each))]
-                is_afresh = not (had or contents.sources)
                 firsts = {x.digest for x in rest if is_afresh or is_within(x.file, unread)}
                 how = replay, history.start, firsts if self.keeps_old else ()
                 taught, sizes = unlearnt(segment, rest, contents.learnt - owed, *how)

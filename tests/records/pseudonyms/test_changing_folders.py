@@ -22,6 +22,7 @@ from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading, saves
 from splitlap.records.contents import Contents, stamps
+from splitlap.records.early import EarlyReading
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
@@ -611,4 +612,22 @@ def test_what_kept_mail_quotes_of_an_excluded_message_is_still_taught(site):
     site.write("later.txt", LATER[2])
     site.join(site.open(privacy := Privacy(True, exclude=("in.eml",))))
     assert site.taught(whole := site.open(privacy)) == Counter(LOCAL + SHARED + LATER[:1])
+    assert not whole.manifest.pending
+
+
+@pytest.mark.parametrize("cure", ["comes back", "is removed", "is excluded"])
+def test_a_first_job_awaits_a_share_that_a_waiting_client_has_seen(site, cure):
+    site.node.mkdir()
+    for is_down in False, True:
+        if is_down:
+            site.toggle_share()
+        with closing(EarlyReading(site.data, site.node, (), 1)) as waiting:
+            assert waiting.take()
+    assert site.open(KEEP_NAMES).manifest.pending
+    if cure == "comes back":
+        site.toggle_share()
+    if cure == "is removed":
+        (site.data / "share").unlink()
+    whole = site.open(Privacy(True, exclude=("share",) * (cure == "is excluded")))
+    assert site.taught(whole) == Counter(LOCAL + SHARED * (cure == "comes back"))
     assert not whole.manifest.pending
