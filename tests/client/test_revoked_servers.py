@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 from ports import reserved_address
 
-from splitlap.client import dialler, requests
+from splitlap.client import dialler, node, requests
 from splitlap.client.dialler import FROM_SERVER, Dialler
 from splitlap.client.session import Office
 from splitlap.protocol import messages as m
@@ -222,6 +222,23 @@ def test_no_voucher_counts_but_a_fresh_one_by_another_server(site, monkeypatch, 
         async with listening(site, stale):
             channel, _ = await office.connect()
             assert sent and not office.trusts(channel)
+
+    story(test)(site, monkeypatch)
+
+
+@pytest.mark.parametrize("ending", [None, "complete"])
+def test_an_untrusted_server_gets_a_hello_only_to_tell_the_ending(site, monkeypatch, ending):
+    async def test(site, _, stale, honest):
+        caller = await behind_a_firewall(site, stale)
+        office = Mock(catch_up=AsyncMock(), session=AsyncMock(side_effect=EOFError))
+        monkeypatch.setattr(node, "_set_up", AsyncMock(return_value=office))
+        async with listening(site, stale):
+            channel, settings = await caller.connect()
+            greetings = [(channel, replace(settings, ending=ending)), EOFError]
+            monkeypatch.setattr(node, "_connect", AsyncMock(side_effect=greetings))
+            with pytest.raises(EOFError):
+                await node._train(caller, None, None)
+            assert office.session.called == bool(ending) != channel.closed
 
     story(test)(site, monkeypatch)
 

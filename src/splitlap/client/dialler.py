@@ -189,6 +189,15 @@ class Dialler:
         has_word = any(at > since and self._may_speak(other, serial) for other, at in words)
         return has_word or not needs_witness(len(self.servers))
 
+    def leaves_if_untrusted(self, channel: Channel) -> bool:
+        """Comes before a hello, after which the job would count on this office to work."""
+        if self.trusts(channel):
+            return False
+        channel.close(NO_WITNESS)
+        self.commentary.say(f"Waiting, since {NO_WITNESS}.")
+        self.served()  # so that it is soon back at the one server that answers
+        return True
+
     def _may_speak(self, witness: str, serial: str) -> bool:
         return witness != serial and witness not in self.credentials.revoked
 

@@ -259,6 +259,8 @@ async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
             channel.close("the office's working hours are over")
             continue
         await office.catch_up()
+        if not settings.ending and dialler.leaves_if_untrusted(channel):
+            continue
         office.core.incarnation = incarnation
         try:
             ending = await office.session(channel)
