@@ -18,5 +18,5 @@
 
 **A copy on another machine** still passed, since the first registry's path does not exist there. So did a folder from before a move to another etcd. Now, if no server holds a lease in the folder's registry, the command
 puts a mark there and asks the servers whether they see it. It refuses if all that can tell say no. For servers that it cannot reach, the folder also remembers the machine on which they were invited.
-That costs up to 5 s while all servers are silent. A copy at the very same path on another machine, which reaches no server, looks like a restore, and passes.
+That costs up to 5 s while all servers are silent. After a restore on another machine, or a change of host name, commands are refused until a server is started or invited there.
 The tests are `test_a_copy_on_another_machine_takes_no_command` and `test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy`.

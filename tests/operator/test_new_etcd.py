@@ -7,6 +7,7 @@ import sys
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
@@ -17,11 +18,15 @@ from test_deployment import launcher, site  # noqa: F401
 from splitlap.cli import init
 from splitlap.cli.main import main
 from splitlap.errors import UserError
+from splitlap.job import load_job
+from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.network.base import loopback_hosts
-from splitlap.operator.cluster import Cluster
+from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.etcd_authority import MEMBER_FILES, EtcdAuthority
 from splitlap.storage.registry import RegistryUnavailable, open_registry
+from splitlap.storage.roster import Member
 from splitlap.wire.invite import read_invite
+from splitlap.wire.revocation import Revocation
 
 # ruff: noqa: F811 (the fixtures are imported)
 ENVIRONMENT = Path(__file__).parents[2] / "deploy/etcd.env"
@@ -156,6 +161,26 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         for host in hosts:
             shutil.copy("older/etcd/crl.pem", authority.member_folder(host))
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the operator has that list")
+def test_a_replaced_invite_is_shut_out_under_the_operators_own_authority(site):
+    with LocalEtcd(Path("etcd"), [*loopback_hosts("a").values()]) as etcd:
+        cluster = init_cluster(site.cluster, load_job(Path("job.toml")), etcd.settings)
+        cluster.invite_server("s", reserved_address(), Path("s.invite"))
+        old = read_invite(Path("s.invite")).registry
+        main(["invite", "cluster", "s", "--server", reserved_address(), "--replace"])
+        assert not opens_etcd(site, old["certificate"], old["key"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing left has its number")
+def test_an_invite_of_an_earlier_release_is_shut_out_from_a_folder_that_never_saw_it(tmp_path):
+    authority, cluster = EtcdAuthority.create(tmp_path), Mock()
+    unnumbered, _ = authority.member_pair("localhost")
+    server = Member("server", "s", "new", revocations=(Revocation("old", "", b""),))
+    cluster.refresh().members, cluster.ways_into_etcd.return_value = {"s": server}, []
+    cluster.shared.scan.return_value, cluster.has_invited.return_value = {}, False
+    assert serial(unnumbered) in authority._of_ended_invites(cluster)
 
 
 @pytest.mark.parametrize("words", ["", "--etcd http://127.0.0.1:1", "--etcd nowhere"])

@@ -175,6 +175,17 @@ def test_a_copy_on_another_machine_takes_no_command(monkeypatch, capsys):
     assert main(["revoke", "copy", "office"]) == 0
 
 
+def test_at_the_same_path_on_another_machine_it_takes_none_until_a_server_runs_there(monkeypatch):
+    copied_cluster()
+    monkeypatch.setattr("socket.gethostname", lambda: "a-spare")
+    assert main(["revoke", "first", "office"]) == 2
+    registry = Cluster.open(Path("first")).shared
+    registry.hold("alive/server", "it", 600)
+    assert main(["revoke", "first", "office"]) == 0
+    registry.release("alive/server", "it")
+    assert main(["stop", "first"]) == 0
+
+
 @pytest.mark.parametrize(("read", "code"), [("first", 0), ("copy", 2)])
 def test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy(read, code, monkeypatch):
     """As with the same path on another machine, or a folder from before a move to another etcd."""
