@@ -130,3 +130,10 @@ def test_a_scans_sum_is_not_learnt_without_its_misread_label():
     scan = picture(words(b"Rent") + cost) + b"3 Tr " + words(b"RON") + cost
     text = read_back("a.pdf", pdf(scan))[0]
     assert "Rent" in text or "95" not in text
+
+
+@needs_libreoffice
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two numbers would look the same")
+def test_a_bare_number_that_is_too_wide_for_its_cell_stays_whole():
+    add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", "a|b|c|d|e|f|g|7302661845"])
+    assert "7302661845" in printed(document)
