@@ -16,3 +16,6 @@ A random Phi-3 with Granite's `GPT2Tokenizer` stood in for Phi-4. It converts, a
 
 **A limit.** `llama-server` puts a space after a SentencePiece model's special tokens. With Mistral v0.3's tokenizer and template, all 96 prompts had one token more than in training.
 The tiny tuned Mistral got 6 of 10 answers there, and all in `transformers`. The effect on a real model's answers was not measured.
+
+The documented command now turns that space off. With a SentencePiece tokenizer trained on court opinions, and a template of Mistral's form, `llama-server` then gave training's ids for 96 of 96 chats, and before for none.
+The export cannot make that the default: the same setting takes the first space from a plain prompt, and those went from 96 of 96 to none. No test in CI runs llama.cpp.

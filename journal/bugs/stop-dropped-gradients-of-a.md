@@ -6,7 +6,9 @@
 
 **Fix.** Only a job that has had all its text, or reached its limit, has a last merge. Another idle merge steps B only if A can spare that step. The pace keeps one step in hand for the end, since a finished job can be resumed too. Progress now counts micro-batches that an earlier generation retired, or it would never reach 1.
 
-**Still open.** With K = 0, or if the last merge has a gradient that is K old, no step is in hand. B's last step then drops what A had gathered, which only a resume would have used. To hold B back instead would leave that text out of the finished model's shared block.
+**Still open.** With K = 0, or if the last merge has a gradient that is K old, no step is in hand. B's last step then drops what A had gathered, which only a resume would have used.
+
+**What failed.** Both ways out were built, and run on a block that had gathered 21 of the 43 merges that A needs. Holding B back too kept A's sum, but none of that text reached the finished model's shared block. Keeping the sum past B's step applied it at an age of 1 after the resume, above K. To step A early would show its words.
 
 **Tests.** `test_stops_drop_no_gradient_of_a` and `test_a_job_that_ends_keeps_the_gradients_of_a_for_a_resume`.
 

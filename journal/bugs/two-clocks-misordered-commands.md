@@ -6,8 +6,8 @@
 
 **Fix.** It is the time on the registry's, which etcd gives in each answer's `Date` header. SQLite is on the operator's machine anyway.
 
-**Not covered.** etcd's own machines, if their clocks differ by more than the time between two commands that have a loss of the registry between them. No record is left that could order those.
+**Still open,** with an expected failure: etcd's own machines, if their clocks differ by more than the time between two commands that have a loss of the registry between them. No record is left that could order those.
 
 **Cost.** Two more requests to etcd for each command.
 
-**Tests.** `tests/storage/test_registry_clock.py`, on a real etcd. The life cycle's simulator now changes folders between machines that are an hour apart, too.
+**Tests.** `tests/storage/test_registry_clock.py`, on a real etcd. The life cycle's simulator catches numbers that are taken from operators' clocks an hour apart. Its registry's clocks differ by only a second.

@@ -62,6 +62,20 @@ def test_a_micro_batch_has_the_same_weight_in_a_version_of_any_size(optimizer):
 
     def weight(count):
         step = server_step(job, 0, 64 * count, count / 4)
-        return float(BlockOptimizer(LAYOUT, job).change(count * GRADIENT, step).norm()) / count
+        rule = BlockOptimizer(LAYOUT, job)
+        if optimizer == "adam":  # in mid-job, since its first step knows no gradient's size
+            state = {key: x + 100 * key.endswith("variance") for key, x in rule.state().items()}
+            rule.load(state | {"steps": torch.tensor(10_000)})
+        return float(rule.change(count * GRADIENT, step).norm()) / count
 
     assert [weight(count) / weight(4) for count in (1, 5, 16)] == pytest.approx([1] * 3, rel=0.01)
+
+
+def test_adams_step_is_no_longer_for_a_version_of_several_batches():
+    job = Job(Model("unused"), train=Train(optimizer="adam", max_lag=3))
+    ones = torch.ones(LAYOUT.size)
+    usual, long = (
+        BlockOptimizer(LAYOUT, job).change(size * ones, server_step(job, 0, 64 * size, size))
+        for size in (1, 4)
+    )
+    torch.testing.assert_close(long, usual, rtol=1e-3, atol=0)

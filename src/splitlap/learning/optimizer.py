@@ -61,19 +61,23 @@ class Step:
     rate: float
     damping: float = 0
     tokens: float = 0  # in a merge
+    means: float = 1  # mean gradients in the scaled sum
 
 
 def server_step(job: Job, progress: float, tokens: float, batches: float, lag: float = 0) -> Step:
     """The sum has `tokens`, and is `batches` of a batch.
 
     The step is that long, so a micro-batch has the same weight in a version of any size.
+    Adam's momentum is mostly older gradients, so a long version weighs more in that instead.
     """
     own = job.train.server_learning_rate
     rate = job.rate if own is None else own
     noisy = min(tokens / batches, NOISY_TOKENS * (1 + lag) ** 2)
     damping = STIFFNESS * rate * max(1, batches) * noisy if job.train.optimizer == "soap" else 0
     rate *= share_for_lag(job, lag)
-    return Step(1 / tokens, rate * schedule(job.train, progress) * batches, damping)
+    means = max(1, batches) if job.train.optimizer == "adam" else 1
+    rate = rate * schedule(job.train, progress) * batches / means
+    return Step(means / tokens, rate, damping, means=means)
 
 
 def shared_step(
@@ -288,7 +292,8 @@ class BlockOptimizer:
         if self._plain or not step.rate:
             return gradient_sum * (-step.rate * step.scale)
         self.steps += 1
-        change = gradient_sum * (step.scale * min(1.0, CLIP_NORM / (norm * step.scale + 1e-6)))
+        clipping = min(1.0, CLIP_NORM * step.means / (norm * step.scale + 1e-6))
+        change = gradient_sum * (step.scale * clipping)
         # Clipping shrinks the variances, but not the curvature that they stand for.
         damping = step.damping * max(1, norm * step.scale / STIFFNESS_NORM)
 
