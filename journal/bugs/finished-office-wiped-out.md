@@ -6,6 +6,6 @@ Found by the independent test of absences, in four ways. A pilot kept 0 to 9 of 
 
 **Fix.** For an office that had finished before it came, any crew takes a turn. Only an office with anchors is held. A turn that goes on without finished offices' anchors puts the model in doubt, by the measure of the wait.
 
-The small pilot now keeps 36. With lost anchors or no room, the model is withheld, but the answers are still lost: a finished office cannot teach again.
+The small pilot now keeps 36. Lost anchors and a lack of room needed [another fix](finished-offices-anchors-were-lost.md).
 
 **Tests.** In `tests/protocol/test_crew.py`, the four from `test_a_small_pilot_is_held_while_a_larger_office_trains` on.

@@ -14,5 +14,14 @@ A gathering with declines and no office ends the job as incomplete: after `gathe
 **Cost.** An office that never consents delays the ending by its grace, unless it is dismissed. If most never do, they delay the start by a grace too. A server's restart renews its own count of the gathering's wait.
 
 **Left.** An office that has not come is still taken to be like those that have, so a late one that is far larger leaves the job sized too small.
+To see what sizing it again could gain, an office with 95% of the text came late, on real nodes with pythia-14m. Each row is one run, and each gave all 72 of its answers.
+
+| | rank | batch | rate | gain on prose |
+|---|---|---|---|---|
+| On time | 64 | 6 | 0.0019 | 0.228 |
+| Late | 16 | 1 | 0.0018 | 0.192 |
+| Late, with the right batch from the start, and the keys that follow from it | 16 | 6 | 0.003 | 0.208 |
+
+So it would win back under half. The rank cannot change once a step is saved, and the job file promises that derived keys stay. It was not built.
 
 **Tests.** `tests/operator/test_declines.py`.

@@ -22,7 +22,6 @@ Once a slow office has lost a half, merges wait for it from the start, and all K
 
 Each server has that allowance, so poor offices at many servers cost more. That was not measured. While such an office has a trip under way, only checkpoints merge.
 
-**Left.** No checkpoint is cut while a version waits, so the delay can pass the promised 30 s. The retest had 128 s between two at 0.07 Mbit/s, where 0.3.0 had 60 s and learnt nothing of that office. In a second run the trip was dropped all the same.
-A bound on the wait would lose the office's text again, so there is none. The first trip of a session can still lose its client half, as does any that outlasts K checkpoints. A box that computes for over 10 s with no bytes flowing still relies on the doubling.
+**Left.** The wait also [held up checkpoints](poor-link-under-a-tight-bound.md). The first trip of a session can still lose its client half, as does any that outlasts K checkpoints. A box that computes for over 10 s with no bytes flowing still relies on the doubling.
 
 **Tests.** `tests/protocol/test_poor_links.py`. The count of delivered bytes and the shared rest have no test of their own.

@@ -31,5 +31,6 @@ What is believed to be left then never reaches zero before the claim does, which
 The last row is the price: beside an office with 99% of the text, the others' comes somewhat early. Its effect on a real model's loss was not measured.
 With a growth of one and not four, that office would have about 4 trips in the second half, by arithmetic.
 
-A false claim still keeps the job from ending and its rate from falling, and two offices that both overstate vouch for each other. `status` shows their sizes, `revoke` removes them, and a limit
+No cure is possible while the office goes on delivering: servers see just what a large office would send, and ending the job would lose that one's text.
+So a false claim still keeps the job from ending and its rate from falling, and two offices that both overstate vouch for each other. `status` shows their sizes, `revoke` removes them, and a limit
 paces the others without them (`test_a_limit_bounds_what_an_overstated_text_costs_the_others`).

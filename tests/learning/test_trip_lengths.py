@@ -91,6 +91,11 @@ def test_the_derived_length_holds_all_but_outliers_within_the_model_and_the_memo
     assert resolved(many, settings=["train.sequence_length=256"]).train.longest == 256
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to be like the others")
+def test_a_late_offices_long_chats_fit():
+    assert resolved(()).train.sequence_length >= 1024  # two of the three have not come
+
+
 def test_long_chats_change_nothing_that_is_derived_for_prose():
     lengths = "train.sequence_length=4096", "train.prose_length=512"
     assert resolved(((4096, 50),), ()) == with_settings(resolved((), ()), lengths)

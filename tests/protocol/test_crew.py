@@ -29,7 +29,7 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
-from splitlap.protocol.tier_messages import Close, Closed, StartEvaluation, Tally
+from splitlap.protocol.tier_messages import Anchored, Close, Closed, StartEvaluation, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
 WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
@@ -478,6 +478,14 @@ def test_hours_that_need_their_exact_timing(seed):
     assert simulate_absences(seed).status.ending == "complete"
 
 
+def test_a_recall_at_the_server_with_the_older_anchors_leaves_one_copy():
+    leader = Leader(make_job(train()), 1, Record(), 1, ["x", "y"], "model", 0)
+    leader.set_roster(office := frozenset("a"))
+    for server, recalled in ("x", ""), ("y", ""), ("x", "a"):
+        leader.anchoring.take(server, Anchored(office, recalled))
+    assert [leader.anchoring.orders_for(server)[1] for server in "xy"] == [(), ("a",)]
+
+
 def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
     monkeypatch.setattr(Kept, "drop", lambda *_: None)
     with pytest.raises(Violation, match="anchors outlive"):
@@ -523,6 +531,12 @@ def test_a_very_small_pilot_renews_its_lost_anchors_before_anyone_trains(
     faults = Fault("crash", 50, 150), Fault("crash_server", 52, 1)
     assert not widened_pilot([8, 400, 1], *faults, grace_seconds=WEEK).is_doubted
     assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers may not write anchors")
+def test_a_pilot_that_never_returns_is_held_after_its_servers_death(versions):
+    widened_pilot([20, 60, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
+    assert "client-0" in versions()[-1].held
 
 
 def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(versions):

@@ -83,6 +83,12 @@ def test_nobody_waits_long_for_a_quick_office_whose_link_has_just_faltered():
     assert not session.is_prompt and not session.needs_longer(now)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only K steps fit in one trip")
+def test_the_others_never_stand_idle_for_it():
+    steps = times(with_trips_of_minutes(), "apply", client="good-0")
+    assert max(b - a for a, b in pairwise(steps)) < 15
+
+
 def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
     world = with_trips_of_minutes()
     assert len(times(world, "reject", client="poor-0")) <= 1
