@@ -52,11 +52,12 @@ def with_trips_of_minutes(bytes_a_second=25_000):
 
 
 @pytest.mark.parametrize("bytes_a_second", [25_000, 8_000])
-def test_it_delays_no_checkpoint_of_the_others_work_by_much_over_30_seconds(bytes_a_second):
+def test_it_delays_no_checkpoint_by_much_over_30_seconds(bytes_a_second):
     world = with_trips_of_minutes(bytes_a_second)
-    commits, last = times(world, "commit"), max(times(world, "fold", client="good-0"))
-    assert commits[-1] > last
-    assert max(b - a for a, b in pairwise([0, *commits]) if a < last) < 65
+    work = times(world, "apply") + times(world, "fold")
+    for before, after in pairwise([0, *times(world, "commit"), world.clock.now]):
+        first = min((at for at in work if at > before), default=after)  # none is due without any
+        assert after - max(before + 30, first) < 35
 
 
 @pytest.mark.parametrize("bound", [1, 2, 3])

@@ -15,7 +15,7 @@ from splitlap.learning.model import initial_weights
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.shard.admission import Budget, Costs
-from splitlap.protocol.shard.anchors import MOST, Anchors, Kept, Sample
+from splitlap.protocol.shard.anchors import ENOUGH, MOST, Anchors, Kept, Sample
 from splitlap.protocol.shard.effects import Anchor, StandIn
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.protocol.tier_messages import Close
@@ -34,7 +34,8 @@ def version(anchors, trips, idle="", withdrawn=()):
     for office, text in trips:
         session = SimpleNamespace(client=office, account=Account("text", 9), server_set=())
         anchors.note(SimpleNamespace(session=session, activation=bytes([text]), mask=b""))
-        assert len(anchors.kept) <= anchors.budget.held <= anchors.budget.total / 4
+        total, needed = anchors.budget.total, ENOUGH * len(anchors.kept.samples)
+        assert len(anchors.kept) <= anchors.budget.held <= min(total / 4, max(total / 16, needed))
     close = Close(8, 0, False, None, trips=8, withdrawn=withdrawn, anchored=dict.fromkeys(idle, 1))
     return [anchor for each in anchors.close_version(close) for anchor in each.anchors]
 
@@ -73,6 +74,11 @@ def test_anchors_stay_within_the_budget_and_go_once_withdrawn():
     anchors.kept.keep_only({"b"})
     anchors.advance(0)
     assert not anchors.budget.held and not version(anchors, [], "ab")
+
+
+def test_anchors_take_only_a_sixteenth_where_that_is_enough():
+    anchors = anchors_within(16 * 20)
+    assert len(version(anchors, [(office, 0) for office in "ab" * 100], "ab")) == 20
 
 
 def test_every_office_has_an_equal_share_where_a_sixteenth_would_leave_some_out():
