@@ -177,3 +177,8 @@ The independent tests of each group of fixes read the later rows. They found the
 | Six expected failures of rereads and exclusions | They pass | Unmarked. Two now pause between their steps, and the quicker case is a new expected failure. |
 | The expected failure of a replaced invite, and two assertions of `test_new_etcd.py` | Those pinned the bug: an invite's key was its member's, and an older folder only warned. | Both are reversed. `test_a_replaced_invite_is_shut_out...` has a real etcd. |
 | The expected failures of a registry that takes no writes, and of `status` in a regrouping | The first asked a function that the fix does not use. The second passes. | `test_a_leader_that_cannot_commit_makes_way_only_if_another_could`, and the second unmarked |
+| Three expected failures of `test_tiny_laggard.py`, and that of an unscored model | They pass | Unmarked. The scene now also gives the three offices their missed turn. |
+| The expected failure of skewed clocks, and the life cycle's simulator | The first was arithmetic alone | `test_registry_clock.py` has a real etcd. The simulator has the same draws, with folders an hour apart. |
+| `test_anchors.py` | Anchors may take more of the budget, so that each office has some. | **Looser:** a quarter, where it was a sixteenth |
+| The expected failure of checkpoints beside a poor link | It passes | **Looser:** it takes the gaps only while a good office has work. It has a second speed. |
+| The expected failure in `test_system_dealt_text.py` | It passes | **An easier case:** the run is held until it has seen the exclusion. |
