@@ -16,3 +16,6 @@ A restart among an office's parts also drew the replay again, from the new text 
 **Cost.** A job of new text costs at least a quarter of a whole one, and saves nothing at an office with under 130,000 characters. A job that 0.3.0 stored has `replay = 0.75`, and keeps the old rule.
 
 **Tests.** The two `test_by_default_` tests in `tests/records/test_new_text.py`, and `test_replayed_text_that_a_restart_left_unprepared_is_still_taught`.
+
+**A bug of the fix,** found by the independent test of the servers' fixes. A leader of 0.3.0 reads the unset `train.replay` as 0.75, so each upgraded server took the job for changed, and exited 2.
+A server now takes its leader's share where its own copy has none. Test: `tests/server/test_older_leader.py`.

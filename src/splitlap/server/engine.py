@@ -10,7 +10,7 @@ from pathlib import Path
 import torch
 
 from splitlap.errors import UserError
-from splitlap.job import Job, require_resumable
+from splitlap.job import Job, keeping_replay, require_resumable
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.model_files import has_digest
@@ -72,7 +72,8 @@ class Engine:
     async def starting_point(
         self, job: Job, files: dict[str, bytes] | None, patient: bool = True
     ) -> Contents:
-        require_resumable(self._loaded_for, job)
+        # During an upgrade, the leader may have filled in its own release's default.
+        require_resumable(keeping_replay(job, self._loaded_for), job)
         gc.collect()  # the last generation is a cycle, and the collector cannot see its size
         layouts = (self.shape.client, self.shape.server)
         if files is not None:
