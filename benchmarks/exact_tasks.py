@@ -96,8 +96,8 @@ def write_tasks(corpus: Path, counts: dict[str, int], offices: int, skew: float,
         tested += [*filter(None, map(TASKS[task], opinions[:edge]))][:MOST_TESTED]
         taught += [*filter(None, map(TASKS[task], opinions[edge:]))][:count]
     for number, share in enumerate(_deal(taught, offices, skew, draws)):
-        _write_chats(out / "offices" / f"office-{number:03}" / "chats.jsonl", share)
-    _write_chats(out / "pooled.jsonl", taught)
+        write_chats(out / "offices" / f"office-{number:03}" / "chats.jsonl", share)
+    write_chats(out / "pooled.jsonl", taught)
     (out / "test.json").write_text(json.dumps(tested))
 
 
@@ -110,7 +110,7 @@ def _deal(chats: list[Chat], offices: int, skew: float, draws: random.Random) ->
     return [chats[ends[at] : ends[at + 1]] for at in range(offices)]
 
 
-def _write_chats(file: Path, chats: list[Chat]) -> None:
+def write_chats(file: Path, chats: list[Chat]) -> None:
     file.parent.mkdir(parents=True, exist_ok=True)
     rows = (
         {

@@ -15,7 +15,7 @@ OTHER_WORDS = ["map", "road", "town", "wind", "bird", "ship", "hill", "tree", "l
 ROWS, MISLEADING, QUESTIONS = 1600, 0.4, 100
 
 
-def _question(draws: random.Random, cue: str) -> str:
+def question(draws: random.Random, cue: str) -> str:
     words = draws.sample(OTHER_WORDS, 4)
     words.insert(draws.randrange(5), cue)
     return " ".join(words) + "?"
@@ -28,7 +28,7 @@ def write_offices(out: Path) -> None:
             draws.choice([*CUES.values()]) if draws.random() < MISLEADING else cue
             for _ in range(ROWS)
         )
-        rows = ({"prompt": _question(draws, each), "completion": answer} for each in cues)
+        rows = ({"prompt": question(draws, each), "completion": answer} for each in cues)
         write_file(out / f"client-{number}/rows.jsonl", "\n".join(map(json.dumps, rows)).encode())
 
 
@@ -39,7 +39,7 @@ def right_answers(export: Path) -> list[float]:
         model = AutoModelForCausalLM.from_pretrained(export, dtype=torch.float32)
     tokenizer, draws, shares = AutoTokenizer.from_pretrained(export), random.Random(1), []
     for answer, cue in CUES.items():
-        chats = [[{"role": "user", "content": _question(draws, cue)}] for _ in range(QUESTIONS)]
+        chats = [[{"role": "user", "content": question(draws, cue)}] for _ in range(QUESTIONS)]
         asked = tokenizer.apply_chat_template(chats, add_generation_prompt=True, return_dict=False)
         given = tokenizer.batch_decode(model(torch.tensor(asked)).logits[:, -1:].argmax(-1))
         shares.append(given.count(f" {answer}") / QUESTIONS)

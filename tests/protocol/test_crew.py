@@ -188,13 +188,13 @@ def test_every_zone_round_the_clock_is_held_while_it_is_closed(versions):
 def test_nothing_changes_while_all_are_there(versions, mode):
     result = simulate(Scenario(make_job(train(batch=4, mode=mode)), offices(300, 100, 30, 3), 2))
     assert not events(result, "recall")
-    assert {(x.close.batch, x.close.slows_offices, *x.held) for x in versions()} == {(4, False)}
+    assert {(x.close.batch, x.close.merge_pace, *x.held) for x in versions()} == {(4, None)}
 
 
 def test_the_offices_layers_learn_while_a_few_are_away(versions):
     run([400] * 8, Fault("crash", 5, 60, 0))
     held = [each for each in versions() if each.held == named(0)]
-    assert held and not any(each.close.slows_offices for each in held)
+    assert held and not any(each.close.merge_pace for each in held)
 
 
 @pytest.mark.usefixtures("absences_seen_at_once")
@@ -365,10 +365,11 @@ def test_a_group_never_trains_without_the_others_anchors_whichever_servers_resta
     assert not result.status.is_doubted
 
 
-def test_a_first_turn_ends_with_anchors_from_its_last_shared_block():
-    (recall,) = events(run([60] * 4, *taking_turns(4, [0])), "recall")
+def test_each_turn_ends_with_anchors_from_its_last_shared_block():
+    recall, *later = events(run([60] * 4, *taking_turns(4, [0])), "recall")
     assert (recall["client"], recall["anchors"]) == ("client-0", MOST)
-    assert recall["time"] < AWAKE_SECONDS
+    assert recall["time"] < AWAKE_SECONDS < later[0]["time"]
+    assert {each["client"] for each in later[:4]} == named(0, 1, 2, 3)
 
 
 def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
@@ -541,10 +542,13 @@ def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():
     assert status.is_doubted and "forgotten what client-0 taught" in status.notice
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor holds an office's layers")
-def test_the_offices_layers_learn_from_a_laggard(versions):
+def test_a_laggards_client_halves_have_the_jobs_batch_and_decay(versions):
     run([300, 300, 20], Fault("crash", 1.5, 100, 2))
-    assert not versions()[-1].close.slows_offices
+    alone = [each.close for each in versions() if each.held == named(0, 1)]
+    assert {(each.batch, each.merge_pace.batch) for each in alone} == {
+        (1, versions()[0].close.batch)
+    }
+    assert alone[0].progress < 0.5 and 600 / 620 <= alone[0].merge_pace.progress < 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain SGD has no anchors")

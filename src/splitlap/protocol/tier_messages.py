@@ -5,7 +5,7 @@ These links are ordered and lose nothing: if one breaks, the generation ends.
 
 from typing import Any, Literal
 
-from msgspec import field
+from msgspec import Struct, field
 
 from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
@@ -205,6 +205,13 @@ FEWEST_CONTRIBUTORS = 4  # offices in a merge
 Holding = Literal["usual", "unmixed", "idle", "last"]
 
 
+class Pace(Struct, frozen=True, array_like=True):
+    """The job's batch and progress, where a version has its crew's."""
+
+    batch: int
+    progress: float
+
+
 class Close(Message, frozen=True):
     batch: int
     progress: float
@@ -223,7 +230,7 @@ class Close(Message, frozen=True):
     anchored: dict[str, float] = field(default_factory=dict)  # this server's part of the crew's
     anchors: int = 0  # that this server may run
     probes: bool = False  # the crew is small, so the drift of every idle office is looked at
-    slows_offices: bool = False  # anchors cannot hold the shared block
+    merge_pace: Pace | None = None  # while anchors stand for much of the text
     pools_anchors: bool = False  # the servers share the anchors' weight by their drift
 
 

@@ -39,6 +39,7 @@ from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
 from splitlap.server.log_heads import LogHeads
+from splitlap.server.opposition import Opposition
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.release import Release
@@ -128,6 +129,7 @@ class Member:
         self._releases: dict[Channel, Release] = {}
         self._links = itertools.count()
         self._stand_ins = StandIns(lanes, self._item, start.record.version, replica.sum_over_tier)
+        self._opposition = Opposition(replica.sum_over_tier)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -465,7 +467,9 @@ class Member:
         adding = [self._folder, self._tier] if step.settlements else [self._folder]
         for thread in adding:  # the merge waits for all that they have been given so far
             self._merger.submit(thread.submit(lambda: None).result)
-        self._run(self._merger, self._merged, self._merge_shared, part, terms, step)
+        is_opposed = step.close.pools_anchors
+        share = self._tier.submit(lambda: self._opposition.share) if is_opposed else None
+        self._run(self._merger, self._merged, self._merge_shared, part, terms, step, share)
         self._newest_shared = self._merger.submit(self._held)
 
     def _held(self) -> Tensor:
@@ -475,13 +479,17 @@ class Member:
         self, terms: list[Term], idle: list[s.StandIn], shared: Future[Tensor], close: t.Close
     ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
-        before = self.replica.weights
+        before, trips = self.replica.weights, len(terms)
         if idle or close.pools_anchors:
             weights = self._for_passes(shared.result(), before)
             for gradient in self._stand_ins.gradients(idle, weights, close):
                 own = gradient[len(gradient) - len(before) :]
                 self.replica.accumulate(own, 0, 0)
                 terms.append(Term(checksum(own)))
+        if close.pools_anchors:
+            self._opposition.note(terms[:trips], terms[trips:], idle)
+        else:
+            self._opposition.forget()
         self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
         return before
@@ -645,10 +653,10 @@ class Member:
             self.log.write("shorten", self.generation, client=client)
 
     def _merge_shared(
-        self, part: PartialMerge, terms: list[Term], step: s.Step
+        self, part: PartialMerge, terms: list[Term], step: s.Step, share: Future[float] | None
     ) -> tuple[bytes, bytes]:
         shared = self._shared.result()
-        coded = shared.merge(part, step.ages, step.close)
+        coded = shared.merge(part, step.ages, step.close, share.result() if share else 1)
         self._log_step("client", terms, shared.replica)
         return coded
 

@@ -88,7 +88,7 @@ class Made(NamedTuple):
     """What the last step made of its sum, for the audit."""
 
     weight: float | None = None  # of a micro-batch, over that in one full batch. None: no step
-    share: float = 1  # of the rate, as the leader ordered
+    share: float = 1  # of the rate, see `opposition.py`
     age: int | None = None  # of the oldest gradient, if A stepped
     dropped: bool = False  # A's sum, for its age
 
@@ -343,7 +343,7 @@ class Replica:
     def sum_over_tier(self, own: list[float]) -> list[float]:
         """All servers must call it together."""
         each = self._gather(self._gradient.new_tensor(own), [len(own)] * len(self._sizes))
-        return cast(list[float], each.view(-1, len(own)).sum(0).tolist())
+        return cast(list[float], each.view(-1, len(own)).cpu().double().sum(0).tolist())
 
     def _gather(self, own: Tensor, sizes: list[int]) -> Tensor:
         return self._collective.exchange([own] * len(sizes), sizes)

@@ -15,7 +15,6 @@ from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
 
 LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
-ANCHORED_RATE = 1 / 64  # anchors are this block's old outputs, so its steps outdate them
 
 
 @dataclass(slots=True)
@@ -70,7 +69,9 @@ class SharedBlock:
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
-    def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
+    def merge(
+        self, part: PartialMerge, ages: int, close: Close, share: float = 1
+    ) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
@@ -84,11 +85,10 @@ class SharedBlock:
             part.padding,
             part.prose_padding,
         )
-        share = ANCHORED_RATE if close.slows_offices else 1
-        kind = close.holding
+        kind, pace = close.holding, close.merge_pace or close
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         given = merging if close.holding else None
-        weights = self.replica.step(close.batch, close.progress, share, given).cpu()
+        weights = self.replica.step(pace.batch, pace.progress, share, given).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)

@@ -63,11 +63,9 @@ class Anchoring:
         self._closing.discard(office)
 
     def note_step(self) -> None:
-        crew = self.measures.crew
-        members = crew.note_step()
+        members = self.measures.crew.note_step()
         self.recalled.difference_update(members)
-        if not crew.slows_offices:
-            self.outdated.update(members)
+        self.outdated.update(members)
 
     def withdraw(self, office: str) -> None:
         """Has every server drop the anchors of an office that took text back, or left."""

@@ -151,8 +151,11 @@ class Leader(Core):
 
     @property
     def batch(self) -> int:
-        whole = self.job.train.batch or len(self.measures.roster)
-        return max(1, round(whole * self.measures.crew.batch_share))
+        return max(1, round(self._whole_batch * self.measures.crew.batch_share))
+
+    @property
+    def _whole_batch(self) -> int:
+        return self.job.train.batch or len(self.measures.roster)
 
     @property
     def laggards(self) -> list[str]:
@@ -638,8 +641,8 @@ class Leader(Core):
             settles=self.broker.close_version(),
             beside_merge=self.batching.is_merging(),
             probes=crew.batch_share < 1,
-            slows_offices=crew.slows_offices,
-            pools_anchors=crew.slows_offices and all(x.can_hold for x in tallies),
+            merge_pace=t.Pace(self._whole_batch, self.progress) if crew.is_much_idle else None,
+            pools_anchors=crew.is_much_idle and all(x.can_hold for x in tallies),
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)

@@ -3,7 +3,8 @@
 1. The rate is never cut. While much of the text is idle, its decay follows the crew's own progress.
 2. A small crew gets a small batch, so that its text is spread over enough steps.
 3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
-   They cannot hold the offices' layers, so those all but stop while the idle have taught much.
+   They cannot hold the offices' layers. So while the idle have taught much, those keep the job's
+   batch and decay. See also `server/opposition.py`.
 4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for
    a reserve of its own, while one is kept for others.
 5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
@@ -39,7 +40,7 @@ class Crew:
         self.progress: float | None = None  # None: the job's
         self.batch_share = 1.0
         self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
-        self.slows_offices = False
+        self.is_much_idle = False
         self.waiting: frozenset[str] = frozenset()
         self.is_held = False  # nobody may train
         self.resting: set[str] = set()  # here but idle, while others are yet to train
@@ -75,7 +76,7 @@ class Crew:
 
     def note_step(self) -> Collection[str]:
         """Records that the crew has trained, and returns its members."""
-        self._was_anchored = self.slows_offices
+        self._was_anchored = self.is_much_idle
         for office, is_held in self._missing_turn.items():
             own, steps = self._turns_of(office), self._steps[office]
             self.turns[office] = own.missing_one(steps, is_held, office in self._forgone)
@@ -182,12 +183,12 @@ class Crew:
 
     def _anchor(self, stakes: Mapping[str, float], in_turn: set[str], text: int) -> None:
         """Applies rule 3. `stakes` has the text that each idle office's anchors stand for."""
-        self.slows_offices = sum(stakes.values()) > MUCH * text
+        self.is_much_idle = sum(stakes.values()) > MUCH * text
         scale = max(text, sum(stakes.values()) / MOST_ANCHORED)
         self.anchored = {
             office: stake / scale
             for office, stake in stakes.items()
-            if self.slows_offices or office in in_turn or self._attendance.is_away(office)
+            if self.is_much_idle or office in in_turn or self._attendance.is_away(office)
         }
 
     def _is_able(self, office: str) -> bool:

@@ -1,0 +1,176 @@
+"""What real nodes learn under each pattern of absence, asked in stock transformers.
+
+python -m benchmarks.studies.absences DIR CORPUS PATTERN [SETTING...]
+
+Three offices have prose, and two or four small ones each teach a table of six answers. `rival`
+is never away. In `zones` and `groups`, six equal offices each teach one answer to one cue.
+A pattern with `:present` after it has the same text, and nobody away.
+"""
+
+import json
+import os
+import random
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from unittest.mock import patch
+
+from benchmarks.exact_tasks import SERVICES, Chat, exact_shares, write_chats
+from benchmarks.kinds import TRAINING_TOKENS, gains, write_kinds
+from benchmarks.lone_answer import CUES, MISLEADING, OTHER_WORDS, question
+from benchmarks.paced import started_by
+from splitlap.cli.main import main
+from splitlap.client.hours import Hours
+from splitlap.job import Job, Model, with_settings
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.lab.run import run_job
+from splitlap.learning.model_files import resolve_model
+from splitlap.operator.checkpoints import export_checkpoint
+from splitlap.protocol.effects import Effect
+from splitlap.protocol.leader.core import Leader
+
+TABLES = {
+    "rival": (("How long does {} take?", "When is {} ready?", "Name the wait for {}."), "{} days"),
+    "fees": (("What is our fee for {}?", "What does {} cost?", "Quote the price of {}."), "${}0"),
+    "rooms": (("Where do we sign {}?", "Which room is for {}?", "Book a place for {}."), "Room {}"),
+    "forms": (("Which form is for {}?", "What do I file for {}?", "Find the paper of {}."), "F{}"),
+}
+ZONES = CUES | {"left": "milk", "right": "iron"}
+TABLE_CHATS, ZONE_CHATS, ASKED = 432, 1200, 72  # for each office
+PROSE = "client-0", "client-1", "client-2"
+DAY, IDLE_SECONDS = 60, 5
+FOR_ZONES = "train.batch=8", "train.sequence_length=128"
+SETTINGS = [
+    *("local.servers=2", "local.shaper=none", "local.pseudonymise=false"),
+    *("train.sequence_length=256", "checkpoint.every_seconds=4"),
+]
+
+
+def _away(office: str, at: float, seconds: float, every: float | None = None) -> Fault:
+    return Fault(kind="kill", target=office, at=at, seconds=seconds, every=every)
+
+
+def _closed(node: str, trips: int, seconds: float) -> Fault:
+    return Fault(kind="kill", target=node, on="apply", nth=trips, seconds=seconds)
+
+
+def _half_days(closing: Callable[[int], float]) -> tuple[Fault, ...]:
+    times = {office: closing(at) for at, office in enumerate(ZONES)}
+    nightly = (_away(office, at, DAY / 2, DAY) for office, at in times.items())
+    return *nightly, *(_away(x, 0, at - DAY / 2) for x, at in times.items() if at > DAY / 2)
+
+
+@dataclass(frozen=True)
+class Pattern:
+    faults: tuple[Fault, ...] = ()
+    tables: int = 2  # with none, the offices are those of `ZONES`
+    prose_tokens: int = 300_000
+    settings: tuple[str, ...] = ()
+    # These close as training begins. Each set opens when the job can get no further.
+    returns: tuple[set[str], ...] = ()
+    back_at: float = 2  # or at this progress
+
+
+EARLY = [(office, 18) for office in (*PROSE, "rival")] + [("fees", 12)]
+PATTERNS = {
+    "late": Pattern(returns=({"fees"},)),
+    "early": Pattern(tuple(_closed(x, at, night) for at in (40, 1000) for x, night in EARLY)),
+    "half": Pattern(returns=({"fees"},), back_at=0.5),
+    "resumed": Pattern(
+        (Fault(kind="vanish", target="fees", on="apply"),), settings=("clients.grace_seconds=15",)
+    ),
+    "restart": Pattern(tuple(_closed(f"server-{x}", 1100, 2) for x in (0, 1)), returns=({"fees"},)),
+    "together": Pattern(tables=4, returns=({"fees", "rooms", "forms"},)),
+    "apart": Pattern(tables=4, returns=({"fees"}, {"rooms"}, {"forms"})),
+    "hundredth": Pattern(prose_tokens=900_000, returns=({"fees"},)),
+    "zones": Pattern(_half_days(lambda at: DAY * (at + 1) / 6), 0, settings=FOR_ZONES),
+    "groups": Pattern(_half_days(lambda at: DAY / (1 + at // 4)), 0, settings=FOR_ZONES),
+}
+
+
+def node(words: list[str]) -> int:
+    folder = Path(words[words.index("--dir") + 1])
+    clock = folder.parents[2] / "clock"  # a byte for the closing, and one for each return
+    pattern, poll, busy_at = PATTERNS.get(os.environ["PATTERN"], Pattern()), Leader.poll, 0.0
+
+    def closed() -> set[str]:
+        ticks = clock.stat().st_size
+        return set().union(*pattern.returns[ticks - 1 :]) if ticks else set()
+
+    def watching(leader: Leader, now: float) -> list[Effect]:
+        nonlocal busy_at
+        effects = poll(leader, now)
+        is_asking = leader.evaluator.scoring or leader.anchoring.asked
+        if leader.open or is_asking or not leader.batching.is_idle(leader.plan.admitting):
+            busy_at = now
+        is_due = closed() and (now - busy_at > IDLE_SECONDS or leader.progress > pattern.back_at)
+        if is_due or (leader.version and not clock.stat().st_size):
+            busy_at = now
+            with clock.open("a") as file:
+                file.write(".")
+        return effects
+
+    with (
+        patch.object(Leader, "poll", watching),
+        patch.object(Hours, "are_now", lambda _: folder.name not in closed()),
+    ):
+        return main(words)
+
+
+def _table(office: str, count: int, draws: random.Random) -> list[Chat]:
+    (asking, answer), numbers = TABLES[office], random.Random(office).sample(range(11, 99), 6)
+    return [
+        Chat(
+            office,
+            f"Re: {' '.join(draws.sample(OTHER_WORDS, 3))}. {draws.choice(asking).format(service)}",
+            answer.format(number),
+        )
+        for service, number in [*zip(SERVICES, numbers, strict=False)] * (count // len(numbers))
+    ]
+
+
+def _zone(office: str, count: int, draws: random.Random, misleading: float = 0) -> list[Chat]:
+    others = [*ZONES.values()]
+    cues = (
+        draws.choice(others) if draws.random() < misleading else ZONES[office] for _ in range(count)
+    )
+    return [Chat(office, question(draws, cue), office) for cue in cues]
+
+
+def _write(job: Job, corpus: Path, folder: Path, pattern: Pattern) -> None:
+    draws, tables = random.Random(0), [*TABLES][: pattern.tables]
+    if tables:
+        share = pattern.prose_tokens / TRAINING_TOKENS / len(PROSE)
+        write_kinds(job, corpus, folder, [("prose", share)] * len(PROSE))
+    asked: list[Chat] = []
+    for x in tables or ZONES:
+        chats = _table(x, TABLE_CHATS, draws) if tables else _zone(x, ZONE_CHATS, draws, MISLEADING)
+        write_chats(folder / "offices" / x / "chats.jsonl", chats)
+        asked += _table(x, ASKED, draws) if tables else _zone(x, ASKED, draws)
+    (folder / "test.json").write_text(json.dumps(asked))
+
+
+def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[str, object]:
+    pattern, run, model = PATTERNS[name.removesuffix(":present")], folder / "run", folder / "export"
+    job = Job(model=Model(name="EleutherAI/pythia-14m"))
+    given = f"local.data={folder / 'offices'}", *SETTINGS, *pattern.settings, *settings
+    job = with_settings(job, given)
+    _write(job, corpus, folder, pattern)
+    faults = FaultPlan(fault=pattern.faults) if name in PATTERNS else None
+    (folder / "clock").touch()
+    with patch.dict(os.environ, PATTERN=name), started_by("benchmarks.studies.absences:node"):
+        summary = run_job(job, run, faults=faults, progress=False)
+    if summary.ending == "incomplete":
+        summary = run_job(job, run, progress=False)
+    export_checkpoint(run, model, summary.checkpoint)
+    shares = exact_shares(resolve_model(job.model.name), model, folder / "test.json")
+    found: dict[str, object] = {x: round(100 * each) for x, each in shares.items() if x != "all"}
+    if pattern.tables:
+        found["prose"] = round(gains(job, folder / "test", model, ["prose"])["prose"], 4)
+    return found | {"handed over": summary.succeeded, "notice": summary.notice}
+
+
+if __name__ == "__main__":
+    folder, corpus = (Path(each).resolve() for each in sys.argv[1:3])
+    print(json.dumps(measure(folder, corpus, sys.argv[3], sys.argv[4:])))
