@@ -472,6 +472,7 @@ def test_every_promise_holds_whatever_hours_the_offices_keep(seed):
         pytest.param(182, id="a stop comes as the offices close"),
         pytest.param(500, id="an office with few anchors leaves during a stop"),
         pytest.param(562, id="a server that was to drop older anchors gets the newest"),
+        pytest.param(1907, id="a reread's withdrawal follows the recall of the new text"),
     ],
 )
 def test_hours_that_need_their_exact_timing(seed):

@@ -28,6 +28,7 @@ class Anchoring:
         self.recalled: set[str] = set()  # since they last trained, so another would be in vain
         self._held: dict[str, frozenset[str]] = {}  # by server
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
+        self._dropping: dict[str, set[str]] = {server: set() for server in servers}  # as told
         self._closing: set[str] = set()
 
     def closing(self) -> set[str]:
@@ -45,6 +46,8 @@ class Anchoring:
     def take(self, server: str, report: t.Anchored) -> None:
         """An office's newest anchors stand for it, and those at any other server go."""
         before, self._held[server] = self._held.get(server, frozenset()), report.offices
+        dropped = self._dropping[server] - report.offices
+        self._dropping[server] -= dropped
         for office in before - report.offices:
             if self.holders.get(office) == server:
                 del self.holders[office]
@@ -54,6 +57,7 @@ class Anchoring:
             if not (office in report.inherited and office in self.holders):
                 self.holders[office] = server
         self.recalled |= self.asked & {report.recalled}
+        self.recalled -= dropped  # by order, and not for lack of room
         self.asked.discard(report.recalled)
         self.outdated.discard(report.recalled)
         self.measures.crew.is_outdated = True
@@ -81,6 +85,7 @@ class Anchoring:
         withdrawn, self._withdrawn[server] = self._withdrawn[server], set()
         own = {x: weight for x, weight in anchored.items() if self.holders.get(x) == server}
         older = {x for x in held - self.asked if self.holders.get(x) != server}
+        self._dropping[server] |= withdrawn | older
         return own, tuple(sorted(withdrawn | older | held - self.measures.roster))
 
     def recall(self) -> None:
