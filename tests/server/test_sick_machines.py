@@ -12,10 +12,13 @@ import pytest
 from tier_helpers import credentials_of
 
 from splitlap.operator import checkpoints, delivery, holdings
+from splitlap.operator.monitoring.fleet import joined
+from splitlap.protocol.status import ServerLoad, ServerStatus, Sighting, Status
 from splitlap.server import gathering, peers
 from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import Commit
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.storage.roster import Member
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.connect import listen
 from splitlap.wire.credentials import load_key_pair
@@ -147,3 +150,11 @@ def test_a_machines_own_name_is_not_bound_on_loopback_alone(monkeypatch, host, a
     monkeypatch.setattr(asyncio.BaseEventLoop, "create_server", binding)
     asyncio.run(listen(host, 443, credentials_of("here"), None, None))
     assert binding.call_args.args[1] == bound
+
+
+@pytest.mark.parametrize(("days", "is_named"), [(-40, True), (1, False), (40, True)])
+def test_a_member_whose_clock_has_jumped_is_named(days, is_named):
+    now, members = time.time(), {"s": Member("server", "s", "1")}
+    status = Status(mode="async", time=now, servers=[ServerStatus("s", 0, False, ServerLoad())])
+    notice = joined(status, members, {"s": Sighting(now + days * 86400)}, {"s"}, now).notice
+    assert ("s's clock" in notice) == is_named

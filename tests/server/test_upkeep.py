@@ -730,6 +730,24 @@ def test_a_leader_that_cannot_commit_makes_way_only_if_another_could(
         committing.cancel()
 
 
+def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        office = (await requests.open_dialler(tier.office())).credentials.identity
+        await tier.look()
+        roster = tier.nodes["a"].watch.server.roster
+        assert roster.vouches_for(office)
+        with monkeypatch.context() as full:
+            full.setattr(type(tier.cluster.shared), "swap", Mock(side_effect=RegistryUnavailable))
+            assert await tier.run("revoke cluster office") == 2
+            assert not roster.vouches_for(office) and roster.objection(office)
+            with pytest.raises(RegistryUnavailable):
+                await tier.look()
+        await tier.look()
+        assert tier.cluster.roster.read().members["office"].state == "revoked"
+
+
 def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):
     @story
     async def _(tier):

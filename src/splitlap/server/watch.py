@@ -156,6 +156,10 @@ class Watch:
         )
         if signed:
             self.server.roster.remember([replace(self.roster.members[name], revocations=signed)])
+        if news.is_unwritten:  # no look succeeds until it has stored them
+            self.server.roster.take_revocations(
+                (each for member in news.members for each in member.revocations), credentials.root
+            )
         if self.obstacle:  # all of etcd's members may have changed while this one was paused
             self.server.overheard[serial] = news
             self._witness.told_endpoints = self.server.heard_endpoints()

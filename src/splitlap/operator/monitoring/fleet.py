@@ -33,6 +33,7 @@ from splitlap.storage.rollout import read_progress
 from splitlap.storage.roster import Member
 from splitlap.storage.sightings import age, expiry, read_sightings
 from splitlap.text import counted
+from splitlap.wire.credentials import CLOCK_SKEW
 
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
@@ -164,9 +165,16 @@ def joined(
                 server.seen = replace(server.seen, at=now)
             if member.state == "active" and name in up and up[name].ailment:
                 notices.append(f"{name} needs mending: {up[name].ailment}.")
+            if server.state == "serving" and name in up and _is_weeks_off(up[name].at, now):
+                notices.append(f"{name}'s clock and this machine's are weeks apart. Set them.")
             servers.append(server)
     status = replace(status, clients=offices, servers=servers, notice=" ".join(notices).strip())
     return replace(status, seconds_left=_seconds_left(status, now)) if current else status
+
+
+def _is_weeks_off(stamped_at: float, now: float) -> bool:
+    """Its open connections go on, but new ones may refuse its certificates."""
+    return abs(stamped_at - now) > CLOCK_SKEW.total_seconds()
 
 
 def _explain_office(

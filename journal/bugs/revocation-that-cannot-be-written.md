@@ -1,0 +1,11 @@
+# An office could not be shut out while the registry took no writes
+
+**Found by** the independent test of the operator's tools, with etcd at its quota. `revoke` exited 2, and the office trained on.
+
+**Cause.** [Training goes on](etcd-at-its-quota-stopped-training.md) while the roster can be read, but a revocation could reach the servers only once it was written.
+
+**Fix.** The command hands the root's signed word to the servers itself, and still exits 2. They close that node's connections, and write the revocation as soon as they can.
+
+**Cost.** Until then they treat the registry as down: training pauses, and after five minutes the unsaved work is done again. `stop` still needs a write, as its checkpoint would.
+
+**Test.** `test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out`.
