@@ -4,7 +4,7 @@ import pytest
 
 from splitlap.errors import UserError
 from splitlap.records.exclusions import IGNORE_FILE
-from splitlap.records.folder import list_files
+from splitlap.records.folder import list_files, read_documents
 from splitlap.records.report import Report
 
 
@@ -94,3 +94,12 @@ def test_no_link_reaches_what_is_excluded_in_a_linked_share(tmp_path, pattern, i
     (data / "direct").symlink_to(share / "SEALED/mill/c")
     (data / IGNORE_FILE).write_text("" if is_option else pattern)
     assert listed(data, *[pattern] * is_option) == {"z/a", "z/share/b"}
+
+
+def test_a_slip_in_the_last_folder_is_refused_before_the_first_document(tmp_path):
+    touch(tmp_path, "z/a.txt")
+    for number in range(200):
+        (tmp_path / f"{number}.txt").write_text("A note.")
+    (tmp_path / "z/.splitlapignore").write_text('"sealed"')
+    with pytest.raises(UserError, match="no quotes"):
+        next(read_documents(tmp_path, Report(), bool, cores=1))

@@ -175,7 +175,7 @@ def list_files(
                 report.skip(name, str(damage(error)))
 
     try:
-        yield from walk(data, 0)
+        yield from list(walk(data, 0))  # so a slip in any ignore file comes before the first file
     except OSError as error:
         raise UserError(f"the data folder {data} {damage(error)}.") from error
     report.idle_patterns = exclusions.idle_patterns()
