@@ -52,11 +52,12 @@ def with_trips_of_minutes(bytes_a_second=25_000):
 
 
 @pytest.mark.parametrize("bytes_a_second", [25_000, 8_000])
-def test_it_delays_no_checkpoint_of_the_others_work_by_much_over_30_seconds(bytes_a_second):
+def test_it_delays_no_checkpoint_by_much_over_30_seconds(bytes_a_second):
     world = with_trips_of_minutes(bytes_a_second)
-    commits, last = times(world, "commit"), max(times(world, "fold", client="good-0"))
-    assert commits[-1] > last
-    assert max(b - a for a, b in pairwise([0, *commits]) if a < last) < 65
+    work = times(world, "apply") + times(world, "fold")
+    for before, after in pairwise([0, *times(world, "commit"), world.clock.now]):
+        first = min((at for at in work if at > before), default=after)  # none is due without any
+        assert after - max(before + 30, first) < 35
 
 
 @pytest.mark.parametrize("bound", [1, 2, 3])
@@ -81,6 +82,12 @@ def test_nobody_waits_long_for_a_quick_office_whose_link_has_just_faltered():
     shard.trips.take_gradient(trip, Gradient(trip.seq, b"", b"\1"), now := world.clock.now + 3)
     shard.carried(session.link, 10**6, now)
     assert not session.is_prompt and not session.needs_longer(now)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only K steps fit in one trip")
+def test_the_others_never_stand_idle_for_it():
+    steps = times(with_trips_of_minutes(), "apply", client="good-0")
+    assert max(b - a for a, b in pairwise(steps)) < 15
 
 
 def test_its_half_is_lost_only_once_if_a_trip_outlasts_several_checkpoints():
