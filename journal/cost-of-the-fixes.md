@@ -8,9 +8,13 @@
 | e6e6527b | 38,824; 37,020; 41,266 | 2.653; 2.642; 2.649 | 497; 497; 490 |
 | 831fdddf, on another machine | 41,110; 41,134; 44,819 | 2.650; 2.640; 2.624 | 489; 491; 485 |
 | 5cdf82f5, beside it | 41,657; 37,995; 33,700 | 2.648; 2.670; 2.673 | 495; 490; 494 |
+| 831fdddf, on a third | 41,416; 46,515; 45,232 | 2.640; 2.626; 2.626 | 496; 490; 485 |
+| 4c3124a4, beside it | 44,270; 41,980; 41,694 | 2.645; 2.635; 2.639 | 494; 489; 492 |
 
 At e6e6527b the median is 3% lower. That is within the release's range, but each of the three pairs is 3 to 4% lower.
 
 At 5cdf82f5 it is 8% lower, below the release's range, and the worst pair is 25% lower. Versions there also wait for slow trips, which is the likely cause, but that was not timed alone.
+
+At 4c3124a4, versions no longer wait for a quick office after one late gradient, and the median is still 7% lower. So that guess is unproven. The pairs are 7% higher, 10% lower and 8% lower, with no run to warm up.
 
 No office is away in this job, and A does not learn, so it shows neither rule's cost.
