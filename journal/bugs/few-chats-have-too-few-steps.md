@@ -19,7 +19,9 @@
 The gap that is left to one process is one or two fees, which single runs cannot tell from chance. That script was not kept, and was not run again.
 
 **Tried.** The higher rate gains too little to tell. A second pass works, but is not the default: offices [consent to a number of passes](../office-terms.md), and they pack their text before the job's size is known.
-Looser packing was not tried, since it would change the snapshots of jobs that have begun.
+Packing one chat to a micro-batch gave 265 of them at two offices, and 74% of the fees, in one run with 100 chats on fees among 280. So more steps alone do not suffice, and it was not kept.
+
+**Test.** `test_one_epoch_of_two_hundred_chats_teaches_twelve_answers` is expected to fail. It passes with six passes.
 
 ## Related shortfalls
 

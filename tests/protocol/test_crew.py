@@ -3,6 +3,7 @@
 import dataclasses
 from collections import defaultdict
 from functools import partial
+from itertools import pairwise
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -370,6 +371,9 @@ def test_each_turn_ends_with_anchors_from_its_last_shared_block():
     assert (recall["client"], recall["anchors"]) == ("client-0", MOST)
     assert recall["time"] < AWAKE_SECONDS < later[0]["time"]
     assert {each["client"] for each in later[:4]} == named(0, 1, 2, 3)
+    for office in named(0, 1, 2, 3):  # and with no more than one
+        times = [each["time"] for each in (recall, *later) if each["client"] == office]
+        assert all(second - first > AWAKE_SECONDS for first, second in pairwise(times))
 
 
 def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
@@ -564,6 +568,20 @@ def test_a_laggards_client_halves_have_the_jobs_batch_and_decay(versions):
         (1, versions()[0].close.batch)
     }
     assert alone[0].progress < 0.5 and 600 / 620 <= alone[0].merge_pace.progress < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor holds an office's layers")
+def test_the_offices_layers_learn_from_a_small_laggard_at_its_own_rate(versions):
+    run([300, 300, 20], Fault("crash", 1.5, 100, 2))
+    first = next(each.close for each in versions() if each.held == named(0, 1))
+    assert (first.merge_pace or first).progress == first.progress
+
+
+def test_plain_sgd_is_told_when_a_laggard_trains_alone(versions):
+    job, away = make_job(train(batch=2, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
+    simulate(Scenario(job, offices(300, 300, 20), 2, away))
+    assert versions()[-1].close.is_partial
+    assert not any(each.close.is_partial for each in versions()[10:200])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain SGD has no anchors")

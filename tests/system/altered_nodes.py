@@ -90,7 +90,7 @@ def with_known_gradients(words):
 
     ServerBlock.backward = server_backward
     # A step shrinks with its fill, so with a batch that is never full it is a plain sum.
-    Replica.step = lambda self, batch, *more: real_step(self, NEVER_FULL, *more)
+    Replica.step = lambda self, batch, *more, **named: real_step(self, NEVER_FULL, *more, **named)
     with nonsense.unscreened():
         return main(words)
 
