@@ -60,7 +60,8 @@ def test_anchored_text_keeps_its_gain_through_three_laggards():
     for at, rows in enumerate(batches):
         step = server_step(job, at / len(batches), rows[:, 1:].numel(), 1)
         weights = weights + optimizer.change(trip(rows)[1], step)
-    assert (gain := before - trip(unseen)[0]) > 0
+    gain = before - trip(unseen)[0]
+    assert gain > 0
 
     mask = np.packbits([True] * LENGTH).tobytes()
     anchors = tuple(Anchor(x, mask) for x in worker.codec.encode(1, trip(taught[:MOST])[2]))
