@@ -1,18 +1,33 @@
-"""A real server is told to stop, and its anchors outlast it."""
+"""A real server stops or sits out, and its anchors outlast it."""
 
 import os
 import signal
 
+import pytest
 from altered_nodes import folder_of
 
 from splitlap.cli.main import main
 from splitlap.operator.control import request_stop
+from splitlap.protocol import generation
+from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.shard.anchors import Anchors
+from splitlap.server import bequests
 from splitlap.server.tier import Tier
 
 
-def with_anchors_that_nobody_renews(words):
-    """Only the first server to get an anchor keeps any, and it then stops."""
+def stopping(words):
+    return with_anchors_that_nobody_renews(words, lambda _: os.kill(os.getpid(), signal.SIGTERM))
+
+
+def sitting_out(words):
+    run = folder_of(words).parents[1]
+    bequests.LOOK_SECONDS, generation.TIMING_GAP_SECONDS = 0.2, 10**4
+    Leader.laggards = property(lambda leader: [x for x in leader.servers if (run / x).exists()])
+    return with_anchors_that_nobody_renews(words, lambda name: (run / name).touch())
+
+
+def with_anchors_that_nobody_renews(words, go):
+    """Only the first server to get an anchor keeps any, and it then goes."""
     run, note, poll = folder_of(words).parents[1], Anchors.note, Tier._poll
 
     def is_first(name):
@@ -31,15 +46,16 @@ def with_anchors_that_nobody_renews(words):
             request_stop(run)
         elif tier.anchors.offices and tier.watch.commit.start and not (run / "stopped").exists():
             (run / "stopped").touch()
-            os.kill(os.getpid(), signal.SIGTERM)
+            go(tier.name)
 
     Anchors.note, Tier._poll = noting, polling
     return main(words)
 
 
-def test_a_server_that_is_told_to_stop_hands_its_anchors_on(lab):
+@pytest.mark.parametrize("entry", ["stopping", "sitting_out"])
+def test_a_server_that_leaves_the_tier_hands_its_anchors_on(lab, entry):
     lab.write_notes(offices=1, notes=30)
     job = lab.job("local.servers=2", "train.epochs=20", "checkpoint.every_seconds=1")
-    summary = lab.run(job, entry="test_system_bequests:with_anchors_that_nobody_renews")
+    summary = lab.run(job, entry=f"test_system_bequests:{entry}")
     assert (summary.ending, lab.failures(summary)) == ("stopped", 0)
     assert int((lab.out / "inherited").read_text()) >= 8

@@ -1,4 +1,4 @@
-"""A server that is told to stop hands its anchors to the others, from memory to memory.
+"""A server that stops or sits out hands its anchors to the others, from memory to memory.
 
 An office that has finished and gone could not send them again.
 """
@@ -7,6 +7,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
+from typing import NoReturn
 
 import msgspec
 
@@ -20,6 +21,7 @@ from splitlap.wire.channel import Channel, ChannelClosed
 
 ANCHORS_PATH = "/anchors"
 LONGEST_SECONDS = 8.0
+LOOK_SECONDS = 5.0
 
 
 class Bequest(Message, frozen=True):
@@ -30,14 +32,27 @@ class Bequest(Message, frozen=True):
 
 
 class Inherited(Message, frozen=True):
-    pass
+    is_member: bool
 
 
 _BEQUEST, _INHERITED = msgspec.msgpack.Decoder(Bequest), msgspec.msgpack.Decoder(Inherited)
 
 
-async def bequeath(kept: Kept, watch: Watch) -> None:
-    """Each server that answers takes one office after another, so a silent one gets none."""
+async def keep_bequeathing(kept: Kept, watch: Watch, is_member: Callable[[], bool]) -> NoReturn:
+    """Gives up the anchors while others train without this server, as it hears of no withdrawal."""
+    was_out = False
+    while True:
+        await asyncio.sleep(LOOK_SECONDS)
+        is_out = bool(watch.commit.running) and not is_member()
+        if was_out and is_out:
+            with_members = await bequeath(kept, watch, to_members=True)
+            kept.drop(() if is_member() else with_members)
+        was_out = is_out
+
+
+async def bequeath(kept: Kept, watch: Watch, to_members: bool = False) -> set[str]:
+    """Each server that answers takes one office after another. Returns those that were taken."""
+    taken: set[str] = set()
     left = [Bequest(watch.commit.job, kept.wire, x, kept.samples[x]) for x in sorted(kept.offices)]
 
     async def give(heir: str, address: str) -> None:
@@ -47,7 +62,9 @@ async def bequeath(kept: Kept, watch: Watch) -> None:
                 while left:
                     left.append(bequest := left.pop(0))  # for another, should this one hang
                     channel.send(bequest)
-                    await channel.receive(_INHERITED)
+                    if not (await channel.receive(_INHERITED)).is_member and to_members:
+                        return
+                    taken.add(bequest.office)
                     left[:] = [each for each in left if each is not bequest]
 
     if left and knows_roster(watch.seen_at, time.monotonic()):
@@ -56,6 +73,7 @@ async def bequeath(kept: Kept, watch: Watch) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(LONGEST_SECONDS):
                 await asyncio.gather(*(give(heir, servers[heir]) for heir in heirs))
+    return taken
 
 
 async def inherit(
@@ -73,4 +91,4 @@ async def inherit(
         if is_current and given.office in watch.offices:
             room = int(MOST_OF_MEMORY * watch.job.server.memory_mib * 2**20)
             kept.inherit(given.office, given.sample, room)
-        channel.send(Inherited())
+        channel.send(Inherited(is_member()))

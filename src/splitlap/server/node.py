@@ -32,7 +32,7 @@ from splitlap.recipe import trip_tokens
 from splitlap.selection import NOT_INCLUDED, includes
 from splitlap.server import peers
 from splitlap.server.absentees import keep_reporting_commit, keep_telling, overhear
-from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit
+from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit, keep_bequeathing
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -179,6 +179,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             node.health.run(),
             supplies.keep_all(),
             keep_telling(watch),
+            keep_bequeathing(node.tier.anchors, watch, node.is_member),
         )
     )
     try:
@@ -274,8 +275,7 @@ class Node:
                     await self.tier.member.loans.serve(channel)
                 return
             if channel.peer.role == "server" and channel.path == ANCHORS_PATH:
-                tier = self.tier
-                await inherit(channel, tier.anchors, self.watch, lambda: tier.member is not None)
+                await inherit(channel, self.tier.anchors, self.watch, self.is_member)
                 return
             if channel.peer.role == "client":
                 try:
@@ -323,6 +323,9 @@ class Node:
             return 0 if self.watch.commit.final else None
         most = self.watch.job.checkpoint.keep + CHECKPOINTS_BEYOND_KEEP
         return size * max(1, most - len(self.copies.store.names()))
+
+    def is_member(self) -> bool:
+        return self.tier.member is not None
 
     async def leave(self) -> None:
         if self.tier.member:

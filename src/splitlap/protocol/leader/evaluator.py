@@ -191,7 +191,8 @@ class Evaluator:
         measures, history = self.measures, self.history
         scored = history.row(newest.trained).scores.keys()
         measures.owing_scores = set()
-        if not (measures.crew.takes_turns and history.points and history.batches):
+        is_needed = measures.crew.takes_turns or history.lacks_scores(newest.candidate)
+        if not (is_needed and history.points and history.batches):
             return False
         taught = {x for x in measures.roster & newest.steps.keys() if newest.steps[x]}
         owing = {
