@@ -470,6 +470,7 @@ def test_every_promise_holds_whatever_hours_the_offices_keep(seed):
 @pytest.mark.parametrize(
     "seed",
     [
+        pytest.param(119, id="the only scorer closes as the job ends"),
         pytest.param(182, id="a stop comes as the offices close"),
         pytest.param(500, id="an office with few anchors leaves during a stop"),
         pytest.param(562, id="a server that was to drop older anchors gets the newest"),
