@@ -4,7 +4,7 @@
 
 | cause | fix |
 |---|---|
-| A server's anchors ended with its process, so a rolling restart lost all. | A server that is told to stop hands them to the others' memory, with their targets. |
+| A server's anchors ended with its process, so a rolling restart lost all. | A server that is told to stop, or is about to be revoked, hands them to the others' memory, with their targets. |
 | A server that sat out kept its anchors from the others, and heard of no withdrawal. | It hands them to the members, and drops them. It keeps the first few of an office, which stand for nobody. |
 | A turn waited only for anchors that stood for a sixteenth of its text. | It also waits for any office that finished early: one that would have over two steps to come, had it been mixed in. |
 | After `resume`, it waited a minute for offices that had exited, and then trained a model that could only be withheld. | It waits half a grace, and `status` says what those offices must do. |

@@ -1,8 +1,10 @@
 """What stands in for an idle office: which trips are kept, their weight, and their gradient."""
 
+import asyncio
 from concurrent.futures import Future
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -19,8 +21,10 @@ from splitlap.protocol.shard.anchors import ENOUGH, MOST, Anchors, Kept, Sample
 from splitlap.protocol.shard.effects import Anchor, StandIn
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.protocol.tier_messages import Close
+from splitlap.server.bequests import Bequest, inherit
 from splitlap.server.stand_ins import StandIns
 from splitlap.server.worker import Done, Item, Task, Worker
+from splitlap.wire.channel import ChannelClosed
 
 JOB = Job(model=Model(name="any"))
 
@@ -135,3 +139,13 @@ def test_an_office_keeps_its_targets_until_it_teaches_again():
     assert [each.target for each in version(anchors, [("b", 0)], "a")] == [b"then"] * MOST
     again = version(anchors, [("a", 50)], "a")
     assert texts(again) == [*range(51 - MOST, 51)] and not any(each.target for each in again)
+
+
+@pytest.mark.parametrize("generation", [1, 2])
+def test_a_member_takes_anchors_of_text_unknown_to_it_only_from_its_own_generation(generation):
+    sample, kept = Sample(("text", 0), [Anchor(b"1", b"")]), Kept(generation=2)
+    said = [Bequest("1", generation, None, "a", sample), ChannelClosed("done")]
+    watch = SimpleNamespace(commit=SimpleNamespace(job="1"), offices={"a"}, job=JOB)
+    with pytest.raises(ChannelClosed):
+        asyncio.run(inherit(Mock(receive=AsyncMock(side_effect=said)), kept, watch, lambda: True))
+    assert ("a" in kept.offices) == (generation == 2)

@@ -2,12 +2,15 @@
 
 import os
 import signal
+from threading import Thread
 
 import pytest
 from altered_nodes import folder_of
 
 from splitlap.cli.main import main
+from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import request_stop
+from splitlap.operator.holdings import _drain
 from splitlap.protocol import generation
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.shard.anchors import Anchors
@@ -17,6 +20,15 @@ from splitlap.server.tier import Tier
 
 def stopping(words):
     return with_anchors_that_nobody_renews(words, lambda _: os.kill(os.getpid(), signal.SIGTERM))
+
+
+def retiring(words):
+    bequests.LOOK_SECONDS = 10**4
+
+    def retire(name):
+        _drain(Cluster.open(folder_of(words).parents[1] / "cluster"), name)
+
+    return with_anchors_that_nobody_renews(words, lambda x: Thread(target=retire, args=[x]).start())
 
 
 def sitting_out(words):
@@ -52,7 +64,7 @@ def with_anchors_that_nobody_renews(words, go):
     return main(words)
 
 
-@pytest.mark.parametrize("entry", ["stopping", "sitting_out"])
+@pytest.mark.parametrize("entry", ["stopping", "retiring", "sitting_out"])
 def test_a_server_that_leaves_the_tier_hands_its_anchors_on(lab, entry):
     lab.write_notes(offices=1, notes=30)
     job = lab.job("local.servers=2", "train.epochs=20", "checkpoint.every_seconds=1")

@@ -26,6 +26,7 @@ LOOK_SECONDS = 5.0
 
 class Bequest(Message, frozen=True):
     job: str
+    generation: int
     wire: Wire | None
     office: str
     sample: Sample
@@ -53,7 +54,8 @@ async def keep_bequeathing(kept: Kept, watch: Watch, is_member: Callable[[], boo
 async def bequeath(kept: Kept, watch: Watch, to_members: bool = False) -> set[str]:
     """Each server that answers takes one office after another. Returns those that were taken."""
     taken: set[str] = set()
-    left = [Bequest(watch.commit.job, kept.wire, x, kept.samples[x]) for x in sorted(kept.offices)]
+    source = watch.commit.job, kept.generation, kept.wire
+    left = [Bequest(*source, x, kept.samples[x]) for x in sorted(kept.offices)]
 
     async def give(heir: str, address: str) -> None:
         with suppress(ChannelClosed):
@@ -86,8 +88,9 @@ async def inherit(
         if given.job != watch.commit.job or kept.wire not in (None, given.wire):
             return
         kept.wire = given.wire
-        # A generation checks the text of all anchors as it begins.
-        is_current = not is_member() or kept.texts.get(given.office) == given.sample.text
+        # A generation checks all anchors as it begins, and tells its members of changes.
+        is_behind = is_member() and given.generation < kept.generation
+        is_current = not is_behind or kept.texts.get(given.office) == given.sample.text
         if is_current and given.office in watch.offices:
             room = int(MOST_OF_MEMORY * watch.job.server.memory_mib * 2**20)
             kept.inherit(given.office, given.sample, room)

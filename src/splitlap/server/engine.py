@@ -114,6 +114,7 @@ class Engine:
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )
         self.anchors.code_by(job.wire)
+        self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors
         member = Member(begin, start, *parts, log, to_leader, earlier, room)
         log.write(

@@ -298,6 +298,7 @@ class Node:
                     self.tier.hear_of(news.job, news.generation)
                 case peers.Leave() if channel.peer.role == "operator":
                     await self.leave()
+                    await bequeath(self.tier.anchors, self.watch)
                     channel.send(peers.Leave())
                 case peers.AskStatus(tries_write):
                     refused = tries_write and await self.watch.is_refused_writes()

@@ -55,6 +55,7 @@ class Kept:
     offices: frozenset[str] = frozenset()  # that have sent enough to be stood for
     inherited: frozenset[str] = frozenset()  # whose anchors another server may have newer
     wire: Wire | None = None  # by which they are coded
+    generation: int = 0  # the last that this server took part in
     # At its last generation's start, of the offices that have taken nothing back since.
     texts: dict[str, tuple[str, int]] = field(default_factory=dict)
 
