@@ -11,3 +11,5 @@
 **Cost.** A job that ends with all its scorers away needs `resume` or `approve`.
 
 **Tests.** `test_a_model_that_no_office_scored_is_not_handed_over_unasked` and the two after it.
+
+**The independent retest** found that a `resume` lifted the doubt before any score. It now stands until one comes. And `status` still said "not handed over" after `approve`, so it now names the approval first.

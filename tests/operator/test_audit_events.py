@@ -538,12 +538,16 @@ def test_a_power_loss_may_take_a_commit_and_the_next_generation_from_the_logs(wa
 def test_an_offices_steps_are_checked_in_a_generation_that_a_power_loss_took(repeats):
     story = Story()
     story.record = replace(story.record, generation=3)
+    log = story.logs["server-0"]
+    log[log.index(story.find("server-0", "commit", 1))] = line("cut", 1, checkpoint=1)
+    story.logs["server-1"].insert(1, line("cut", 1, checkpoint=1))
+    log.insert(5, line("fold", 1, client="office", merge=1, seqs=[0, 1], base=0))
     between = [line("resume", 2, checkpoint=1), update(2, 0 if repeats else 1)]
     for node, log in story.logs.items():
         at = [each["generation"] for each in log].index(2)
         log[at:] = between * (node == "office") + [each | {"generation": 3} for each in log[at:]]
     for server in SERVERS:
-        story.find(server, "resume", 1)["restore"] = 0
+        story.find(server, "resume", 3)["merges"] = 1
     report = story.audit()
     assert report.broken == {*["once"] * repeats} and report.counts["checked"] == 1
     assert report.unchecked == Story().audit().unchecked

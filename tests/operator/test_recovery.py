@@ -1705,3 +1705,11 @@ def test_saved_work_on_a_server_that_was_down_stays_in_the_job_once_others_have_
     look(S0)
     lose(cluster)
     assert unseen.reference in [each.reference for each in recovered(S0, S1)]
+
+
+def test_the_status_of_a_doubted_model_says_when_it_is_approved(cluster):
+    kept, final = write(S0, 1), replace(ENDED, is_doubted=True, notice="It is not handed over.")
+    commit(cluster, kept, final=final, verdict=Verdict(kept.reference, 1, 1, 1, is_doubted=True))
+    assert read_status(Path("cluster")).is_doubted and main(["approve", "cluster"]) == 0
+    status = read_status(Path("cluster"))
+    assert not status.is_doubted and "now approved" in status.notice

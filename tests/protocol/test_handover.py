@@ -12,7 +12,7 @@ from splitlap.protocol.handover import hand_over
 from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
-from splitlap.protocol.lifecycle.commands import Lead, State, Stop, apply, ended
+from splitlap.protocol.lifecycle.commands import Lead, Score, State, Stop, apply, ended
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
 from splitlap.protocol.tier_messages import Claim, Confirm
 from splitlap.server.committer import _save
@@ -145,6 +145,11 @@ def test_a_stop_with_no_leader_hands_over_only_what_has_been_scored(last_scored)
     for each in commit, commit.judged_by([commit]):
         stopping = apply(State(each, job), Stop())
         assert ended(State(stopping, job)).is_doubted == (last_scored == 1)
+    resumed = ended(State(stopping, job)).resumed(0)
+    for scores in history, scored(history, 2, 1, a=3):
+        step = Score(scores, 2, model=leader.measures.record.handover(scores.with_batches(1)))
+        resumed = apply(State(resumed, job), Lead(resumed, step))
+        assert resumed.is_doubted == (scores.latest_checkpoint == 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stops would hold ever more")

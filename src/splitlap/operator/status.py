@@ -48,6 +48,9 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
             cluster.refresh()
         servers = cluster.roster.read().servers
         if (final := commit.final) is not None:
+            if final.is_doubted and commit.is_approved:
+                notice = f"Its model is now approved, and handed over. At its end: {final.notice}"
+                return replace(final, is_doubted=False, notice=notice)
             is_bare = commit.start and not (final.clients or final.notice)
             return _with_figures(final, folder, job, commit, cluster) if is_bare else final
         if cluster.registry.holders(keys.ALIVE_LEASES) and not profiles.is_resolved(

@@ -144,7 +144,7 @@ class History:
             # Its leader died between the commit and the line, or the line has been rotated away.
             earlier = (chain for chain in reversed(self.chains.values()))
             parent = next((c for c in earlier if c.start is None or c.start < start), None)
-            if parent is not None:
+            if (parent := self._last_to_cut(start) or parent) is not None:
                 self.checkpoints[start] = Checkpoint(
                     start, parent.number, line["version"], merges=line.get("merges")
                 )
@@ -153,6 +153,18 @@ class History:
         self.chains[number] = Chain(
             number, start, line.get("bound", bound), all(whole), all(whole[:1]), list(members)
         )
+
+    def _last_to_cut(self, checkpoint: int) -> Chain | None:
+        """Returns the last logged generation, if each of its servers' logs ends with that cut.
+
+        A server syncs its log at a cut, so a generation that a power loss took had made none.
+        """
+        chain = next((x for x in reversed(self.chains.values()) if x.start is not None), None)
+        if not (chain and chain.whole):
+            return None
+        spans = self.evidence.generations[chain.number].spans
+        have_cut = all(x in spans and spans[x][-1][1] == checkpoint for x in chain.members)
+        return chain if have_cut else None
 
     def _add_base_of_salvage(self, chain: Chain) -> None:
         """Adds the checkpoint before a salvage, if its leader died before logging the commit."""
@@ -195,8 +207,7 @@ class History:
 
         It is known to be in the servers' once it holds a block that they made.
         """
-        breaks = [each.generation + 1 for each in self.evidence.restores]
-        breaks += filter(self._may_hide_a_restore, self._breaks)
+        breaks = [*self._breaks, *(each.generation + 1 for each in self.evidence.restores)]
         joined, doubted = Counter[str](), set()
         last = {life.last_block for life in self.evidence.lives}
         blocks = self._blocks() if breaks and last else ()
@@ -212,11 +223,6 @@ class History:
             self.report.pass_over(
                 f"Some steps of {listed(doubted)}: a restore may have given up their history."
             )
-
-    def _may_hide_a_restore(self, after_gap: int) -> bool:
-        """Not after a release that records its restores. A power loss leaves such gaps too."""
-        earlier = (x for number, x in self.evidence.generations.items() if number < after_gap)
-        return not any("restore" in line for each in earlier for line in each.resumes.values())
 
     def _check_starts(self, final: int | None) -> None:
         newest = 0

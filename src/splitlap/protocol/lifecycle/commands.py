@@ -275,6 +275,13 @@ def _step(state: State, step: Step) -> Commit:
 
 def _verdict(commit: Commit, history: History, start: int, model: Handover) -> Verdict:
     verdict = Verdict(commit.newest, history.best_checkpoint, start, model.number, history)
+    return _with_doubt(verdict, model, commit.verdict)
+
+
+def _with_doubt(verdict: Verdict, model: Handover, before: Verdict | None) -> Verdict:
+    """Keeps an ending's doubt of an unscored model through a resume, until one is scored."""
+    if before and before.is_doubted and before.is_unscored:
+        model = model.at_ending()
     return replace(verdict, is_doubted=model.is_doubted, is_unscored=model.is_unscored)
 
 
@@ -287,7 +294,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
     return replace(
         commit,
         checkpoints=(*(each for each in older if each.number in pinned), *newer),
-        verdict=replace(verdict, is_doubted=model.is_doubted, is_unscored=model.is_unscored),
+        verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,
