@@ -11,11 +11,13 @@ from unittest.mock import AsyncMock, MagicMock, Mock
 import pytest
 from tier_helpers import credentials_of
 
+from splitlap.job import Job, Model
 from splitlap.operator import checkpoints, delivery, holdings
 from splitlap.operator.monitoring.fleet import joined
 from splitlap.protocol.status import ServerLoad, ServerStatus, Sighting, Status
 from splitlap.server import gathering, peers
-from splitlap.storage.checkpoints import Reference, copy_name
+from splitlap.server.health import Health
+from splitlap.storage.checkpoints import CheckpointStore, Reference, copy_name
 from splitlap.storage.commit import Commit
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
@@ -158,3 +160,39 @@ def test_a_member_whose_clock_has_jumped_is_named(days, is_named):
     status = Status(mode="async", time=now, servers=[ServerStatus("s", 0, False, ServerLoad())])
     notice = joined(status, members, {"s": Sighting(now + days * 86400)}, {"s"}, now).notice
     assert ("s's clock" in notice) == is_named
+
+
+SHORT_OF_MEMORY = """
+import resource, threading
+from splitlap.cli.node import run_node
+
+async def work():
+    for limit in -1, 1:  # the second thread gets the first one's stack, and then no more
+        resource.setrlimit(resource.RLIMIT_AS, (limit, -1))
+        while True:
+            try:
+                (thread := threading.Thread()).start()
+                break
+            except RuntimeError:  # that stack is not free yet
+                pass
+        thread.join()
+
+run_node(work())
+"""
+
+
+def test_a_node_exits_if_a_thread_dies_unborn_for_lack_of_memory():
+    ended = subprocess.run(
+        [sys.executable, "-c", SHORT_OF_MEMORY], capture_output=True, timeout=200
+    )
+    assert ended.returncode == 1 and b"memory" in ended.stderr.lower()
+
+
+@pytest.mark.parametrize(("free", "is_full"), [(150, True), (10**6, False)])
+def test_a_disk_that_refused_a_copy_is_full_until_it_has_room_for_the_job(
+    tmp_path, monkeypatch, free, is_full
+):
+    copies = Mock(store=CheckpointStore(tmp_path), room=Mock(checkpoint_bytes=100))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=free))
+    health = Health(Mock(job=Job(Model("any"))), copies, tmp_path)
+    assert ("No space left" in health._try_disk()) == is_full

@@ -5,10 +5,12 @@ import asyncio
 import logging
 import os
 import signal
+import sys
 import threading
-from collections.abc import Coroutine
-from contextlib import suppress
+from collections.abc import Coroutine, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any
 
 import uvloop
@@ -92,4 +94,34 @@ def run_node(work: Coroutine[Any, Any, Any], stop_seconds: float | None = None) 
         with suppress(asyncio.CancelledError):
             return await task
 
-    return uvloop.run(until_terminated())
+    with _ending_if_memory_is_lost():
+        return uvloop.run(until_terminated())
+
+
+@contextmanager
+def _ending_if_memory_is_lost() -> Iterator[None]:
+    """Exits 1 at a `MemoryError` that Python would ignore.
+
+    A thread that dies of one as it starts is awaited for ever. It can run no Python, so the hook is
+    a queue's own method, and a thread that is already running does the rest.
+    """
+    ignored: SimpleQueue[sys.UnraisableHookArgs | None] = SimpleQueue()
+    report = sys.unraisablehook
+
+    def watch() -> None:
+        while error := ignored.get():
+            if error.exc_type is MemoryError:
+                try:
+                    os.write(2, b"splitlap: this node ran out of memory.\n")
+                finally:
+                    os._exit(1)
+            report(error)
+            del error
+
+    threading.Thread(target=watch, name="memory", daemon=True).start()
+    sys.unraisablehook = ignored.put
+    try:
+        yield
+    finally:
+        sys.unraisablehook = report
+        ignored.put(None)

@@ -89,7 +89,7 @@ class Copies:
         self._most_remembered = REMEMBERED
         self._read_seconds = 0.0  # of the last good read, even if nobody waited for it
         self.download_seconds = 0.0  # of the last one
-        self.unwritten_bytes = 0  # of the last copy, if the disk did not take it
+        self.has_failed_to_write = False
 
     def of_earlier_job(self, store: CheckpointStore) -> "Copies":
         copies = Copies(self._credentials, store, lambda *_, **__: None)  # its log is closed
@@ -360,9 +360,8 @@ class Copies:
                 first()
             self.store.write(reference, files)
         except (OSError, BadCopy, UserError) as error:
-            self.unwritten_bytes = sum(map(len, files.values()))
+            self.has_failed_to_write = True
             return getattr(error, "strerror", None) or str(error)
-        self.unwritten_bytes = 0
         self._damaged.discard(copy_name(reference))
         return ""
 

@@ -20,6 +20,7 @@ from splitlap.server.watch import Watch
 from splitlap.wire.sockets import split_address
 
 GAP_SECONDS, HUNG_SECONDS = 5.0, 20.0
+CHECKPOINTS_BEYOND_KEEP = 4
 HUNG = "its disk does not answer"
 GONE = "its folder is not the one that it started with, so it may have lost its disk"
 NO_NAMES = "it can look up no other server's name"
@@ -36,6 +37,13 @@ class Health:
 
     async def run(self) -> None:
         await first_of(self._keep(self._try_disk, HUNG), self._keep(self._try_names, NO_NAMES))
+
+    def bytes_to_spare(self) -> int | None:
+        """Counts what this job's checkpoints may yet take of the disk. None until that is known."""
+        if not (size := self._copies.room.checkpoint_bytes):
+            return 0 if self._watch.commit.final else None
+        most = self._watch.job.checkpoint.keep + CHECKPOINTS_BEYOND_KEEP
+        return size * max(1, most - len(self._copies.store.names()))
 
     async def _keep(self, trial: Callable[[], str], if_silent: str) -> NoReturn:
         thread = ThreadPoolExecutor(1, "health")
@@ -65,7 +73,9 @@ class Health:
             with tempfile.TemporaryFile(dir=place) as file:
                 os.write(file.fileno(), bytes(4096))
                 os.fsync(file.fileno())
-            if shutil.disk_usage(place).free < self._copies.unwritten_bytes:
+            # Pruning soon frees a little of a full disk.
+            needed = self.bytes_to_spare() if self._copies.has_failed_to_write else 0
+            if shutil.disk_usage(place).free < (needed or 0):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         except OSError as error:
             return f"it cannot write to its disk ({error.strerror})"

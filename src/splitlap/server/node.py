@@ -81,7 +81,6 @@ CUT_OFF_WAITS_SECONDS = 0.5
 LATE_LOOK_SECONDS, PEERS_ASKED = 2.0, 3
 LOAD_EVENT_SECONDS = 5.0
 GIVE_WAY_SECONDS = 300.0
-CHECKPOINTS_BEYOND_KEEP = 4
 UNPREPARED = "it was not ready to train, and its own log says why"
 UNVOUCHED = "it reaches only one server, for which no other could vouch. Let it reach them all"
 ADDED_TOO_LATE = (
@@ -251,7 +250,7 @@ class Node:
         self.copies = Copies(watch.server.credentials, store, self._write_event)
         self.upkeep = Upkeep(watch, self.copies, folder)
         self.health = Health(watch, self.copies, folder)
-        supplies.to_spare = self._bytes_to_spare
+        supplies.to_spare = self.health.bytes_to_spare
         self.tier = Tier(watch, self.copies, log, self._track)
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
@@ -316,13 +315,6 @@ class Node:
             await self._supplies.secure(question.supply)
         with suppress(TimeoutError):
             channel.send(await self.upkeep.answer(question))
-
-    def _bytes_to_spare(self) -> int | None:
-        """Counts what this job's checkpoints may yet take of the disk. None until that is known."""
-        if not (size := self.copies.room.checkpoint_bytes):
-            return 0 if self.watch.commit.final else None
-        most = self.watch.job.checkpoint.keep + CHECKPOINTS_BEYOND_KEEP
-        return size * max(1, most - len(self.copies.store.names()))
 
     async def leave(self) -> None:
         if self.tier.member:
