@@ -29,7 +29,7 @@ from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
-from splitlap.protocol.tier_messages import Close, Closed, StartEvaluation, Tally
+from splitlap.protocol.tier_messages import Anchored, Close, Closed, StartEvaluation, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
 WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
@@ -188,13 +188,13 @@ def test_every_zone_round_the_clock_is_held_while_it_is_closed(versions):
 def test_nothing_changes_while_all_are_there(versions, mode):
     result = simulate(Scenario(make_job(train(batch=4, mode=mode)), offices(300, 100, 30, 3), 2))
     assert not events(result, "recall")
-    assert {(x.close.batch, x.close.slows_offices, *x.held) for x in versions()} == {(4, False)}
+    assert {(x.close.batch, x.close.merge_pace, *x.held) for x in versions()} == {(4, None)}
 
 
 def test_the_offices_layers_learn_while_a_few_are_away(versions):
     run([400] * 8, Fault("crash", 5, 60, 0))
     held = [each for each in versions() if each.held == named(0)]
-    assert held and not any(each.close.slows_offices for each in held)
+    assert held and not any(each.close.merge_pace for each in held)
 
 
 @pytest.mark.usefixtures("absences_seen_at_once")
@@ -365,10 +365,11 @@ def test_a_group_never_trains_without_the_others_anchors_whichever_servers_resta
     assert not result.status.is_doubted
 
 
-def test_a_first_turn_ends_with_anchors_from_its_last_shared_block():
-    (recall,) = events(run([60] * 4, *taking_turns(4, [0])), "recall")
+def test_each_turn_ends_with_anchors_from_its_last_shared_block():
+    recall, *later = events(run([60] * 4, *taking_turns(4, [0])), "recall")
     assert (recall["client"], recall["anchors"]) == ("client-0", MOST)
-    assert recall["time"] < AWAKE_SECONDS
+    assert recall["time"] < AWAKE_SECONDS < later[0]["time"]
+    assert {each["client"] for each in later[:4]} == named(0, 1, 2, 3)
 
 
 def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
@@ -472,10 +473,19 @@ def test_every_promise_holds_whatever_hours_the_offices_keep(seed):
         pytest.param(182, id="a stop comes as the offices close"),
         pytest.param(500, id="an office with few anchors leaves during a stop"),
         pytest.param(562, id="a server that was to drop older anchors gets the newest"),
+        pytest.param(1907, id="a reread's withdrawal follows the recall of the new text"),
     ],
 )
 def test_hours_that_need_their_exact_timing(seed):
     assert simulate_absences(seed).status.ending == "complete"
+
+
+def test_a_recall_at_the_server_with_the_older_anchors_leaves_one_copy():
+    leader = Leader(make_job(train()), 1, Record(), 1, ["x", "y"], "model", 0)
+    leader.set_roster(office := frozenset("a"))
+    for server, recalled in ("x", ""), ("y", ""), ("x", "a"):
+        leader.anchoring.take(server, Anchored(office, recalled))
+    assert [leader.anchoring.orders_for(server)[1] for server in "xy"] == [(), ("a",)]
 
 
 def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
@@ -525,6 +535,12 @@ def test_a_very_small_pilot_renews_its_lost_anchors_before_anyone_trains(
     assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers may not write anchors")
+def test_a_pilot_that_never_returns_is_held_after_its_servers_death(versions):
+    widened_pilot([20, 60, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
+    assert "client-0" in versions()[-1].held
+
+
 def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(versions):
     assert not widened_pilot([60, 60, 1], budget=14).is_doubted
     assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
@@ -541,10 +557,13 @@ def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():
     assert status.is_doubted and "forgotten what client-0 taught" in status.notice
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor holds an office's layers")
-def test_the_offices_layers_learn_from_a_laggard(versions):
+def test_a_laggards_client_halves_have_the_jobs_batch_and_decay(versions):
     run([300, 300, 20], Fault("crash", 1.5, 100, 2))
-    assert not versions()[-1].close.slows_offices
+    alone = [each.close for each in versions() if each.held == named(0, 1)]
+    assert {(each.batch, each.merge_pace.batch) for each in alone} == {
+        (1, versions()[0].close.batch)
+    }
+    assert alone[0].progress < 0.5 and 600 / 620 <= alone[0].merge_pace.progress < 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain SGD has no anchors")
