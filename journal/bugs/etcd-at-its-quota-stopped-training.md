@@ -12,3 +12,6 @@
 `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` shows that. A registry that refuses leases too is an outage.
 
 **Tests.** `test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone`. `test_status_says_that_etcd_is_full_when_no_server_can_lead` checks the error of a real etcd.
+
+The test of that fix found that `status` called the waiting checkpoint unlisted, since slow looks pass for an absence. It no longer does while the leader says that its commit waits:
+`test_a_checkpoint_whose_commit_waits_is_not_called_unlisted`. A server's log still has that line.

@@ -18,3 +18,5 @@ the folder, and is listed when the server is revoked. A member whose certificate
 **Its test.** `test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation` tries each key on a real etcd.
 
 **Out of reach.** Only the operator can list a certificate of their own authority. Nothing records the number of one that 0.3.0 made, if the folder is older than that invite. The command says so in both cases.
+
+**The next test found a hole.** A restored folder renewed a member whose old certificate had long been listed, and no later revocation covered the new one. Now only the command that first lists a certificate renews it.

@@ -115,6 +115,9 @@ def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site, capsys)
 
         site.run("revoke before-the-invite retired --now --erased")
         assert listed("before-the-invite/etcd/crl.pem") == {"stolen", "retired"}
+        capsys.readouterr()
+        site.run("revoke before-the-revocation retired --now --erased")
+        assert "new files" not in capsys.readouterr().out  # which no revocation would then cover
         invite("before-the-revocation", "successor", "spare")
         assert listed("before-the-revocation/etcd/members/spare/crl.pem") == {"stolen", "retired"}
 
@@ -161,6 +164,14 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         for host in hosts:
             shutil.copy("older/etcd/crl.pem", authority.member_folder(host))
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
+
+
+def test_the_operator_is_told_to_list_a_replaced_certificate_of_their_own_authority(site, capsys):
+    with LocalEtcd(Path("etcd"), [*loopback_hosts("a").values()]) as etcd:
+        init_cluster(site.cluster, load_job(Path("job.toml")), etcd.settings)
+        for is_again in False, True:
+            site.run(f"invite cluster s --server {reserved_address()}")
+            assert ("may still open etcd" in capsys.readouterr().out) == is_again
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the operator has that list")

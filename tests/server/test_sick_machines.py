@@ -18,7 +18,7 @@ from splitlap.protocol.status import ServerLoad, ServerStatus, Sighting, Status
 from splitlap.server import gathering, peers
 from splitlap.server.health import Health
 from splitlap.storage.checkpoints import CheckpointStore, Reference, copy_name
-from splitlap.storage.commit import Commit
+from splitlap.storage.commit import UNWRITABLE, Commit, Kept
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.roster import Member
 from splitlap.wire.channel import ChannelClosed
@@ -196,3 +196,14 @@ def test_a_disk_that_refused_a_copy_is_full_until_it_has_room_for_the_job(
     monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=free))
     health = Health(Mock(job=Job(Model("any"))), copies, tmp_path)
     assert ("No space left" in health._try_disk()) == is_full
+
+
+@pytest.mark.parametrize("said", ["", UNWRITABLE.format("locked")])
+def test_a_checkpoint_whose_commit_waits_is_not_called_unlisted(monkeypatch, said):
+    kept, opened = (Reference(number, 1, "0" * 64) for number in (7, 8))
+    cluster = Mock(**{"roster.read.return_value.sites": {}})
+    commit = Commit(generation=1, checkpoints=(Kept(kept, ("s",)),), next_checkpoint=8)
+    cluster.commits.return_value = [commit]
+    told = {"s": peers.TellCopies(frozenset([copy_name(kept)]), (opened,))}
+    monkeypatch.setattr(peers, "holdings", AsyncMock(return_value=told))
+    assert ("does not list" in holdings.shortage(cluster, {"s": "s"}, {"s"}, said)) == (not said)

@@ -72,9 +72,9 @@ class EtcdAuthority:
         with reaching_registry():
             stored = {int(x.removeprefix(REVOKED_KEYS)) for x in cluster.shared.scan(REVOKED_KEYS)}
             own.revoke(stored | own._of_ended_invites(cluster))
-            for serial in own._revoked() - stored:
+            own._renew_members(news := own._revoked() - stored)
+            for serial in news:
                 cluster.shared.put(f"{REVOKED_KEYS}{serial}", b"revoked")
-        own._renew_members()
         return own
 
     def access(self, settings: RegistrySettings) -> RegistrySettings:
@@ -133,12 +133,15 @@ class EtcdAuthority:
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
 
-    def _renew_members(self) -> None:
-        """etcd may still need a member whose certificate is on the list."""
+    def _renew_members(self, listed: set[int]) -> None:
+        """etcd may still need a member whose certificate has just been listed."""
         for path in sorted(self.folder.glob(f"members/*/{MEMBER_FILES[0]}")):
-            with writing(path):
-                is_new = path.read_bytes() != self.member_pair(path.parent.name)[0].encode()
-            if is_new:
+            try:
+                is_listed = _serial(path.read_text()) in listed
+            except (OSError, ValueError) as error:
+                raise _damaged(path.parent, error) from error
+            if is_listed:
+                self.member_pair(path.parent.name)
                 print(
                     f"{self.revoked_file} shuts out etcd's member at {path.parent.name}. Remove "
                     f"that member, or first give it the new files in {path.parent} and restart it."

@@ -19,7 +19,14 @@ from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
 from splitlap.protocol.status import Sighting
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
-from splitlap.storage.commit import ALIVE_LEASES, Commit, RegistryLost, read_commit, read_job
+from splitlap.storage.commit import (
+    ALIVE_LEASES,
+    UNWRITABLE,
+    Commit,
+    RegistryLost,
+    read_commit,
+    read_job,
+)
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.files import locked, make_folder
 from splitlap.storage.jobs import all_jobs, supplies_of
@@ -52,8 +59,15 @@ def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str], said
     census = {name: each.names for name, each in told.items()}
     notice = _too_few(cluster, commits, census, min(COPIES, len(servers)) or 1)
     notice = f"{notice} {awaited_notice(still_awaiting(x, census) for x in unsaid)}".strip()
-    if keepers := sorted(name for name, each in told.items() if each.strays):
-        newest = max(stray.number for each in told.values() for stray in each.strays)
+    # The open checkpoint passes for a stray while its commit waits for the registry.
+    is_waiting = UNWRITABLE.partition("{")[0] in said
+    opened = (commits[-1].next_checkpoint, commits[-1].generation) if is_waiting else None
+    strays = {
+        name: [x.number for x in each.strays if (x.number, x.generation) != opened]
+        for name, each in told.items()
+    }
+    if keepers := sorted(name for name in strays if strays[name]):
+        newest = max(max(strays[name]) for name in keepers)
         notice += (
             f" Checkpoints that the registry does not list, up to number {newest}, are on "
             f"{', '.join(keepers)}. They may hold saved work, and stay until you remove them."
