@@ -17,6 +17,8 @@ The same code had two more faults. A line that the lost snapshot had taught coun
 **What failed.** [Telling new files by their births](lost-snapshot-miscounted.md). Holding out the same families again was rejected by reasoning: one changed file can move the choice onto taught text.
 Adding only untouched lines was built first. After 4 steps of 19 in a folder of long lines, it left out 3,525 tokens, of which at most 2,048 had been learnt.
 
+The independent retest found two more faults, now mended. The next job of new text ignored the new record and taught everything a third time. And text that had been withdrawn unlearnt could not come back.
+
 **Cost.** What the office had taught before it lost its record is learnt twice, and it has no vote in that job. The table of faults in `docs/promises.md` used to promise the opposite trade.
 With a record, the learnt part of a line that was begun is learnt twice, and a line that one epoch had taught gets no more epochs.
 

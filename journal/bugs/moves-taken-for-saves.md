@@ -14,4 +14,4 @@ And a closed file whose status changed over a second after its birth counts as h
 
 **Cost.** A closed file that is saved by replacing and later written over raises a doubt, which costs only lines that have left the kept files.
 
-**Left.** A file that is moved over an excluded one within a second of its save, or is saved there again before the client looks, leaves just what two saves leave. The second test has that as an expected failure.
+**Left.** A file that is moved over an excluded one within a second of its save, or is saved there again before the client looks, leaves just what two saves leave. So does a save, move and replacement within one tick of the clock. Both have expected failures.

@@ -254,7 +254,8 @@ def test_a_new_box_that_the_old_one_overtook_teaches_only_after_a_reread(site, c
         wait_until_listening(server, site.addresses[0])
         assert main(site.words("client", *data)) == 0
         taught = read_status(site.folder / "cluster").saved
-        before = snapshot.Snapshot.load(options.folder).account(site.job.train.epochs)
+        first = snapshot.Snapshot.load(options.folder)
+        before = first.account(site.job.train.epochs)
         office_snapshot(options, options.model, site.job, other=before)
         resume(site.cluster.folder, with_settings(site.job, ["train.max_tokens=10000000"]))
         assert main(site.words("client", *data)) == 2
@@ -265,6 +266,8 @@ def test_a_new_box_that_the_old_one_overtook_teaches_only_after_a_reread(site, c
         new = snapshot.Snapshot.load(options.folder)
         added = new.account(site.job.train.epochs).size(site.job.train.epochs)
         assert added >= before.size(site.job.train.epochs) - taught > 0 and not new.held_out
+        assert new.tokens <= first.tokens + first.manifest.held_out.tokens
+        assert added <= (first.per_epoch + first.held_out) * site.job.train.epochs
         status = read_status(site.folder / "cluster")
         assert (status.ending, status.saved) == ("complete", taught + added)
 

@@ -79,9 +79,25 @@ def test_an_excluded_file_is_not_dealt_and_one_that_an_earlier_release_dealt_sto
     assert documents(*prepare_offices(job(data), out).values()) == before
     (out / "nodes").mkdir()
     (data / ".splitlapignore").write_text("/SEALED/\ncorpus.*")
-    (out / "dealt/sources.json").unlink()
+    (out / "dealt/sources.msgpack").unlink()
     with pytest.raises(UserError, match="is excluded, but an earlier release"):
         prepare_offices(job(data), out)
+
+
+@pytest.mark.parametrize("change", ["renamed", "replaced"])
+def test_a_dealt_file_is_judged_by_what_the_kept_files_hold(tmp_path, change):
+    for name, text in {"a": "One.", "b": "Two.", "sealed": "Three."}.items():
+        (tmp_path / f"{name}.txt").write_text(text)
+    (tmp_path / ".splitlapignore").write_text("sealed*")
+    prepare_offices(job(tmp_path, clients=1), out := tmp_path / "run")
+    (out / "nodes").mkdir()
+    (tmp_path / "sealed.txt").write_text("Three, edited.")
+    (tmp_path / "a.txt").rename(tmp_path / ("c.txt" if change == "renamed" else "sealed-a.txt"))
+    name, text = ("c.txt", "One.\n\nMore.") if change == "renamed" else ("a.txt", "Another.")
+    (tmp_path / name).write_text(text)
+    (share,) = prepare_offices(job(tmp_path, clients=1), out).values()
+    left = set(read_documents(share, Report(), lambda each: each.text.strip()))
+    assert left == ({"One.", "Two."} if change == "renamed" else {"Two."})
 
 
 def test_a_resumed_run_loses_just_the_documents_that_no_kept_file_gave(tmp_path):

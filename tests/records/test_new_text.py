@@ -324,6 +324,8 @@ def test_an_office_that_lost_its_whole_disk_adds_its_new_files(office):
     (office.folder / "accepted.json").unlink()
     lose_snapshot(office, account)
     assert office.taught() == Counter(office.present) and not office.text.held_out
+    office.begin(office.export())
+    assert not office.taught() and office.text.manifest.lacks_history
 
 
 def test_a_quiet_office_that_lost_its_snapshot_before_it_taught_still_replays(office):

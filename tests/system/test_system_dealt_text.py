@@ -17,7 +17,7 @@ def test_a_run_withdraws_a_dealt_file_that_is_excluded_as_it_trains(lab, monkeyp
         (lab.data / f"{name}.txt").write_text("\n\n".join(lines))
     is_seen = threading.Event()
 
-    def looking(*given, look=dealt_files.withdraw_excluded):
+    def looking(*given, look=dealt_files.DealtFiles.withdraw_excluded):
         is_excluded = (lab.data / IGNORE_FILE).exists()
         look(*given)
         if is_excluded:
@@ -28,7 +28,7 @@ def test_a_run_withdraws_a_dealt_file_that_is_excluded_as_it_trains(lab, monkeyp
         assert is_seen.wait(120)
         return watch(*given)
 
-    monkeypatch.setattr(dealt_files, "withdraw_excluded", looking)
+    monkeypatch.setattr(dealt_files.DealtFiles, "withdraw_excluded", looking)
     monkeypatch.setattr(run, "_watch", excluding)
     lab.run(lab.job("local.servers=1", f"local.clients={clients}", "train.epochs=1"))
     snapshots = [Snapshot.load(lab.out / f"nodes/client-{n}") for n in range(clients)]

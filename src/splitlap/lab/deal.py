@@ -19,10 +19,10 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.lab.dealt_files import FILES, SHARE, SHARES, SOURCES, document_key, withdraw_excluded
+from splitlap.lab.dealt_files import FILES, SHARE, SHARES, SOURCES, DealtFiles
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.learning.card import earlier_run
-from splitlap.records.contents import differences, stamps
+from splitlap.records.contents import Contents, differences, stamps
 from splitlap.records.documents import Document, Text, Unusable
 from splitlap.records.edited_chats import answers
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
@@ -37,6 +37,7 @@ from splitlap.records.folder import (
 from splitlap.records.lines import lines_of
 from splitlap.records.presence import Stamp
 from splitlap.records.report import Report
+from splitlap.records.tree import marks_of
 from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted, printable
 
@@ -174,8 +175,10 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) ->
     stamp = dealt / "deal.json"
     if not (out / "nodes").exists() or not stamp.exists():
         stamp.unlink(missing_ok=True)
-        files = stamps(Path(deal.data), ignore, {})
-        _deal(deal, dealt, ignore, _holders(earlier) if earlier else {})
+        marks, files = marks_of(Path(deal.data), ()), stamps(Path(deal.data), ignore, {})
+        held = _deal(deal, dealt, ignore, _holders(earlier) if earlier else {})
+        sources = Contents(files, held=held, marks=marks.closed | marks.kept)
+        write_file(dealt / SOURCES, msgspec.msgpack.encode(sources))
         write_file(dealt / FILES, msgspec.json.encode(files))
         write_file(stamp, msgspec.json.encode(deal))  # last, so that an interrupted deal is redone
     elif replace(msgspec.json.decode(stamp.read_bytes(), type=Deal), data=deal.data) != deal:
@@ -184,7 +187,7 @@ def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) ->
             "cannot change. Change them back, or use a new folder."
         )
     elif (dealt / FILES).exists():
-        withdraw_excluded(Path(deal.data), dealt)
+        DealtFiles(Path(deal.data), dealt).withdraw_excluded()
     names = [f"client-{number}" for number in range(len(list(dealt.glob(f"client-*/{SHARE}"))))]
     return {name: dealt / name for name in names}
 
@@ -225,22 +228,30 @@ def _sent_back(owners: NDArray[np.int64], votes: dict[int, Counter[int]]) -> NDA
     return moved
 
 
-def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> None:
-    """A family goes back to the client among `holders` that knows what was learnt of it."""
+def _deal(
+    deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]
+) -> dict[str, set[bytes]]:
+    """A family goes back to the client among `holders` that knows what was learnt of it.
+
+    Returns the digests that each file holds.
+    """
     report, lengths, families = Report(), array("q"), Families()
     seen: dict[bytes, list[int]] = {}
-    sources = defaultdict[str, list[str]](list)
+    held = defaultdict[str, set[bytes]](set)
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
         files, cores = list_files(Path(deal.data), report, ignore), len(os.sched_getaffinity(0))
         for file, _, document in read_listed(files, report, (), cores):
             if isinstance(document, Unusable):
                 continue
-            sources[file].append(document_key(line := msgspec.json.encode(document)))
+            line = msgspec.json.encode(document)
+            lines = lines_of(document.text) if isinstance(document, Text) else []
+            held[file].update(
+                *(x.piece.digests for x in lines), () if lines else _digests(document)
+            )
             if (digest := hashlib.sha256(line).digest()) not in seen:
                 own = _digests(document) if holders else ()
                 seen[digest] = [holders[name] for name in own if name in holders]
-                lines = lines_of(document.text) if isinstance(document, Text) else []
                 families.enter(digest, document, lines, is_known=True)
                 lengths.append(scratch.write(line + b"\n"))
         scratch.flush()
@@ -264,8 +275,8 @@ def _deal(deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]) -> N
         owners = _sent_back(owners, votes)[groups]
         for earlier in [*dealt.glob(SHARES), *dealt.glob(f"client-*/{IGNORE_FILE}")]:
             earlier.unlink()
-        write_file(dealt / SOURCES, msgspec.json.encode(sources))
         for client in range(clients):
             with replacing(dealt / f"client-{client}" / SHARE) as share:
                 for each in np.flatnonzero(owners == client):
                     share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
+    return dict(held)

@@ -4,64 +4,89 @@ A client sees only its share. So the rest of that is written under a new name, a
 excluded in its turn. The client then withdraws what no kept file holds, as any office does.
 """
 
-import hashlib
 import logging
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.records.excluded_later import REST_A_LOOK, excluded_among
+from splitlap.records.contents import Contents, Listing, Withdrawal
+from splitlap.records.documents import Chat, Document, Text, Unusable
+from splitlap.records.edited_chats import answers
+from splitlap.records.excluded_later import REST_A_LOOK, excluded_among, follower
 from splitlap.records.exclusions import IGNORE_FILE
+from splitlap.records.folder import read_listed
+from splitlap.records.lines import lines_of, split_lines
 from splitlap.records.presence import Stamp
-from splitlap.records.report import some
+from splitlap.records.report import Report, some
 from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted
 
 SHARE, SHARES, FILES = "documents.jsonl", "client-*/documents*.jsonl", "files.json"
-SOURCES = "sources.json"  # the documents of each file that is not withdrawn
+SOURCES = "sources.msgpack"  # the corpus's `Contents`
 LOOK_SECONDS, LAST_LOOK_SECONDS = 0.1, 5
 
 log = logging.getLogger(__name__)
 
 
-def document_key(line: bytes) -> str:
-    return hashlib.sha256(line.rstrip(b"\n")).hexdigest()[:24]
+class DealtFiles:
+    def __init__(self, data: Path, dealt: Path) -> None:
+        self._data, self._dealt = data, dealt
+        self._look: Callable[[], Withdrawal | None] | None = None
 
-
-def withdraw_excluded(data: Path, dealt: Path) -> None:
-    """Can be broken off at any point, and done again."""
-    read = msgspec.json.decode((dealt / FILES).read_bytes(), type=dict[str, Stamp])
-    if not (excluded := excluded_among(read, data, ())):
-        return
-    if not (dealt / SOURCES).exists():
-        raise UserError(
-            f"{min(excluded)} is excluded, but an earlier release has dealt its text among the "
-            f"clients in {dealt.parent}. Use a new folder. If the file was only deleted or "
-            "renamed, put it back."
-        )
-    sources = msgspec.json.decode((dealt / SOURCES).read_bytes(), type=dict[str, list[str]])
-    if not (going := excluded & sources.keys()):
-        return
-    log.warning("Withdrawing %s (%s).", counted(len(going), "excluded file"), some(going))
-    lost = {key for name in going for key in sources.pop(name)}.difference(*sources.values())
-    for share in sorted(dealt.glob(SHARES)):
-        _take_out(share, lost)
-    write_file(dealt / SOURCES, msgspec.json.encode(sources))
-
-
-def _take_out(share: Path, lost: set[str]) -> None:
-    with share.open("rb") as lines:
-        if lost.isdisjoint(map(document_key, lines)):
+    def withdraw_excluded(self) -> None:
+        """Judges the corpus as an office's folder. Can be broken off, and done again."""
+        if not (record := self._dealt / SOURCES).exists():
+            self._require_none_excluded()
             return
-        lines.seek(0)
-        number = int(share.stem.partition("-")[2] or 0) + 1
-        with replacing(share.with_stem(f"documents-{number}")) as rest:
-            rest.writelines(line for line in lines if document_key(line) not in lost)
+        while True:
+            if not self._look:
+                listing = msgspec.msgpack.decode(record.read_bytes(), type=Listing)
+                self._look = follower(listing, self._data)
+            if not (change := self._look()):
+                return
+            files = counted(len(change.files), "excluded file")
+            log.warning("Withdrawing %s (%s).", files, some(change.files))
+            for share in sorted(self._dealt.glob(SHARES)):
+                _take_out(share, change.lost | change.unsure)
+            contents = msgspec.msgpack.decode(record.read_bytes(), type=Contents)
+            contents.withdraw(change)
+            write_file(record, msgspec.msgpack.encode(contents))
+            self._look = None
+
+    def _require_none_excluded(self) -> None:
+        read = msgspec.json.decode((self._dealt / FILES).read_bytes(), type=dict[str, Stamp])
+        if excluded := excluded_among(read, self._data, ()):
+            raise UserError(
+                f"{min(excluded)} is excluded, but an earlier release has dealt its text among the "
+                f"clients in {self._dealt.parent}. Use a new folder. If the file was only deleted "
+                "or renamed, put it back."
+            )
+
+
+def _without(document: Document, lost: set[bytes]) -> Document | None:
+    if isinstance(document, Chat):
+        return None if any(each.piece in lost for _, each in answers(document)) else document
+    own = zip(lines_of(document.text), split_lines(document.text), strict=True)
+    text = "".join(text for line, text in own if not line.piece.digests <= lost)
+    return Text(text) if text else None
+
+
+def _take_out(share: Path, lost: set[bytes]) -> None:
+    def documents() -> Iterator[Document]:
+        found = read_listed([(share.name, share)], Report(), (), 1)
+        return (each for _, _, each in found if not isinstance(each, Unusable))
+
+    if all(_without(each, lost) == each for each in documents()):
+        return
+    number = int(share.stem.partition("-")[2] or 0) + 1
+    with replacing(share.with_stem(f"documents-{number}")) as rest:
+        kept = (_without(each, lost) for each in documents())
+        rest.writelines(msgspec.json.encode(each) + b"\n" for each in kept if each)
     earlier = [SHARE, *(f"documents-{each}.jsonl" for each in range(1, number))]
     write_file(share.with_name(IGNORE_FILE), "\n".join(earlier).encode())
     write_file(share, b"")
@@ -73,11 +98,11 @@ def following_exclusions(data: Path, dealt: Path) -> Iterator[None]:
     is_over = threading.Event()
 
     def follow() -> None:
-        rest, said = 0.0, ""
+        files, rest, said = DealtFiles(data, dealt), 0.0, ""
         while (dealt / FILES).exists() and not is_over.wait(rest):
             began = time.thread_time()
             try:
-                withdraw_excluded(data, dealt)
+                files.withdraw_excluded()
             except (OSError, UserError, msgspec.DecodeError) as error:
                 if said != (said := str(error)):
                     log.warning("Excluded text cannot be withdrawn for now: %s", said)

@@ -109,6 +109,7 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
     for taught in model.start_taught or ():
         gave = [x for x in _manifests(x for x in _jobs(node) if x != job_dir) if x.gave(taught)]
         history.learnt = _learnt(taught, gave)
+        history.is_lacking = any(each.is_blind for each in gave)
         for manifest in gave:
             history.spellings |= manifest.read_contents().spellings
     return history

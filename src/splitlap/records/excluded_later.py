@@ -60,6 +60,18 @@ def withdrawal(
     return search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
 
 
+def follower(listing: Listing, data: Path) -> Callable[[], Withdrawal | None]:
+    """Returns a function that looks at the whole folder, and names no file that is only deleted."""
+    search = _Search({x: listing.files.get(x) for x in listing.held}, listing, data, ())
+    search.told = set(listing.held)
+
+    def look() -> Withdrawal | None:
+        search.follow(dict(search.seen))
+        return search.settle()
+
+    return look
+
+
 class ExclusionWatch:
     """Tells whether text has been excluded, cheaply enough to be asked before every tensor."""
 
@@ -139,7 +151,7 @@ class _Search:
         self.seen |= {x: () for x in folders if x.is_relative_to(self.top)}
         self.named, self._gone, self._unseen = set[str](), set[str](), set[str]()
         self.altered: dict[str, tuple[int, int]] = {}  # the size and time now in each one's place
-        self._told = set[str]()
+        self.told = set[str]()  # of the deleted ones
         self._tree = Tree(data, self._is_new)  # which is listed once a file has left its place
 
     def follow(self, changed: Collection[Path]) -> None:
@@ -296,10 +308,10 @@ class _Search:
         return {x for x in self._gone if self._stamps.get(x) not in moved}
 
     def _name_deleted(self) -> None:
-        deleted = self._deleted() - self._told
+        deleted = self._deleted() - self.told
         ignore_files = (path for path in self.seen if path.name == IGNORE_FILE)
         if deleted and (self.patterns or any(map(os.path.exists, ignore_files))):
-            self._told |= deleted
+            self.told |= deleted
             _log.warning(UNTRACED, some(deleted))
 
 

@@ -7,7 +7,7 @@ If that copy is missing or out of date, the office is blind: whatever it adds ma
 It teaches that again rather than lose it, and holds none of it out, since the score would flatter.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,16 +30,24 @@ TOO_MANY_PASSES = (
 
 
 def lost(
-    account: Account, epochs: int, copy: Manifest | None, recipe: Recipe, limit: int | None = None
+    account: Account,
+    epochs: int,
+    copy: Manifest | None,
+    recipe: Recipe,
+    limit: int | None = None,
+    unsent: Set[bytes] = frozenset(),
 ) -> Earlier:
-    """In place of the snapshot that `account` is of. No text gets more passes than `limit`."""
+    """In place of the snapshot that `account` is of. No text gets more passes than `limit`.
+
+    `unsent` has the pieces that were withdrawn from it before any epoch had reached them.
+    """
     passes = _most_epochs(account, epochs) * recipe.chat_epochs
     may_repeat = passes <= (limit or passes)
     rereads, contents, begun = account.rereads, Contents(), set[bytes]()
     forerunners: tuple[Forerunner, ...] = ()
     is_blind = bool(account.server_set.edges)
     if is_blind and copy and _has_same_numbers(copy, account):
-        contents, begun = _taken(copy, account, may_repeat)
+        contents, begun = _taken(copy, account, may_repeat, unsent)
         places = (place(account.per_epoch, seq) for seq in account.saved)
         saved = Ranges.of(index for epoch, index in places if not epoch)
         forerunners = (*copy.forerunners, Forerunner(replace(copy, forerunners=()), saved))
@@ -77,7 +85,9 @@ def _has_same_numbers(copy: Manifest, account: Account) -> bool:
     return copy.digest == account.digest and all(own == told for own, told in both)
 
 
-def _taken(copy: Manifest, account: Account, may_repeat: bool) -> tuple[Contents, set[bytes]]:
+def _taken(
+    copy: Manifest, account: Account, may_repeat: bool, unsent: Set[bytes]
+) -> tuple[Contents, set[bytes]]:
     """Returns its contents, owing what is to be added, and any pieces that stay half learnt."""
     contents, is_taken = copy.read_contents(), np.zeros(copy.rows, bool)
     known = sum(map(copy.micro_batches, (copy.training, *copy.later)))
@@ -96,8 +106,14 @@ def _taken(copy: Manifest, account: Account, may_repeat: bool) -> tuple[Contents
         begun |= {piece.digest for piece in source.pieces if piece.digest} - whole[owner]
         if due:
             contents.chats.pop(source.digest, None)
+    rows = copy.among_training(np.flatnonzero(is_taken))
+    spared = {name for name, (_, own) in contents.erased.items() if rows.isdisjoint(own)} | unsent
+    for source in contents.sources:
+        source.answers = tuple(x for x in source.answers if source.pieces or x.piece not in spared)
+    spared -= {name for x in contents.sources for piece in x.pieces for name in piece.digests}
+    owed |= contents.recalled & spared
     contents.owed, contents.erased, contents.recalled = owed, {}, set()
-    contents.withdrawn -= owed
+    contents.withdrawn -= owed | spared
     contents.sources = [x for owner, x in enumerate(contents.sources, 1) if owner not in gone]
     return contents, begun
 

@@ -37,6 +37,7 @@ from splitlap.records.reading import Reading, Size, privacy_mark
 from splitlap.records.report import NoUsableText, Report, some
 from splitlap.records.rest import Rest as Rest
 from splitlap.records.rest import Unfinished
+from splitlap.records.returns import never_learnt
 from splitlap.records.segment import Segment
 from splitlap.records.snapshot_file import (
     FORMAT,
@@ -147,10 +148,11 @@ def open_snapshot(
                 earlier = kept.as_earlier(job_dir)
         if other:
             copy, limit = (None, None) if reread == "all" else (read_accepted(job_dir), max_epochs)
-            earlier = lost(other, train.epochs, copy, recipe, limit)
+            unsent = never_learnt(job_dir, copy, copy.read_contents()) if copy else set()
+            earlier = lost(other, train.epochs, copy, recipe, limit, unsent)
         cores = cores or len(os.sched_getaffinity(0))
         history = history_under(job.model, node_dir, job_dir)
-        has_record = history.taught and history.learnt is not None
+        has_record = history.taught and history.learnt is not None and not history.is_lacking
         history.is_lacking = bool(job.model.start_is_export) and not (has_record or choice)
         reading = Reading(data, node_dir, recipe, loaded(), cores, privacy, columns, on_progress)
         reading.keeps_old = train.replay is UNSET

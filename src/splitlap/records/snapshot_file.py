@@ -131,7 +131,8 @@ class Manifest(msgspec.Struct, frozen=True):
     def gave(self, taught: Taught) -> bool:
         """Tells whether that account is of this snapshot, as it is or before later rereads."""
         is_same = self.digest.startswith(taught.snapshot) and self.start in ("", taught.start)
-        return is_same and taught.reread in ("", *self.rereads) and not self.is_blind
+        tells = bool(self.rows) or not self.is_blind
+        return is_same and taught.reread in ("", *self.rereads) and tells
 
     def spans_in(self, edges: Sequence[int]) -> NDArray[np.bool_]:
         """Tells which spans are in these ranges of the first epoch's micro-batches."""

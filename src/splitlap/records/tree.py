@@ -16,7 +16,7 @@ from splitlap.records.statx import birth
 
 # Programs fill these all day, and nobody files a document there.
 OF_PROGRAMS = re.compile(r"\.(git|hg|svn|zfs|snapshots?|[_~#].*)", re.DOTALL)
-STATE = "snapshot/tokens.bin"  # by which an office's own folder is known
+OWN = "snapshot/tokens.bin", "dealt/deal.json"  # by which an office's folder or a run's is known
 
 
 class Seen(NamedTuple):
@@ -95,7 +95,8 @@ class Tree:
             followed.add(way)
         if folder in self.folders or len(folder.relative_to(self.top).parts) > DEEPEST_FOLDER:
             return False
-        return (_is_hidden(folder.name) or not is_clutter(folder)) and not (folder / STATE).exists()
+        is_own = any((folder / each).exists() for each in OWN)
+        return (_is_hidden(folder.name) or not is_clutter(folder)) and not is_own
 
 
 def marks_of(data: Path, patterns: Sequence[str]) -> Marks:

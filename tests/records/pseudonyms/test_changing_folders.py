@@ -479,6 +479,24 @@ def test_a_file_that_is_edited_and_moved_over_a_closed_one_is_withdrawn(site):
     assert site.taught(site.open(privacy)) == Counter(LOCAL[1:] + SHARED)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is as quick as an editor's save")
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_file_that_is_saved_moved_and_replaced_in_one_tick_is_withdrawn(
+    site, monkeypatch, has_backup
+):
+    for clock in "_born", "_touched":
+        monkeypatch.setattr(saves, clock, lambda _: 0)
+    site.write("SEALED/old.txt", LATER[0])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("local/new.txt", LOCAL[0], LATER[1])
+    if has_backup:
+        (site.data / "local/0.txt").rename(site.data / "local/0.bak")
+    saved = (site.data / "local/new.txt").replace(site.data / "local/0.txt")
+    saved.replace(site.data / ("SEALED/0.txt" if has_backup else "SEALED/old.txt"))
+    site.write("local/0.txt", LATER[2])
+    assert LOCAL[0] not in site.taught(site.open(privacy))
+
+
 HIDES_ITS_MOVE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it is just two saves"
 )

@@ -193,6 +193,36 @@ def test_an_office_that_lost_its_snapshot_adds_all_but_what_it_knows_it_taught(f
     assert folder.marks(later) == marks + Counter("^" * EPOCHS)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a begun line is taught whole again")
+def test_an_office_with_its_record_teaches_no_part_of_a_line_twice(office, tagged):
+    (folder := Folder(office, KEEP_NAMES, 1)).write(a="#$%")
+    (old := folder.open()).note_accepted(folder.node)
+    learnt = Ranges.of(x for x in range(old.per_epoch) if "#" in folder.marks(old, [x]))
+    account = replace(old.account(EPOCHS), server_set=learnt)
+    assert "#" not in folder.marks(folder.open(reread="changes", other=account))
+
+
+def test_an_office_with_its_record_teaches_no_whole_line_twice(folder):
+    folder.write(a="#$", b="%&")
+    (old := folder.open()).note_accepted(folder.node)
+    account = replace(old.account(EPOCHS), server_set=Ranges.below(old.per_epoch))
+    folder.write(b="%@&")
+    assert folder.marks(folder.open(reread="changes", other=account)) == Counter("@" * EPOCHS)
+
+
+@pytest.mark.parametrize("was_learnt", [False, True])
+def test_text_that_was_withdrawn_unlearnt_can_come_back_after_a_lost_snapshot(folder, was_learnt):
+    folder.write(a="#$", b="%&")
+    first = Ranges.below(folder.open().per_epoch)
+    folder.write(a="")
+    (old := folder.open(reread="changes")).note_accepted(folder.node)
+    account = replace(old.account(EPOCHS), server_set=first)
+    old.note_ledger(folder.node, account if was_learnt else old.account(EPOCHS))
+    folder.open(reread="changes", other=account)
+    folder.write(a="#$")
+    assert set(folder.marks(folder.open(reread="changes"))) == set("" if was_learnt else "#$")
+
+
 def lose_disk(folder):
     folder.write(a="#$", b="%&")
     account = replace(folder.open().account(EPOCHS), server_set=Ranges.below(2))
