@@ -12,6 +12,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Local, Model
 from splitlap.lab.deal import assign, prepare_offices, require_same_text
 from splitlap.lab.notes import write_case_notes
+from splitlap.lab.outputs import LOCK
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
 
@@ -91,6 +92,7 @@ def test_a_dealt_file_is_judged_by_what_the_kept_files_hold(tmp_path, change):
     (tmp_path / ".splitlapignore").write_text("sealed*")
     prepare_offices(job(tmp_path, clients=1), out := tmp_path / "run")
     (out / "nodes").mkdir()
+    (out / LOCK).touch()
     (tmp_path / "sealed.txt").write_text("Three, edited.")
     (tmp_path / "a.txt").rename(tmp_path / ("c.txt" if change == "renamed" else "sealed-a.txt"))
     name, text = ("c.txt", "One.\n\nMore.") if change == "renamed" else ("a.txt", "Another.")
