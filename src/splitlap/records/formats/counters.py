@@ -18,11 +18,14 @@ class Counters:
     def __init__(self) -> None:
         # For each name, its value within each element, the outermost first.
         self._values: dict[str, dict[Any, int]] = defaultdict(dict)
+        self._of_lists = {"list-item"}  # also any that is calculated, as from a list's start
 
     def update(self, style: dict[str, str], parent: Any) -> None:
         """Takes the next box of the page. A counter lasts to the end of its box's parent."""
         for action in ("reset", "increment", "set"):
             for name, number in CHANGE.findall(style.get(f"counter-{action}", "")):
+                if "(" in style[f"counter-{action}"]:
+                    self._of_lists.add(name)
                 values = self._within(name, parent)
                 owner = parent if action == "reset" else next(reversed(values), parent)
                 if action == "increment":
@@ -40,7 +43,7 @@ class Counters:
                 words = [x.lower_value for x in part.arguments if x.type == "ident"] or [""]
                 between = "".join(x.value for x in part.arguments if x.type == "string")
                 own = [*self._within(words[0], element).values()]
-                values = (items if words[0] == "list-item" else own) or [0]
+                values = (items if words[0] in self._of_lists else own) or [0]
                 shown = values if part.lower_name == "counters" else values[-1:]
                 label += between.join(ordinal(x, LIST_STYLES.get(words[-1]) or "1") for x in shown)
         return f"{label.strip()} "

@@ -64,7 +64,7 @@ RELEVANT = re.compile(
     "|font-size|(max-)?height|width|overflow|text-indent|white-space|filter|clip(-path)?"
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
     "|border(-top|-bottom)?(-style)?|font(-family)?|vertical-align|list-style(-type)?|mso-element"
-    "|content|counter-(reset|increment|set)|float|flex-(direction|flow)"
+    "|content|counter-(reset|increment|set)|float|flex-(direction|flow)|grid-template-columns"
 )
 NOT_TYPED = {"hidden", "password", "file", "range", "color", "submit", "reset", "button", "image"}
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
@@ -86,6 +86,7 @@ class Look(NamedTuple):
     first: str = "1"  # how a list writes one
     in_row: bool = False  # of a table, which is one line
     sets: Literal["", "across", "down"] = ""  # its children, each as a box of its own
+    across: int = 0  # children in each row of a grid
 
 
 def read(file: IO[bytes]) -> Iterator[Found]:
@@ -125,7 +126,7 @@ class Page:
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = self._label = ""
-        self._numbers: dict[Any, int] = {}  # of each list's next item
+        self._numbers: dict[Any, int] = {}  # of each list's latest item
         self._counters = Counters()
         parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
         root = lxml.etree.fromstring(source.encode(), parser) if source.strip() else None
@@ -189,12 +190,16 @@ class Page:
         label = ""
         if tag == "li" and (items := element.getparent()).tag == "ol":
             step = -1 if "reversed" in items.attrib else 1
-            if (due := self._numbers.get(items)) is None:
+            if items in self._numbers:
+                due = self._numbers[items] + step
+            else:
                 due = _number(items.get("start", ""), 1 if step > 0 else len(items.findall("li")))
             number = _number(element.get("value", ""), due)
             label = f"{ordinal(number, look.first)}. " * bool(look.first)
-            self._numbers[items] = number + step
-        if label := self._counted(element) or label:
+            self._numbers[items] = number
+        if (label := self._counted(element) or label) and not block:
+            self._add(label, _look(element, self._styles.get((element, "before"), {}), look))
+        elif label:
             self._label = label
             self._line = self._line * (is_inside or tag != "li") + label
         if tag == "input" and element.type in ("checkbox", "radio"):
@@ -203,7 +208,13 @@ class Page:
             self._add(f" {element.get('value', '')} ", look)
         if tag != "option" or "selected" in element.attrib:
             self._add(element.text, look)
+        boxes = count()
         for child in element:
+            starts_row = (
+                look.across and isinstance(child.tag, str) and not next(boxes) % look.across
+            )
+            if starts_row and not look.in_row and not self._is_label():
+                self._end_line(look)
             self._visit(child, look)
             self._add(child.tail, look)
         if tag in ("td", "th") and (
@@ -233,7 +244,7 @@ class Page:
         self._counters.update(style, item)
         if "counter" not in style.get("content", ""):
             return ""
-        items = [self._numbers.get(x, 1) - 1 for x in item.iterancestors("ol")][::-1]
+        items = [self._numbers.get(x, 0) for x in item.iterancestors("ol")][::-1]
         return self._counters.label(style["content"], item, items)
 
     def _add(self, text: str | None, look: Look) -> None:
@@ -389,13 +400,28 @@ def _look(element: Any, style: dict[str, str], look: Look) -> Look:
         named = style.get("list-style-type", style.get("list-style", "")).split()
         first = element.get("type", "1" if element.tag == "ol" else look.first)
         look = look._replace(first=next((LIST_STYLES[x] for x in named if x in LIST_STYLES), first))
-    look = look._replace(sets="")
-    if style.get("display", "").endswith("flex"):
+    look = look._replace(sets="", across=0)
+    if style.get("display") == "flex":
         is_column = "column" in style.get("flex-direction", style.get("flex-flow", ""))
         look = look._replace(sets="down" if is_column else "across")
-    elif style.get("display", "").endswith("grid"):
-        look = look._replace(sets="down")
+    elif style.get("display") == "grid":
+        across = _tracks(
+            tinycss2.parse_component_value_list(style.get("grid-template-columns", ""))
+        )
+        look = look._replace(sets="across" if across > 1 else "down", across=across)
     return look._replace(quoted=look.quoted + _is_earlier_mail(element))
+
+
+def _tracks(template: list[Any]) -> int:
+    """How many columns a grid has."""
+    found = 0
+    for part in template:
+        if part.type == "function" and part.lower_name == "repeat":
+            times = next((x.int_value or 1 for x in part.arguments if x.type == "number"), 1)
+            found += times * _tracks(part.arguments)
+        else:
+            found += part.type in ("dimension", "percentage", "ident", "function")
+    return found
 
 
 def _is_earlier_mail(element: Any) -> bool:

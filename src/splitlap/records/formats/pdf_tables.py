@@ -73,20 +73,18 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             over = (x.y for x in rules if x.left < fmean(walls) < x.right) if walls else ()
             top = min((y for y in over if y > line[0].y), default=None)
             (placed if top is None else boxes[round(top)]).extend(cell)
-    headed = set[tuple[float, float] | None]()  # the columns that have had a row of one line
     for box in boxes.values():
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
+        if max(map(len, parts)) > TALLEST_CELL:  # columns of prose in a frame
+            placed += [word._replace(walls=None) for word in box]
+            continue
         # Without rules between its rows, a table may be drawn a column at a time.
         are_lists = len(set(map(len, parts))) == 1 and not any(
             line[0].text[0].islower() for part in parts for line in part[1:]
         )
         own = {word.walls for word in box}
-        is_form = len(parts[0]) == 2 and not own <= headed  # each label is above its value
-        headed |= own if len(rows(box)) == 1 else set()
-        has_entries = (are_lists and not is_form) or any(
-            _lists_entries(x, rows(box)) for x in parts
-        )
+        has_entries = are_lists or any(_lists_entries(x, rows(box)) for x in parts)
         is_broken = any(
             all(BROKEN.search(x[-1].text) for x in part[:-1]) for part in _tallest(parts)
         )

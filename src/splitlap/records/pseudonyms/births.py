@@ -4,11 +4,12 @@ import re
 from collections.abc import Iterator
 from itertools import pairwise
 
-from splitlap.records.pseudonyms.patterns import BORN, DATE, Kind, Span, compiled
+from splitlap.records.pseudonyms.patterns import BORN, DATE, YEAR, Kind, Span, compiled
 from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Reading, along_rows
 from splitlap.records.pseudonyms.words import is_common, is_known_name, keys_of
 
 ANY_DATE = compiled(DATE)
+ONLY_YEAR = compiled(rf"\W*(?:in\ )?({YEAR})(?![-/.]?\d)")
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
@@ -16,8 +17,9 @@ ASKS_BIRTH = compiled(r"""
     |\A(?:\S+\s){0,2})
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
-    |(?:when|what\ (?:date|day))\ (?:and\ where\ )?(?:was|were)\b[^.?!\d]{0,60}\bborn
-        (?:,[^?!\d]{0,40})?)\W*\Z""")
+    |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b[^.?!\d]{0,60}\bborn
+        (?:,\ (?:sir|ma\W?am|madam|miss|please|(?:(?-i:[A-Z])[\w.'\u2019-]{1,30}+\ ?){1,3})){0,2})
+    \W*\Z""")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
 # A transcript's answer, or that to an interrogatory, up to the next question.
 ANSWER = re.compile(
@@ -65,10 +67,10 @@ def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
-    if (date := ANY_DATE.search(text)) and ASKS_BIRTH.search(
+    if (date := ONLY_YEAR.match(text) or ANY_DATE.search(text)) and ASKS_BIRTH.search(
         " ".join(question[-LONGEST_QUESTION:].split())
     ):
-        yield Span(*date.span(), Kind.BIRTH)
+        yield Span(*date.span(date.lastindex or 0), Kind.BIRTH)
 
 
 def birth_answers(text: str) -> Iterator[Span]:

@@ -68,7 +68,7 @@ LEADS_TO_OTHER = """in since until during the a an section rule article chapter 
     paragraph para clause count"""
 NO_OTHER = "".join(rf"(?<!\b{word}\ )" for word in [*LEADS_TO_OTHER.split(), *sorted(words.MONTHS)])
 HOUSE = rf"""(?=\d)(?<![\w$£€.,/-])(?<!\d:){NO_OTHER}
-    (?P<NUMBER>\d{{1,6}}[a-z]?(?:[-/]\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
+    (?P<NUMBER>\d{{1,6}}[a-z]?(?:-\d{{1,4}}|-[a-z])?)(?:\ 1/2|\ ?½)?\ """
 # A small number that opens a line is more likely the line's, or an item's.
 IS_HOUSE = r"(?:(?=\d{3})|(?<=[a-z:,]\ )|(?=[^\n,]{1,40}(?:,|(?m:$))))"
 TIME = r"\d\d?(?:[:.]\d\d\b|(?:[:.]\d\d)?\ ?[ap]\.?m\b)"
@@ -97,6 +97,9 @@ CODES = """ARS CCP CCR CFR CGS CPLR CRS DCMR HRS ILCS KAR KRS KSA MCA MCL MCLA M
 CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
 LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
 BETWEEN_GROUPS = r"(?:[ .]|\ ?[-•·]\s?)"
+IN_FIELD = r"(?:(?!(?<=\w{3})[.?!]\s)[^\n\t:;])"  # which a sentence's end also ends
+ROUND_FIGURES = r"\d\d0\ \W\ \d\d0\ \W\ \d{3}0"
+PART_OF_HOUSE = "flat|apt|apartment|unit|suite|ste|box"
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
 
 
@@ -123,8 +126,8 @@ CERTAIN = [
             (?P<BIRTH>{DATE})""",
         # A form's field, whatever else its label and its value say.
         rf"""(?<![a-z])(?:date\ (?:and\ place\ )?of\ birth|birth\s?date|d[./]?o[./]?b)
-            (?![a-z]|{OTHER_EVENT})(?:(?!{DATE})[^\n\t:;]){{0,60}}:
-            \s?[^\n\t:;]{{0,120}}?(?P<BIRTH>(?<!\d){DATE})""",
+            (?![a-z]|{OTHER_EVENT})(?:(?!{DATE}){IN_FIELD}){{0,60}}[:\t]
+            \s?{IN_FIELD}{{0,120}}?(?P<BIRTH>(?<!\d){DATE})""",
         rf"""\b(?P<BIRTH>{DATE})
             \ (?:\((?:date\ of\ )?(?:{BORN})\)
             |(?:is|was)\ \S+\ (?:date\ of\ birth|birth\ ?date|dob)\b)""",
@@ -144,7 +147,7 @@ CERTAIN = [
         rf"""{HOUSE}(?:{DIRECTION}\ )?(?={CAPITALISED})(?:avenue|avenida|calle|camino|paseo|rue|via)
             (?:\ (?:of|the|de|del|des|du|la|las|los)){{0,2}}
             \ (?!\w*\d)(?P<STREET>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED})?|(?-i:[A-Z])\b)""",
-        rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?),?\ 
+        rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?|(?<!\bon\ )\d+/\d\d?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ (?={CAPITALISED}){STREET_WORD})??)
@@ -160,14 +163,13 @@ CERTAIN = [
             \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
         # A postcode shows an address, whatever its street is called.
         rf"""{HOUSE}(?:the\ )?(?P<STREET>{CAPITALISED}(?:\ {CAPITALISED}){{0,2}}),\s
-            (?:(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})??),?\s)?
+            (?:(?P<TOWN>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED}){{0,2}}),?\s)?
             (?=(?:{CAPITALISED},?\s){{0,4}}(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}\b))""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
             \ (?={CAPITALISED})(?:{STREET})\b(?!\.?\ {CAPITALISED})""",
         rf"""\b(?=\w+\.?,)(?:{SUFFIX})\.?,\s(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})?)
             (?=,?\s(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}))""",
-        rf"""\b(?:(?:flat|apt|apartment|unit|suite|ste|box|p\.?\ ?o\.?\ drawer)\.?
-                \ (?:\#\ ?|no\.\ )?
+        rf"""\b(?:(?:{PART_OF_HOUSE}|p\.?\ ?o\.?\ drawer)\.?\ (?:\#\ ?|no\.\ )?
             |(?=\w+\.?,?\ \#)(?:{STREET}|{MAYBE_STREET})\.?,?\ \#\ ?)
             (?P<NUMBER>(?:[a-z]-?)?\d{{1,5}}[a-z]?)\b""",
         # An Irish postcode.
@@ -175,7 +177,7 @@ CERTAIN = [
         rf"\b(?P<NUMBER>{POSTCODE}|(?-i:[A-Z]\d[A-Z]\ \d[A-Z]\d)\b)",
         r"""\b(?P<NUMBER>[a-z]{2}\d\d\ [a-z\d]{4}(?:\ \d[a-z\d]{3}){2,6}
             (?:\ \d{1,3})?)\b""",  # IBAN
-        rf"""(?<![\w$£€.,/-])(?P<NUMBER>(?:\+\d{{1,3}}[ .-]?)?
+        rf"""(?<![\w$£€.,/-])(?!{ROUND_FIGURES})(?P<NUMBER>(?:\+\d{{1,3}}[ .-]?)?
             \(?\d{{3}}\)?{BETWEEN_GROUPS}?\d{{3}}{BETWEEN_GROUPS}\d{{4}}
             |\d{{3}}{BETWEEN_GROUPS}\d\d(?:\ [-•·]\s?|[-•·]\s)\d{{4}}"""
         r"""|(?:\+\d{1,3}\ ?(?:\(0\))?|\(?0)\d{1,5}\)?(?:[ -]\d{2,8}){1,4}(?<=\d{3})
@@ -206,6 +208,9 @@ LABELLED = [
             (?!\ \w+\s{YEAR}\s)|pin|ssn|passcode|cvv)
         \ (?:is|was)\s(?!{DATE})(?=(?:[a-z/:.-]{{0,9}}\d){{3}})
         (?P<NUMBER>(?>{CODE}))(?![, ]?\d|\ {UNIT})"""),
+    # A form's label, with its value in the next cell or line.
+    compiled(rf"""(?<![^\n\t])(?:{NUMBERED}|{PART_OF_HOUSE})[.:\ \#]{{0,3}}[\n\t]
+        (?!{DATE}|{YEAR}\b|\d+\.\d\d\b)(?P<NUMBER>{CODE})(?![^\n\t])"""),
     # One digit to a box.
     compiled(rf"""\b(?:{NUMBERED}|{BORN}|number|no|code|zip|card|mobile)\b[\s.:\#\[]{{1,6}}
         (?!1\ 2\ 3\ 4\b)(?P<NUMBER>\d(?:[][ /-]{{1,5}}\d\b){{3,24}})"""),
