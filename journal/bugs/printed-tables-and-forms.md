@@ -6,7 +6,7 @@
 |---|---|---|
 | A PDF's column "Account no." stayed real. | A ruled table got tabs only if a cell was empty, and never with two columns. | Its rules always give its cells. With two columns they must hang from a rule, unlike a pleading's margins. |
 | An SSN that wrapped stayed in part, and a sum became "$73,25 0.00". | A cell's lines were joined with spaces, or taken for entries. | They are joined as a paragraph's are. A word that fills its cell goes on if that completes it. |
-| A birth below its label in a boxed form stayed. | Two lines in each cell were taken for two rows. | They are rows only under headings. |
+| A birth below its label in a boxed form stayed. | Two lines in each cell were taken for two rows. | A label with a number or a colon joins its value. Any other heads its column. |
 | A pleading's line numbers stood in mid-sentence. | The caption's table has no numbers, so they seemed not to count the lines. | A table's lines are left out of the count. |
 | "Convicted? Yes No" | A browser prints ticks as shapes. | `pdf_ticks.py` reads them. |
 | Excel's 1 1/2 was 1.5, and a phone lost its groups. | Such formats and conditions gave the bare value. | They are worked out. |

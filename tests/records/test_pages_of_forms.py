@@ -62,3 +62,32 @@ def test_boxes_inside_a_cell_move_no_column():
 @pytest.mark.parametrize(("start", "said"), [("", "2. Sue\n1. Ask"), ("start=9", "9. Sue\n8. Ask")])
 def test_a_reversed_list_counts_down(start, said):
     assert shown(f"<ol reversed {start}><li>Sue<li>Ask</ol>") == said
+
+
+def test_a_grid_is_read_in_rows():
+    page = "<p style='display: grid; grid-template-columns: 9em repeat(2, 1fr)'>"
+    page += "<i>Item</i><i>Asked</i><i>Paid</i><i>Roof</i><i>$90</i><i>$40</i>"
+    assert shown(page) == "Item\tAsked\tPaid\nRoof\t$90\t$40"
+
+
+def test_an_inline_flex_box_stays_in_its_sentence():
+    page = "Pay <b style='display: inline-flex'><i>$</i><i>90</i><i>.50</i></b> now."
+    assert shown(page) == "Pay $90.50 now."
+
+
+@pytest.mark.parametrize(
+    ("style", "mark"), [("vertical-align: super", "<a></a>"), ("", "<sup><a></a></sup>")]
+)
+def test_a_footnotes_counter_does_not_join_a_sum(style, mark):
+    sheet = f"a {{counter-increment: n}} a::before {{content: counter(n); {style}}}"
+    assert shown(f"<style>{sheet}</style><p>Pay $90{mark} now.") == "Pay $90¹ now."
+
+
+@pytest.mark.parametrize(
+    ("name", "start", "said"),
+    [("n", "start=4", "4) Sue\n5) Ask"), ("list-item", "reversed", "2) Sue\n1) Ask")],
+)
+def test_a_counter_may_follow_its_list(name, start, said):
+    sheet = "ol {--from: 4; counter-reset: n calc(var(--from) - 1)} li {counter-increment: n}"
+    sheet += f"li::before {{content: counter({name}) ')'}}"
+    assert shown(f"<style>{sheet}</style><ol {start}><li>Sue<li>Ask</ol>") == said

@@ -47,6 +47,46 @@ def test_a_tables_rules_give_its_cells(rows):
     assert printed(document).split("\n") == [x.replace("\n", " ").replace("|", "\t") for x in rows]
 
 
+@needs_libreoffice
+@pytest.mark.parametrize(
+    "label", ["Bank", "Bank at which the tenant has kept the deposit since the lease began"]
+)
+def test_two_entries_in_one_ruled_row_stay_apart(label):
+    add_table(document := docx.Document(), [f"PIN\n{label}|7302\nNone given", "Rent|$90"])
+    assert printed(document) == f"PIN\t7302\n{label}\tNone given\nRent\t$90"
+
+
+@needs_libreoffice
+def test_a_forms_plain_labels_head_their_values():
+    add_table(document := docx.Document(), ["Work\nNurse|Born\n03/11/1971|PIN\n7302"])
+    assert printed(document) == "Work\tBorn\tPIN\nNurse\t03/11/1971\t7302"
+
+
+ASKED = "Q. Who let the flat?\nA. Orla Venn.\nQ. Was it dry?\nA. It was not."
+
+
+@needs_libreoffice
+@pytest.mark.parametrize("side", [ASKED, f"{PROSE}\n{PROSE}"], ids=["transcript", "terms"])
+def test_prose_in_a_frame_keeps_its_paragraphs(side):
+    add_table(document := docx.Document(), [f"{side}\n{side}|{side}"])
+    assert printed(document) == f"{side}\n{side}\n{side}"
+
+
+@needs_libreoffice
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels and values look the same")
+def test_two_sides_with_as_many_unwrapped_lines_are_read_down():
+    add_table(document := docx.Document(), [f"{ASKED}|{ASKED}"])
+    assert printed(document) == f"{ASKED}\n{ASKED}"
+
+
+@needs_libreoffice
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few lines for a transcript")
+def test_short_pages_side_by_side_lose_their_line_numbers():
+    side = "\n".join(f"{n:2}  {x}" for n, x in enumerate(ASKED.split("\n") * 4, 1))
+    add_table(document := docx.Document(), [f"{side}|{side}"])
+    assert not any(map(str.isdigit, printed(document)))
+
+
 def test_a_boxed_paragraph_inside_a_pages_border_is_prose():
     sides = b"".join(b"%d 560 m %d 620 l S " % (x, x) for x in (10, 40, 400, 590))
     page = sides + words(b"The rent is due on the first") + words(b"day of a month.", y=586)
@@ -78,8 +118,9 @@ ANSWERS = words(b"Yes", 65) + words(b"No", 125)
         b"110 599 10 10 re S 110 599 m 120 609 l S 110 609 m 120 599 l S ",
         b"q 0 .4 1 rg 110 599 10 10 re f 1 G 112 604 m 114 602 l 118 607 l S Q ",
         b"110 599 10 10 re S 112 601 6 6 re f ",
+        b"110 599 10 10 re f 110 599 10 10 re S ",
     ],
-    ids=["cross", "tick", "dot"],
+    ids=["cross", "tick", "dot", "filled"],
 )
 def test_drawn_tick_boxes_are_read(ticked):
     assert read_back("a.pdf", pdf(EMPTY + ticked + ANSWERS))[0] == "☐ Yes ☒ No"
@@ -98,6 +139,11 @@ def test_drawn_tick_boxes_are_read(ticked):
 )
 def test_other_small_shapes_are_no_ticks(shape, said):
     assert read_back("a.pdf", pdf(shape + ANSWERS))[0] == said
+
+
+def test_a_shaded_tick_box_is_empty():
+    shaded = b"q .8 g 110 599 10 10 re B Q "
+    assert read_back("a.pdf", pdf(EMPTY + shaded + ANSWERS))[0] == "☐ Yes ☐ No"
 
 
 COSTS = [b"Rent", b"Car insurance", b"Child care", b"Total"]

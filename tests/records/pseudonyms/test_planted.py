@@ -54,6 +54,11 @@ def test_no_planted_identifier_is_left(layout):
         assert not left_of(layout(fields, draw))
 
 
+def still(text):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its sense would tell")
+    return pytest.param(text, marks=mark)
+
+
 @pytest.mark.parametrize(
     "marked",
     [
@@ -69,16 +74,51 @@ def test_no_planted_identifier_is_left(layout):
         "It is at {31} The {Alders}, {Otley}, {LS21 4QT}.",
         "It is at {7-9} {Alder Yard}, Leeds {LS2 4QT}.",
         "Write to 410 Alder St. #{7C}, or P.O. Drawer {2210}.",
+        "PIN\n{7302}\nApt\n{7C}\nBadge\n{583}",
+        "Inmate:\t{7302}\nUnit\t{7C}",
+        "Work\tBorn\tPIN\nNurse\t{03/11/1971}\t{7302}",
+        "It is at {410} {Alder} Avenue, {New York}, NY {10017}.",
+        "It is at {410} {Alder} Street, {Salt Lake City}, UT {84101}.",
+        "Date of birth of the tenant who gives this notice to quit\t{6 June 1971}",
+        "Children and dates of birth\tIda, {6 June 2011} Tom, {2 May 2013} Orla, {9 July 2015}",
+        "Q. What year were you born?\nA. {1971}.",
+        "Phone: {800} - {450} - {1200}",
+        still("Q. What is his date of birth?\nMR. VENN: Objection.\nA. {June 6, 1971}."),
     ],
 )
 def test_an_identifier_goes_however_a_form_or_a_speaker_puts_it(marked):
     assert not left_of(marked)
 
 
+@pytest.mark.parametrize(
+    "marked",
+    [
+        "On {6/17} Judge Hill ruled. It moved to {7/11} Housing Court.",
+        "Rang the tenant {6/17} about road works.",
+        "He holds {1/4} interest Alder Street property.",
+        "The bands are {200 - 400 - 2000} units, for {120 · 240 · 1100}.",
+        "See pages {214 - 219 2016} edition.",
+        "DOB: not provided. The tenant took the keys and moved in on {June 6, 2023}.",
+        still("DOB: not provided. The tenant moved in on {June 6, 2023}."),
+        "He forgot her date of birth and will ring us later today. Time to answer: {06/06/2023}.",
+        "Date of birth: ______ Signed by the tenant before the clerk of the court on {6 June 2023}",
+        "Q. When was it let, before Ida was born, or after?\nA. On {June 6, 2019}.",
+        still("Inspected {6/17} Alder Street with the tenant."),
+        still("We took her date of birth by phone. Next hearing: {June 6, 2023}."),
+    ],
+)
+def test_what_only_resembles_an_identifier_stays(marked):
+    assert not [piece for piece, states in states_of(marked) if TAKEN in states]
+
+
 def left_of(marked):
+    return [piece for piece, states in states_of(marked) if states != {TAKEN}]
+
+
+def states_of(marked):
     text, planted = "", []
     for at, piece in enumerate(re.split("[{}]", marked)):
         planted += [(len(text), piece)] * (at % 2)
         text += piece
     states = claims_on(text, "").states
-    return [x for at, x in planted if set(states[at : at + len(x)]) != {TAKEN}]
+    return [(x, set(states[at : at + len(x)])) for at, x in planted]

@@ -149,7 +149,9 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     angles = Counter(letter.run.angle for group in groups for letter in group)
     angle = max(angles, key=angles.__getitem__, default=0)
     written = [pdf_marks.union([x.cell for x in group]) for group in groups if marks.figures]
-    fields += ticks(marks.figures, written + [box for _, box in fields], drawn.is_blank)
+    fields += ticks(
+        marks.figures, written + [box for _, box in fields], drawn.is_blank, drawn.light
+    )
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
     if len(uncovered) < len(groups):
         problems += CONCEALED, UNSHOWN
@@ -219,6 +221,10 @@ class _Drawn:
         area = self._area(box)
         # Thin strokes are drawn paler than their ink.
         return not area.size or all(c.max() - c.min() < LEAST_CONTRAST / 2 for c in area)
+
+    def light(self, box: Box) -> float:
+        area = self._area(box)
+        return float(area.mean()) if area.size else 255
 
     def is_inked_out(self, box: Box) -> bool:
         """A scanned black box is speckled."""

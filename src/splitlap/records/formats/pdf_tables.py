@@ -14,7 +14,16 @@ from typing import NamedTuple
 
 from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CHECK
-from splitlap.records.formats.pdf_columns import GUTTER, TALLEST_CELL, Row, Rule, Word, cells, rows
+from splitlap.records.formats.pdf_columns import (
+    CLOSED,
+    GUTTER,
+    TALLEST_CELL,
+    Row,
+    Rule,
+    Word,
+    cells,
+    rows,
+)
 
 WRAPPED = f"has a tight table with a cell of several lines, which may be read out of order{CHECK}"
 UNPARTED = f"has a line that may be a table's headings, and is read as prose{CHECK}"
@@ -22,8 +31,10 @@ FEWEST_COLUMNS = 3
 FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
 NEAR = 6  # lines
+PADDING = 2  # of a cell, with the space before a word, in letters' sizes
 JOINT = 3  # points between two rules that meet
 BROKEN = re.compile(r"\w[-\u2010\u2013/]$")
+LABEL = re.compile(r"^\d\d?[a-z]?[.)] |:$")
 WORD = re.compile(r"[^\W\d_]{2}")
 NO_HEADING = re.compile(r"(?:[,;]|\w-)$|(?:\. ?){4}")  # a line that goes on, or a list of contents
 
@@ -76,7 +87,7 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
     for box in boxes.values():
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
-        if max(map(len, parts)) > TALLEST_CELL:  # columns of prose in a frame
+        if _are_framed_prose(parts):
             placed += [word._replace(walls=None) for word in box]
             continue
         # Without rules between its rows, a table may be drawn a column at a time.
@@ -84,6 +95,9 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             line[0].text[0].islower() for part in parts for line in part[1:]
         )
         own = {word.walls for word in box}
+        if len(parts) == len(own) and all(map(_is_field, parts)):
+            placed += _on_one_line(parts)
+            continue
         has_entries = are_lists or any(_lists_entries(x, rows(box)) for x in parts)
         is_broken = any(
             all(BROKEN.search(x[-1].text) for x in part[:-1]) for part in _tallest(parts)
@@ -91,14 +105,47 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         if (has_entries and not is_broken) or len(parts) > len(own):
             placed += box
             continue
-        y, ends = max(word.y for word in box), {line[-1] for part in parts for line in part[:-1]}
-        for words in ([word for line in part for word in line] for part in parts):
-            left = min(word.left for word in words)
-            step = (max(word.right for word in words) - left) / len(words)
-            for at, word in enumerate(words):
-                moved = word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
-                placed.append(moved._replace(ends_line=word in ends, fills_line=_fills_line(word)))
+        entries = list(map(_paragraphs, parts))
+        are_paired = len(parts) > 1 and len(set(map(len, entries))) == 1
+        for entry in zip(*entries, strict=True) if are_paired else [tuple(parts)]:
+            placed += _on_one_line(entry)
     return rows(placed) if boxes else lines
+
+
+def _is_field(cell: list[Row]) -> bool:
+    """Whether it is a form's label above its value, which only a number or a colon shows."""
+    return [bool(LABEL.search(_said(line))) for line in cell] == [True, False]
+
+
+def _on_one_line(parts: Sequence[list[Row]]) -> Iterator[Word]:
+    y = max(word.y for part in parts for word in part[0])
+    ends = {line[-1] for part in parts for line in part[:-1]}
+    for words in ([word for line in part for word in line] for part in parts):
+        left = min(word.left for word in words)
+        step = (max(word.right for word in words) - left) / len(words)
+        for at, word in enumerate(words):
+            moved = word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
+            yield moved._replace(ends_line=word in ends, fills_line=_fills_line(word))
+
+
+def _paragraphs(cell: list[Row]) -> list[list[Row]]:
+    """A line has only wrapped if the next word had no room on it, or is in lower case."""
+    found = [cell[:1]]
+    for above, line in pairwise(cell):
+        word = line[0]
+        left, right = word.walls or (0, 0)
+        needed = above[-1].right - above[0].left + word.right - word.left + PADDING * word.size
+        if needed < right - left and not word.text[0].islower():
+            found.append([])
+        found[-1].append(line)
+    return found
+
+
+def _are_framed_prose(parts: list[list[Row]]) -> bool:
+    """Whether each side has sentences, and all but one has paragraphs of them."""
+    said = [[[x for line in each for x in line] for each in _paragraphs(part)] for part in parts]
+    closed = [[len(x) > 2 and bool(CLOSED.search(x[-1].text)) for x in side] for side in said]
+    return all(map(any, closed)) and sum(any(x[:-1]) for x in closed) >= max(1, len(parts) - 1)
 
 
 def _fills_line(word: Word) -> bool:

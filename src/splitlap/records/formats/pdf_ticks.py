@@ -6,11 +6,15 @@ from splitlap.records.formats.pdf_marks import Box, Figure
 
 SIZES = 0.55, 1.8  # of a box, to the height of the words beside it; a bullet is smaller
 FARTHEST_LABEL = 0.5  # from a box's middle, up or down, as a share of its size
+FILLED = 0.6  # of the light around a box; a shaded empty one is paler
 MOST_FIGURES = 2_000  # a page with more is a drawing
 
 
 def ticks(
-    figures: list[Figure], written: list[Box], is_blank: Callable[[Box], bool]
+    figures: list[Figure],
+    written: list[Box],
+    is_blank: Callable[[Box], bool],
+    light: Callable[[Box], float],
 ) -> list[tuple[str, Box]]:
     """`written` has the boxes of the page's words and fields. A box around one is left to it."""
     found: dict[Box, bool] = {}
@@ -27,7 +31,7 @@ def ticks(
         within = [figure for figure in figures if _meet(middle, figure.box)]
         is_ticked = any(_marks(x, box) and not is_blank(x.box) for x in within)
         if is_ticked or (is_blank(middle) and any(figure.is_stroked for figure in within)):
-            found[box] = is_ticked
+            found[box] = is_ticked or light(middle) < FILLED * light(_scaled(box, 2))
     # An icon may look like a ticked box, but has no empty one of its size on the page.
     empty = [_side(box) for box, is_ticked in found.items() if not is_ticked]
     return [

@@ -92,7 +92,8 @@ def _fraction(size: Decimal, shape: re.Match[str]) -> str:
     over = int((size * under).to_integral_value(ROUND_HALF_UP))
     whole, rest = divmod(over, under)
     said = f"{over}/{under}"
-    if shape["whole"] and (whole or not rest):
+    # A reference's format, such as 0000/000, is a fraction's by mistake.
+    if (shape["whole"] and (whole or not rest)) or (under == 1 and shape["under"][0] == "0"):
         said = f"{whole}" + f" {rest}/{under}" * bool(rest)
     around = shape.string[: shape.start()], shape.string[shape.end() :]
     return said.join("".join(map(_literal, TOKEN.findall(each))) for each in around).strip()

@@ -29,7 +29,7 @@ ANSWER = re.compile(
     re.VERBOSE | re.MULTILINE | re.DOTALL,
 )
 LONGEST_QUESTION = 400  # characters
-LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b[^\d.:?!]{{0,120}}:")
+LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\t)")
 NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[.)]\s+)?
     (?P<name>(?:(?-i:[A-Z])[^\W\d]{{0,30}}+[.'\u2019-]?\ ?){{1,6}}?)(?<!\ )
     (?:,?\ \(?(?:aged?\ \d\d?|(?:a\ )?(?:son|daughter|(?:fe)?male|boy|girl))\)?){{0,2}}

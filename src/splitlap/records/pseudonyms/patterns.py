@@ -98,7 +98,12 @@ CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
 LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
 BETWEEN_GROUPS = r"(?:[ .]|\ ?[-•·]\s?)"
 IN_FIELD = r"(?:(?!(?<=\w{3})[.?!]\s)[^\n\t:;])"  # which a sentence's end also ends
-ROUND_FIGURES = r"\d\d0\ \W\ \d\d0\ \W\ \d{3}0"
+# A firm's phone may be as round, but it has no unit, and no area code starts with 1.
+ROUND_FIGURES = r"(?=1|.{16}\ (?:units|dollars|pounds|euros)\b)\d\d0\ \W\ \d\d0\ \W\ \d{3}0"
+PAGES_AND_YEAR = rf"(?:(?<=pages\ )|(?<=pp\.\ ))\d{{3}}\ -\ \d{{3}}\ {YEAR}"
+# A short date or a share has the same shape, so the whole street must have its capitals.
+FLAT_IN_HOUSE = rf"""(?<!\bon\ )\d{{1,5}}/\d{{1,4}}
+    (?=,?(?:\ {CAPITALISED}){{1,3}}\ (?={CAPITALISED})(?:{STREET})\b)"""
 PART_OF_HOUSE = "flat|apt|apartment|unit|suite|ste|box"
 DASHES = str.maketrans(dict.fromkeys("\u2010\u2011\u2012\u2013\u2212", "-"))  # as typeset
 
@@ -127,7 +132,7 @@ CERTAIN = [
         # A form's field, whatever else its label and its value say.
         rf"""(?<![a-z])(?:date\ (?:and\ place\ )?of\ birth|birth\s?date|d[./]?o[./]?b)
             (?![a-z]|{OTHER_EVENT})(?:(?!{DATE}){IN_FIELD}){{0,60}}[:\t]
-            \s?{IN_FIELD}{{0,120}}?(?P<BIRTH>(?<!\d){DATE})""",
+            \s?(?:(?!\b(?:signed|sworn|dated)\b){IN_FIELD}){{0,120}}?(?P<BIRTH>(?<!\d){DATE})""",
         rf"""\b(?P<BIRTH>{DATE})
             \ (?:\((?:date\ of\ )?(?:{BORN})\)
             |(?:is|was)\ \S+\ (?:date\ of\ birth|birth\ ?date|dob)\b)""",
@@ -147,7 +152,7 @@ CERTAIN = [
         rf"""{HOUSE}(?:{DIRECTION}\ )?(?={CAPITALISED})(?:avenue|avenida|calle|camino|paseo|rue|via)
             (?:\ (?:of|the|de|del|des|du|la|las|los)){{0,2}}
             \ (?!\w*\d)(?P<STREET>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED})?|(?-i:[A-Z])\b)""",
-        rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?|(?<!\bon\ )\d+/\d\d?),?\ 
+        rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?|{FLAT_IN_HOUSE}),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
         rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ (?={CAPITALISED}){STREET_WORD})??)
@@ -177,7 +182,8 @@ CERTAIN = [
         rf"\b(?P<NUMBER>{POSTCODE}|(?-i:[A-Z]\d[A-Z]\ \d[A-Z]\d)\b)",
         r"""\b(?P<NUMBER>[a-z]{2}\d\d\ [a-z\d]{4}(?:\ \d[a-z\d]{3}){2,6}
             (?:\ \d{1,3})?)\b""",  # IBAN
-        rf"""(?<![\w$£€.,/-])(?!{ROUND_FIGURES})(?P<NUMBER>(?:\+\d{{1,3}}[ .-]?)?
+        rf"""(?<![\w$£€.,/-])(?!{ROUND_FIGURES}|{PAGES_AND_YEAR})
+            (?P<NUMBER>(?:\+\d{{1,3}}[ .-]?)?
             \(?\d{{3}}\)?{BETWEEN_GROUPS}?\d{{3}}{BETWEEN_GROUPS}\d{{4}}
             |\d{{3}}{BETWEEN_GROUPS}\d\d(?:\ [-•·]\s?|[-•·]\s)\d{{4}}"""
         r"""|(?:\+\d{1,3}\ ?(?:\(0\))?|\(?0)\d{1,5}\)?(?:[ -]\d{2,8}){1,4}(?<=\d{3})
