@@ -19,7 +19,7 @@
 
 Three older leaks went too: a birth after a long label, the later children in one cell, and a year alone as an answer.
 
-**What failed.** A limit on a cell's height missed short pages of prose. Sparing all round figures left a firm's phone real.
+**What failed.** A limit on a cell's height missed short pages of prose. Sparing all round figures left a firm's phone real. Letting every label reach the next cell replaced the sum beside "Invoice".
 
 **Open,** each with an expected failure. A short date just before "Alder Street" is replaced as a flat's number; undoing that would leave such addresses real.
 The rest is older. Another date close behind a word of birth is replaced. A birth stays if an objection parts it from its question.

@@ -33,6 +33,7 @@ class Word(NamedTuple):
     column: int = 0  # how many of that table's cells are to its left
     ends_line: bool = False  # of a cell whose lines are set on one
     fills_line: bool = False  # so it may have been cut for want of room
+    framed: bool = False  # its column is known to be prose
 
 
 Row = list[Word]
@@ -178,6 +179,10 @@ def _sides(words: list[Word], edge: float, boxed: bool) -> list[list[Row]]:
     left, right = _halves(words, edge)
     if not (left and right):
         return []
+    if all(word.framed for word in words) and (
+        max(row[-1].column for row in left) < min(row[0].column for row in right)
+    ):
+        return [left, right]
     fence = [row[0] for row in right if row[0].text in FENCES and row[0].left < edge + 4]
     if len(fence) > 3 and any(row[0] in fence and len(row) == 1 for row in right):
         return _halves([word for word in words if word not in fence], edge)

@@ -88,7 +88,8 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
         if _are_framed_prose(parts):
-            placed += [word._replace(walls=None) for word in box]
+            is_uneven = len(set(map(len, parts))) > 1  # unlike questions beside their answers
+            placed += [word._replace(walls=None, framed=is_uneven) for word in box]
             continue
         # Without rules between its rows, a table may be drawn a column at a time.
         are_lists = len(set(map(len, parts))) == 1 and not any(

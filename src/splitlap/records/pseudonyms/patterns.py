@@ -214,8 +214,10 @@ LABELLED = [
             (?!\ \w+\s{YEAR}\s)|pin|ssn|passcode|cvv)
         \ (?:is|was)\s(?!{DATE})(?=(?:[a-z/:.-]{{0,9}}\d){{3}})
         (?P<NUMBER>(?>{CODE}))(?![, ]?\d|\ {UNIT})"""),
-    # A form's label, with its value in the next cell or line.
-    compiled(rf"""(?<![^\n\t])(?:{NUMBERED}|{PART_OF_HOUSE})[.:\ \#]{{0,3}}[\n\t]
+    # A form's label, with its value in the next cell or line. A bare "Invoice" may be a sum's.
+    compiled(rf"""(?<![^\n\t])(?:(?:{NUMBERED})(?=\.?\ ?[:\#])|{PART_OF_HOUSE}
+            |pin|badge|inmate|ext|ssn|mrn|id|vin|plate|member|docket|ref|case|file|matter)
+        [.:\ \#]{{0,3}}[\n\t]
         (?!{DATE}|{YEAR}\b|\d+\.\d\d\b)(?P<NUMBER>{CODE})(?![^\n\t])"""),
     # One digit to a box.
     compiled(rf"""\b(?:{NUMBERED}|{BORN}|number|no|code|zip|card|mobile)\b[\s.:\#\[]{{1,6}}
