@@ -87,7 +87,7 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
     for box in boxes.values():
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
-        if _are_framed_prose(parts):
+        if len(parts) < FEWEST_COLUMNS and _are_framed_prose(parts):
             is_uneven = len(set(map(len, parts))) > 1  # unlike questions beside their answers
             placed += [word._replace(walls=None, framed=is_uneven) for word in box]
             continue
@@ -107,7 +107,7 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             placed += box
             continue
         entries = list(map(_paragraphs, parts))
-        are_paired = len(parts) > 1 and len(set(map(len, entries))) == 1
+        are_paired = len(parts) == 2 and len(set(map(len, entries))) == 1
         for entry in zip(*entries, strict=True) if are_paired else [tuple(parts)]:
             placed += _on_one_line(entry)
     return rows(placed) if boxes else lines
