@@ -172,9 +172,9 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_a_model_with_no_balance_gives_every_offices_answer...` | Its successor had scoring on, so no job of turns ran without it. | `test_a_job_that_nobody_scores...` has its workload and answers again. It does not ask for the doubt, which came from the blend that is gone. |
 | The uncapped case of `test_open_screens.py` | It was the control of a stand-in for the model, which a real one replaced. | `test_screening.py` has wrong labels without a cap. |
 | Two tests of a style sheet's counters | Their sheets never incremented a counter, so a browser shows 0. | The same assertions, with resets and increments |
-| `test_reread_histories.py`, three tests of `test_rereading.py`, one of `test_office_commands.py` | They required that an office with no record adds nothing, which lost its text. | **Looser by design:** a passage may come twice across a lost record, or if it was learnt in part. Every new passage must now be added, and no learnt one held out. |
+| `test_reread_histories.py`, three tests of `test_rereading.py`, one of `test_office_commands.py` | They required that an office with no record adds nothing, which lost its text. | **Looser by design:** a passage may come twice across a lost record, or if it was learnt in part. Every new passage must now be added, and no learnt one held out. The case with a manifest keeps its old assertion under `max_epochs`, and is an expected failure without. |
 | `test_deal.py`, `test_folder_histories.py` | A run withdraws where it refused to resume. The client tries the rest twice. | The refusal is asserted for a deal with no `sources.json`. The model tries twice, in eight more histories. |
-| Six expected failures of rereads and exclusions | They pass | Unmarked. Two now pause between their steps, and the quicker case is a new expected failure. |
+| Six expected failures of rereads and exclusions | They pass | Unmarked. Two now pause between their steps, and their cases with no pause stay expected failures. |
 | The expected failure of a replaced invite, and two assertions of `test_new_etcd.py` | Those pinned the bug: an invite's key was its member's, and an older folder only warned. | Both are reversed. `test_a_replaced_invite_is_shut_out...` has a real etcd. |
 | The expected failures of a registry that takes no writes, and of `status` in a regrouping | The first asked a function that the fix does not use. The second passes. | `test_a_leader_that_cannot_commit_makes_way_only_if_another_could`, and the second unmarked |
 | Three expected failures of `test_tiny_laggard.py`, and that of an unscored model | They pass | Unmarked. The scene now also gives the three offices their missed turn. |
