@@ -26,3 +26,5 @@ The rest is older. Another date close behind a word of birth is replaced. A birt
 Two sides of a frame with as many lines, none wrapped, are read across. Of two short numbered pages side by side, the right one keeps its line numbers.
 
 **Tests.** `test_printed_forms.py`, `test_pages_of_forms.py`, `test_shown_text.py` and `pseudonyms/test_planted.py`, in `tests/records/`. **Cost.** Not timed.
+
+The rule for frames broke LibreOffice's tables of three columns, so it stops at two. Prose in a wider frame is still joined, which 0.3.0 may not have done.

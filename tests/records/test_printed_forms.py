@@ -73,6 +73,13 @@ def test_prose_in_a_frame_keeps_its_paragraphs(side):
 
 
 @needs_libreoffice
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three columns are a table's row")
+def test_prose_in_a_frame_of_three_columns_keeps_its_paragraphs():
+    add_table(document := docx.Document(), [f"{PROSE}\n{PROSE}|{PROSE}\n{PROSE}|{PROSE}"])
+    assert printed(document) == "\n".join([PROSE] * 5)
+
+
+@needs_libreoffice
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="labels and values look the same")
 def test_two_sides_with_as_many_unwrapped_lines_are_read_down():
     add_table(document := docx.Document(), [f"{ASKED}|{ASKED}"])
