@@ -8,10 +8,10 @@ from test_verdicts import at, evaluate, leader_with, scored, train_up_to
 
 from splitlap.lab.simulator.scenario import Fault
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.turns import Turns
+from splitlap.protocol.turns import Turns, in_doubt
 
 
-def ended_by_a_laggard(before, after, steps=8, scored_at=140, was_over=False):
+def ended_by_a_laggard(before, after, steps=8, scored_at=140):
     """Three offices pass their best, 3, and finish at `before`. Then a fourth has a turn."""
     history = scored(History(), 0, 3, **at(4, "abc"))
     checkpoints = (1, 3, 35, 0), (2, before, scored_at, 0), (3, after, 140, steps)
@@ -24,9 +24,6 @@ def ended_by_a_laggard(before, after, steps=8, scored_at=140, was_over=False):
         leader.measures.crew._steps = {"t": own}
         evaluate(leader, number, **at(loss, "abc"))
         history = leader.history
-        if was_over and number > 1:
-            leader._finish("complete")
-            history = leader.take_effects()[-1].history
     return leader.measures.record.handover(history), history.forgotten(3)
 
 
@@ -51,17 +48,21 @@ def test_only_a_rise_since_an_offices_own_turn_is_forgetting(before, after, name
     assert ended_by_a_laggard(before, after)[1] == set(names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a latecomer vetoes the best")
 def test_a_slight_rise_from_before_a_laggards_first_step_is_not_its_price():
     assert ended_by_a_laggard(3.14, 3.14)[0].number == 1
 
 
-@pytest.mark.parametrize(("loss", "steps"), [(3.14, 20), (3.07, 8)])
-def test_a_laggards_text_stays_if_it_could_outweigh_the_others_rise(loss, steps):
+@pytest.mark.parametrize(("loss", "steps"), [(3.14, 20), (3.07, 8), (3.14, 8)])
+def test_a_laggards_text_stays_however_little_it_is(loss, steps):
     assert ended_by_a_laggard(loss, loss, steps)[0][:4] == (3, False, False, ("t",))
 
 
-def test_a_finished_job_that_is_resumed_for_a_tiny_office_has_its_text():
-    assert ended_by_a_laggard(3.14, 3.14, was_over=True)[0].number == 3
+def test_a_pilot_that_a_larger_latecomer_has_wiped_out_puts_the_model_in_doubt():
+    turns, steps = {"pilot": Turns().missing_one(15, True)}, {"pilot": 15, "late": 85}
+    assert in_doubt(turns, steps, steps, "complete", ["pilot"]) == (("pilot",), ("late",))
+    assert not in_doubt(turns, steps, steps, "complete")
+    assert not in_doubt({}, steps, steps, "complete", ["pilot"])
 
 
 def test_a_tiny_laggard_does_not_make_the_ending_wait_for_a_finished_office():

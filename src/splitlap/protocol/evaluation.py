@@ -58,7 +58,6 @@ class History(Ranking, frozen=True):
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
-    finished_at: int = -1  # the last checkpoint when the job first ran its course, since the best
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
 
@@ -94,9 +93,6 @@ class History(Ranking, frozen=True):
         ):
             doubters = Candidate(0, scores=self.latest).worse_for(self.row(0), CLEAR_NATS)
         return replace(history, doubted_by=tuple(sorted(doubters)))
-
-    def finishing(self, last: int) -> "History":
-        return self if self.finished_at >= self.best_checkpoint else replace(self, finished_at=last)
 
     def among(self, kept: Iterable[int], start: Candidate) -> "History":
         """Forgets the rest. If the best is lost, `start` takes its place and is scored again."""

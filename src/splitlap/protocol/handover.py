@@ -3,18 +3,16 @@
 1. As a rule it is the last one, and after a divergence the best.
 2. It is the best if that is clearly better than the last.
 3. But the scores of offices that were there before cannot speak for a latecomer's text. So short of
-   a ruin, the last one stays if the best would leave out an office that has no wish for that,
-   unless the others have lost more by their own training than its text could possibly gain.
+   a ruin, the last one stays if the best would leave out an office that has no wish for that.
 4. One that is clearly worse than the job's start is in doubt, and waits for the operator.
    Once the job ends, so is one that no office has scored, though some could have.
 """
 
 from collections.abc import Collection
-from statistics import median_low
 from typing import NamedTuple
 
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate, rises_between
+from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate
 from splitlap.protocol.turns import did_much
 
 
@@ -67,19 +65,4 @@ def _is_their_price(
     best = history.row(history.best_checkpoint)
     did_most = 2 * last.steps_since(best, late) > last.steps_since(best, last.steps)
     rise = max(history.rise, history.doubt)
-    if did_most or in_turns:
-        return rise <= DIVERGED_NATS
-    return rise <= FINAL_NATS and not _are_outweighed(history, last, late)
-
-
-def _are_outweighed(history: History, last: Candidate, late: tuple[str, ...]) -> bool:
-    """Tells whether the best suits the job's text better, had the last no loss at all on theirs.
-
-    That is never so for offices which a finished job was resumed for.
-    """
-    if history.best_checkpoint <= history.finished_at < (last.same_as or last.number):
-        return False
-    own_rise = median_low(rises_between(history.best, history.lows) or [0])
-    most_gain = max((x.mean for x in (history.best | history.first).values()), default=0)
-    theirs, steps = (last.steps_since(Candidate(0), each) for each in (late, last.steps))
-    return own_rise * (steps - theirs) > most_gain * theirs
+    return rise <= (DIVERGED_NATS if did_most or in_turns else FINAL_NATS)

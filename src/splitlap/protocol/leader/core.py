@@ -108,8 +108,6 @@ class Leader(Core):
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
-        if was_over and self.history.finished_at < 0:  # under release 0.3.0
-            self.evaluator.history = self.history.finishing(record.number)
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
@@ -696,8 +694,6 @@ class Leader(Core):
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
             history, model = history.handing_over(model.number, last.candidate), model.at_ending()
-        if ending in ("complete", "incomplete", "limit"):
-            history = history.finishing(last.number)
         if ending == "diverged":
             history, start = history.back_at_best(), model.number
         doubts = model.is_doubted, model.is_unscored
