@@ -8,7 +8,11 @@
 
 **Tests.** `tests/server/test_gathering_outage.py`.
 
-**Left.** An office that really is late still loses the chats that are longer than the gathered offices needed, and `status` counts them.
-Deriving the longest affordable length whenever an office is missing was costed, and not built. Each trip reserves the room of the longest: at width 2,048 that is 12.8 MiB for 4,352 tokens, against 1.5 for 512.
-25 offices with 16 trips each would need 5 GiB of a default budget of 4, and among hundreds of offices one is always missing. A cure needs credit by each trip's own length.
-`test_a_late_offices_long_chats_fit` is expected to fail.
+## An office that really is late
+
+It too lost the chats that were longer than the gathered offices needed. A job that begins without an invited office now takes the longest length that its memory has room for.
+`test_a_late_offices_long_chats_are_learnt` shows that on real nodes.
+
+**Left.** Each trip reserves the room of the longest: at width 2,048 that is 6.1 MiB for 2,048 tokens, against 1.5 for 512. So with 25 offices a server, or a deep cut, the length rises little or not at all.
+Nor does it for an office that is invited later, or left out of a pilot. `status` counts the skipped chats. A cure needs credit by each trip's own length.
+`test_a_late_offices_long_chats_fit_on_full_servers_too` is expected to fail.

@@ -7,6 +7,9 @@ itself, of up to `train.longest`, so only its own trip pays for it. See journal/
 from collections import Counter
 from collections.abc import Iterable
 from functools import cache
+from math import ceil
+
+from msgspec.structs import replace
 
 from splitlap.job import Job, Train, filled
 from splitlap.profiles import ChatCounts, Facts
@@ -17,6 +20,7 @@ FEWEST_LONG = 3  # chats that must need a length, so that no outlier sets it
 GRAPH_BYTES = 50  # that a layer keeps for the backward pass, for each value of its input
 PASS_BYTES = 10 * 2**30  # for the graph of one server's pass
 FEWEST_IN_BUDGET = 16  # of the longest trips, in `server.memory_mib`
+LATECOMERS_SHARE = 1 / 4  # of that, which all trips in flight may reserve for their sake
 TRIP_BYTES = {"compact": 2, "bf16": 6, "fp32": 12}  # for each value, that a server reserves
 
 
@@ -57,6 +61,21 @@ def with_lengths(job: Job, facts: Facts) -> Job:
     is_raised = longest > usual and job.train.sequence_length is None
     prose = usual if is_raised else None
     return filled(job, {"train.sequence_length": longest, "train.prose_length": prose})
+
+
+def with_room_for_latecomers(job: Job, facts: Facts) -> Job:
+    """Raises a derived length as far as memory is spare, for chats that nobody has counted yet.
+
+    Every trip reserves the bytes of the longest. A deep cut has used the offices' spare memory.
+    """
+    trips = ceil(len(facts.offices) / len(facts.servers)) * (job.train.most_in_flight + 1)
+    values = LATECOMERS_SHARE * job.server.memory_mib * 2**20 / trips / TRIP_BYTES[job.wire.codec]
+    spare = int(values / facts.width / job.train.micro_batch) // HALF_STEPS_FROM * HALF_STEPS_FROM
+    longest = min(spare, _most_affordable(job, facts))
+    if job.model.cut > 1 or longest <= job.train.longest:
+        return job
+    train = replace(job.train, sequence_length=longest, prose_length=job.train.length)
+    return replace(job, train=train)
 
 
 def _most_affordable(job: Job, facts: Facts) -> int:

@@ -12,7 +12,7 @@ from splitlap.client.learner import Learner
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
-from splitlap.lengths import trip_lengths
+from splitlap.lengths import trip_lengths, with_room_for_latecomers
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol import client as c
 from splitlap.recipe import resolve
@@ -91,9 +91,20 @@ def test_the_derived_length_holds_all_but_outliers_within_the_model_and_the_memo
     assert resolved(many, settings=["train.sequence_length=256"]).train.longest == 256
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to be like the others")
-def test_a_late_offices_long_chats_fit():
-    assert resolved(()).train.sequence_length >= 1024  # two of the three have not come
+def begun_without_some(offices, servers):
+    profiles = (OfficeProfile(1000),) * offices
+    facts = Facts(2048, 24, 1000, profiles, (Speed(),) * servers, longest_input=2048)
+    return with_room_for_latecomers(resolve(Job(Model("unused")), facts), facts).train
+
+
+def test_spare_memory_goes_to_a_late_offices_long_chats():
+    train = begun_without_some(16, 4)
+    assert (train.longest, train.length) == (2048, 512)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each trip reserves the longest")
+def test_a_late_offices_long_chats_fit_on_full_servers_too():
+    assert begun_without_some(400, 16).longest == 2048
 
 
 def test_long_chats_change_nothing_that_is_derived_for_prose():

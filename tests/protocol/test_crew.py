@@ -481,6 +481,12 @@ def test_hours_that_need_their_exact_timing(seed):
     assert simulate_absences(seed).status.ending == "complete"
 
 
+@pytest.mark.xfail(strict=True, raises=Violation, reason="no score is to be had from one that left")
+@pytest.mark.parametrize("seed", [942, 1112])
+def test_a_model_is_handed_over_though_the_only_scorer_that_taught_it_has_left(seed):
+    assert not simulate_absences(seed).status.is_doubted
+
+
 def test_a_recall_at_the_server_with_the_older_anchors_leaves_one_copy():
     leader = Leader(make_job(train()), 1, Record(), 1, ["x", "y"], "model", 0)
     leader.set_roster(office := frozenset("a"))

@@ -4,6 +4,7 @@ import json
 
 from msgspec.structs import replace
 
+from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.snapshot import Snapshot
 
@@ -24,3 +25,15 @@ def test_long_chats_are_learnt_at_the_derived_length_and_one_outlier_is_not(lab)
     assert (north.report.too_long.chats, south.report.too_long.chats) == (0, 1)
     assert north.per_epoch == 2 * (6 - north.held_out) and not lab.events("server*", "decline")
     assert lab.complete(replace(job, train=replace(job.train, epochs=2))).saved == 2 * first.saved
+
+
+def test_a_late_offices_long_chats_are_learnt(lab):
+    lab.write_notes(1, 4)
+    (lab.data / "late").mkdir()
+    rows = ({"prompt": f"{n}" + "?" * n, "completion": "Upheld."} for n in range(600, 900, 50))
+    (lab.data / "late" / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    job = lab.job("clients.gather_seconds=1")
+    job = replace(job, train=replace(job.train, sequence_length=None))
+    summary = lab.complete(job, FaultPlan(fault=(Fault(kind="absent", target="late"),)))
+    assert summary.offices["late"].saved
+    assert not Snapshot.load(lab.out / "nodes" / "late").report.too_long.chats
