@@ -185,7 +185,8 @@ The independent tests of each group of fixes read the later rows. They found the
 | The expected failures of a tight bound, a very small pilot and seed 182 | They pass | Unmarked |
 | `test_an_ending_names_an_office...` | A limit now waits for that office's first step. | The same assertions, with that wait off |
 | `test_a_cell_is_read_through_its_format` | It asserted that a fraction is read as 1.5. | 1 1/2, as it shows |
-| `test_a_micro_batch_has_the_same_weight_in_a_version_of_any_size[adam]` | Adam's first step ignores a gradient's size. | It measures in mid-job, with the same sizes and tolerance. |
+| `test_a_micro_batch_has_the_same_weight_in_a_version_of_any_size[adam]` | Adam's first step ignores a gradient's size. | **Narrower:** it measures in mid-job, with the same sizes and tolerance. |
 | `test_a_first_turn_ends_with_anchors...` | Anchors are renewed after each turn, now that the offices' layers move. | **Reversed by design:** it demands later recalls, where it forbade them. |
 | The expected failure `test_the_offices_layers_learn_from_a_laggard` | Its flag is gone. | A test of the leader's order |
-| `test_a_slight_rise_from_before_a_laggards_first_step...` | Its fix left a late office out of a complete model, and was undone. | An expected failure again. The test of that fix's exception is now a case of `test_a_laggards_text_stays...`. Not checked independently. |
+| `test_a_slight_rise_from_before_a_laggards_first_step...` | Its fix left a late office out of a complete model, and was undone. | **Looser:** an expected failure again |
+| The expected failure `test_a_late_offices_long_chats_fit` | It passes for an invited office. | A unit test, a whole job, and an expected failure with many offices |

@@ -4,7 +4,7 @@
 
 **Cause.** A forgotten office counted only if some office had worked apart. The pilot had been the whole job, and the latecomer was the majority, so neither had.
 
-**Change.** One that has missed a turn always counts. That ends the silence. It is a hold, so the forgetting is still open: anchors cannot protect the offices' own layers.
+**Change.** One that had finished before others came always counts. Asking whether it had missed a turn did not work, since a connected office misses none. That ends the silence. It is a hold, so the forgetting is still open: anchors cannot protect the offices' own layers.
 
 **Test.** `test_a_pilot_that_a_larger_latecomer_has_wiped_out_puts_the_model_in_doubt`. **Cost.** More models wait for approval.
 

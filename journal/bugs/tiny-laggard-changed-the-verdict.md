@@ -19,8 +19,8 @@ On real processes, case 1 now ends as diverged and hands over the best (4.16, ag
 
 - Case 3 ends without the absent office's score, if most have scored and none of them is forgotten.
 - An office's rise between two of its scores is its own, if it trained and missed no turn that counts. That holds during turns too, and excuses no earlier loss.
-- A latecomer kept the last checkpoint at any rise under 0.15 nats. Now the others' own rise is weighed by their steps, against the most that its text could gain: all of its loss. Its measured gain was not chosen, since a large office's prose would then be left out for a slight rise.
+- A latecomer kept the last checkpoint at any rise under 0.15 nats. Now the others' own rise is weighed by their steps, against the most that its text could gain: all of its loss. Its measured gain was not chosen, since a large office's prose would then be left out for a slight rise. [That part was undone](forgotten-pilot-was-handed-over.md#a-fix-beside-it-that-was-undone).
 
-**Cost of that.** If a tiny turn damages only an office that is switched off, though its anchors are held, no score shows it. A complete job can hand over a best that lacks a tiny laggard's text, and names that office.
+**Cost of that.** If a tiny turn damages only an office that is switched off, though its anchors are held, no score shows it.
 
 **Tests.** `tests/protocol/test_tiny_laggard.py`.

@@ -1,5 +1,7 @@
 """One tiny laggard must not change the verdict on what the others did before it came."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 from test_crew import WEEK, run
@@ -11,7 +13,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.turns import Turns, in_doubt
 
 
-def ended_by_a_laggard(before, after, steps=8, scored_at=140):
+def ended_by_a_laggard(before, after, steps=8, scored_at=140, was_over=False):
     """Three offices pass their best, 3, and finish at `before`. Then a fourth has a turn."""
     history = scored(History(), 0, 3, **at(4, "abc"))
     checkpoints = (1, 3, 35, 0), (2, before, scored_at, 0), (3, after, 140, steps)
@@ -24,6 +26,9 @@ def ended_by_a_laggard(before, after, steps=8, scored_at=140):
         leader.measures.crew._steps = {"t": own}
         evaluate(leader, number, **at(loss, "abc"))
         history = leader.history
+        if was_over and number > 1:
+            leader._finish("complete")
+            history = leader.take_effects()[-1].history
     return leader.measures.record.handover(history), history.forgotten(3)
 
 
@@ -53,16 +58,20 @@ def test_a_slight_rise_from_before_a_laggards_first_step_is_not_its_price():
     assert ended_by_a_laggard(3.14, 3.14)[0].number == 1
 
 
-@pytest.mark.parametrize(("loss", "steps"), [(3.14, 20), (3.07, 8), (3.14, 8)])
+@pytest.mark.parametrize(("loss", "steps"), [(3.14, 20), (3.07, 8)])
 def test_a_laggards_text_stays_however_little_it_is(loss, steps):
     assert ended_by_a_laggard(loss, loss, steps)[0][:4] == (3, False, False, ("t",))
 
 
 def test_a_pilot_that_a_larger_latecomer_has_wiped_out_puts_the_model_in_doubt():
-    turns, steps = {"pilot": Turns().missing_one(15, True)}, {"pilot": 15, "late": 85}
-    assert in_doubt(turns, steps, steps, "complete", ["pilot"]) == (("pilot",), ("late",))
-    assert not in_doubt(turns, steps, steps, "complete")
-    assert not in_doubt({}, steps, steps, "complete", ["pilot"])
+    steps = {"pilot": 15, "late": 85}
+    ended = partial(in_doubt, {}, steps, steps, "complete")
+    assert ended(forgotten=["pilot"], overtaken=["pilot"]) == (("pilot",), ("late",))
+    assert not ended(forgotten=["pilot"]) and not ended(overtaken=["pilot"])
+
+
+def test_a_finished_job_that_is_resumed_for_a_tiny_office_has_its_text():
+    assert ended_by_a_laggard(3.14, 3.14, was_over=True)[0].number == 3
 
 
 def test_a_tiny_laggard_does_not_make_the_ending_wait_for_a_finished_office():

@@ -8,7 +8,7 @@ Anchors have no labels, so only an office that teaches again shows that its answ
    absence, and one that has slowed down toward its limit only after the first.
 3. A model is in doubt if an office is apart, and more than a little of the text is not mended.
    Anchors can fail, so no office counts as mended if its held-out score says that it is forgotten.
-   If such an office has missed a turn, nobody need be apart.
+   If such an office had finished before others came, nobody need be apart.
 4. It is also in doubt until those are mended whose anchors a crew needed, and went on without.
 5. A turn explains a change in held-out scores only if it is more than a little of the training
    between them.
@@ -77,12 +77,13 @@ def in_doubt(
     sizes: Mapping[str, int],
     reach: Reach = "cut off",
     forgotten: Collection[str] = (),
+    overtaken: Collection[str] = (),
 ) -> tuple[tuple[str, ...], ...]:
     """Applies rules 3 and 4. If so, returns who may be forgotten, and the other teachers."""
     own = {office: turns.get(office, Turns()) for office in sorted(steps) if steps[office]}
     unmended = [x for x, each in own.items() if steps[x] < each.mended_at(reach) or x in forgotten]
     took_turns = any(each.is_apart(steps[office]) for office, each in own.items())
-    took_turns |= any(steps[x] < own[x].last_mended_at for x in own.keys() & forgotten)
+    took_turns |= any(office in forgotten for office in overtaken)
     is_much = sum(sizes[x] for x in unmended) > LITTLE * sum(sizes[x] for x in own)
     went_without = any(steps[office] < each.needed_mended_at for office, each in own.items())
     if not (went_without or (took_turns and is_much and len(own) > 1)):

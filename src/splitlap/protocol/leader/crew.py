@@ -191,6 +191,11 @@ class Crew:
             if self.is_much_idle or office in in_turn or self._attendance.is_away(office)
         }
 
+    @property
+    def overtaken(self) -> set[str]:
+        """The offices that had finished before a `resume`, or before the crew came."""
+        return self._overtaken | self._attendance.sent_home
+
     def _is_able(self, office: str) -> bool:
         return office in self._ready and self._left[office] > self._reserves.get(office, 0)
 

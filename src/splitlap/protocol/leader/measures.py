@@ -192,7 +192,7 @@ class Measures:
         if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
             scorers = turns.keys() & history.row(scored).scores.keys()
             turns = turns | {office: Turns(turns[office].alone) for office in scorers}
-        doubted = in_doubt(turns, steps, sizes, reach, forgotten)
+        doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
         return replace(history, unbalanced=doubted)
 
     def count_work(self) -> None:
