@@ -5,30 +5,38 @@ excluded in its turn. The client then withdraws what no kept file holds, as any 
 """
 
 import logging
+import os
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from itertools import accumulate
 from pathlib import Path
 
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.records.contents import Contents, Listing, Withdrawal
-from splitlap.records.documents import Chat, Document, Text, Unusable
+from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
+from splitlap.records.documents import Chat, Text
 from splitlap.records.edited_chats import answers
-from splitlap.records.excluded_later import REST_A_LOOK, excluded_among, follower
+from splitlap.records.excluded_later import MAIL, REST_A_LOOK, excluded_among, follower
 from splitlap.records.exclusions import IGNORE_FILE
-from splitlap.records.folder import read_listed
-from splitlap.records.lines import lines_of, split_lines
-from splitlap.records.presence import Stamp
+from splitlap.records.folder import list_files, read_listed
+from splitlap.records.formats.readers import reader
+from splitlap.records.lines import lines_of
+from splitlap.records.presence import Look, Stamp, is_stale_link, path_of
 from splitlap.records.report import Report, some
 from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted
 
 SHARE, SHARES, FILES = "documents.jsonl", "client-*/documents*.jsonl", "files.json"
 SOURCES = "sources.msgpack"  # the corpus's `Contents`
+CUT = "cut"  # a folder: for each rewritten share, the `Lines` of its rows that have lost some
 LOOK_SECONDS, LAST_LOOK_SECONDS = 0.1, 5
+
+# Each line's length, and its digests as it was dealt. They change with the lines around it.
+Lines = list[tuple[int, set[bytes]]]
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +45,7 @@ class DealtFiles:
     def __init__(self, data: Path, dealt: Path) -> None:
         self._data, self._dealt = data, dealt
         self._look: Callable[[], Withdrawal | None] | None = None
+        self.withdrawals = 0
 
     def withdraw_excluded(self) -> None:
         """Judges the corpus as an office's folder. Can be broken off, and done again."""
@@ -51,12 +60,45 @@ class DealtFiles:
                 return
             files = counted(len(change.files), "excluded file")
             log.warning("Withdrawing %s (%s).", files, some(change.files))
-            for share in sorted(self._dealt.glob(SHARES)):
-                _take_out(share, change.lost | change.unsure)
             contents = msgspec.msgpack.decode(record.read_bytes(), type=Contents)
-            contents.withdraw(change)
+            contents.withdraw(self._decided(change, contents))
+            present = contents.present
+            for share in sorted(self._dealt.glob(SHARES)):
+                _keep_only(share, present)
             write_file(record, msgspec.msgpack.encode(contents))
             self._look = None
+            self.withdrawals += 1
+
+    def _decided(self, change: Withdrawal, contents: Contents) -> Withdrawal:
+        """Nothing is dealt twice, so what an office would prepare again must stay.
+
+        That is what kept mail quotes, and what a kept file held when it was last in sight.
+        """
+        if not change.unsure:
+            return change
+        kept, unheld = dict(change.kept), set(change.unsure)
+        for name, (stamp, own) in self._in_mail(unheld).items():
+            kept[name] = stamp, own | kept.get(name, (stamp, own))[1]
+            unheld -= own
+        look = Look(self._data, contents.files, contents.mounts)
+        for name in contents.held.keys() - change.files:
+            path = path_of(name, self._data)
+            if (
+                not os.path.exists(path)
+                and look.hider(name)
+                and not is_stale_link(path, self._data)
+            ):
+                unheld -= contents.held[name]
+        return change._replace(lost=change.lost | unheld, kept=kept, unsure=frozenset())
+
+    def _in_mail(self, sought: set[bytes]) -> dict[str, tuple[Stamp, set[bytes]]]:
+        files = list_files(self._data, Report(), self._dealt.parent)
+        mail = {name: path for name, path in files if reader(name) in MAIL}
+        held = defaultdict[str, set[bytes]](set)
+        for name, _, found in read_listed(mail.items(), Report(), (), 1):
+            if isinstance(found, Text):
+                held[name].update(*(x.piece.digests & sought for x in lines_of(found.text)))
+        return {x: (at, own) for x, own in held.items() if own and (at := stamp_of(mail[x], None))}
 
     def _require_none_excluded(self) -> None:
         read = msgspec.json.decode((self._dealt / FILES).read_bytes(), type=dict[str, Stamp])
@@ -68,25 +110,42 @@ class DealtFiles:
             )
 
 
-def _without(document: Document, lost: set[bytes]) -> Document | None:
-    if isinstance(document, Chat):
-        return None if any(each.piece in lost for _, each in answers(document)) else document
-    own = zip(lines_of(document.text), split_lines(document.text), strict=True)
-    text = "".join(text for line, text in own if not line.piece.digests <= lost)
-    return Text(text) if text else None
+def _rest_of(row: bytes, lines: Lines, present: set[bytes]) -> tuple[bytes, Lines]:
+    """Returns what stays of a share's row. `lines`, here and there, are empty for a whole one."""
+    if "text" not in (fields := msgspec.json.decode(row)):
+        chat = msgspec.convert(fields, Chat)
+        return row if all(each.piece in present for _, each in answers(chat)) else b"", []
+    text = fields["text"]
+    own = lines or [(line.size, line.piece.digests) for line in lines_of(text)]
+    ends = accumulate(size for size, _ in own)
+    kept = {end: line for end, line in zip(ends, own, strict=True) if line[1] & present}
+    if len(kept) == len(own):
+        return row, lines
+    rest = "".join(text[end - size : end] for end, (size, _) in kept.items())
+    return msgspec.json.encode(Text(rest)) + b"\n" if rest else b"", list(kept.values())
 
 
-def _take_out(share: Path, lost: set[bytes]) -> None:
-    def documents() -> Iterator[Document]:
-        found = read_listed([(share.name, share)], Report(), (), 1)
-        return (each for _, _, each in found if not isinstance(each, Unusable))
+def _keep_only(share: Path, present: set[bytes]) -> None:
+    def record(number: int) -> Path:
+        return share.parents[1] / CUT / f"{share.parent.name}-{number}.msgpack"
 
-    if all(_without(each, lost) == each for each in documents()):
-        return
+    def rows() -> Iterator[tuple[bytes, bytes, Lines]]:
+        with share.open("rb") as file:
+            for at, row in enumerate(file):
+                yield row, *_rest_of(row, before[at] if before else [], present)
+
     number = int(share.stem.partition("-")[2] or 0) + 1
+    before, after = list[Lines](), list[Lines]()
+    if number > 1:
+        before = msgspec.msgpack.decode(record(number - 1).read_bytes(), type=list[Lines])
+    if all(row == left for row, left, _ in rows()):
+        return
     with replacing(share.with_stem(f"documents-{number}")) as rest:
-        kept = (_without(each, lost) for each in documents())
-        rest.writelines(msgspec.json.encode(each) + b"\n" for each in kept if each)
+        for _, left, lines in rows():
+            if left:
+                rest.write(left)
+                after.append(lines)
+        write_file(record(number), msgspec.msgpack.encode(after))
     earlier = [SHARE, *(f"documents-{each}.jsonl" for each in range(1, number))]
     write_file(share.with_name(IGNORE_FILE), "\n".join(earlier).encode())
     write_file(share, b"")
@@ -100,13 +159,14 @@ def following_exclusions(data: Path, dealt: Path) -> Iterator[None]:
     def follow() -> None:
         files, rest, said = DealtFiles(data, dealt), 0.0, ""
         while (dealt / FILES).exists() and not is_over.wait(rest):
-            began = time.thread_time()
+            began, withdrawals = time.thread_time(), files.withdrawals
             try:
                 files.withdraw_excluded()
             except (OSError, UserError, msgspec.DecodeError) as error:
                 if said != (said := str(error)):
                     log.warning("Excluded text cannot be withdrawn for now: %s", said)
-            rest = max(LOOK_SECONDS, REST_A_LOOK * (time.thread_time() - began))
+            looked = time.thread_time() - began if files.withdrawals == withdrawals else 0
+            rest = max(LOOK_SECONDS, REST_A_LOOK * looked)
 
     (thread := threading.Thread(target=follow, daemon=True)).start()
     try:
