@@ -589,3 +589,16 @@ def test_the_others_are_held_while_a_laggard_trains_with_plain_sgd(versions):
     job, away = make_job(train(batch=2, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
     simulate(Scenario(job, offices(300, 300, 20), 2, away))
     assert versions()[-1].held
+
+
+@pytest.mark.parametrize("size", [300, 301, 302, 303])
+def test_the_others_last_trips_are_not_stepped_by_a_waiting_laggards_batch(versions, size):
+    def ended(*faults):
+        return simulate(Scenario(make_job(train(batch=8)), offices(size, 300, 20), 2, faults))
+
+    nearly_over = 0.8 * events(ended(), "apply")[-1]["time"]
+    ended(Fault("crash", 1.5, nearly_over, 2))
+    closes = [each.close for each in versions() if each.close.probes]
+    assert closes[-1].batch == 1
+    assert all(each.trips <= each.batch for each in closes)
+    assert all(each.progress > 0.9 for each in closes if each.trips > 2)

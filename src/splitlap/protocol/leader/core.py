@@ -110,6 +110,7 @@ class Leader(Core):
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         if was_over and self.history.finished_at < 0:  # under release 0.3.0
             self.evaluator.history = self.history.finishing(record.number)
+        self._pace = t.Pace(1, 0)  # the crew's, when the last version closed
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
@@ -632,9 +633,14 @@ class Leader(Core):
             self.anchoring.note_step()
         by_limit = 1 - self.measures.limit_left(self.tokens)
         tallies = self.batching.tallies.values()
+        batch = self.batch
+        progress = self.progress if crew.progress is None else max(crew.progress, by_limit)
+        earlier, self._pace = self._pace, t.Pace(batch, progress)
+        if batch < min(trips, earlier.batch):  # a larger crew began this version
+            batch, progress = earlier.batch, earlier.progress
         close = t.Close(
-            self.batch,
-            self.progress if crew.progress is None else max(crew.progress, by_limit),
+            batch,
+            progress,
             merge,
             cut,
             trips=trips,
