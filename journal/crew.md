@@ -30,7 +30,7 @@ Anchors at their whole weight, 30 times the trips', left the late office 58%, so
 ## Costs
 
 Every job now keeps anchors. A laggard's text is added to the job's end, at its own link's speed. An office that falls idle costs a server 24 forward passes. None of this was timed.
-The offices' layers still learn at a 64th in a turn: a server has no tokens, so it cannot anchor them. A job of turns waits for those who missed one to score its model, for up to half a grace.
+A server has no tokens, so it cannot anchor the offices' layers. They now have [their own rule](offices-layers-in-absences.md). A job of turns waits for those who missed one to score its model, for up to half a grace.
 In a turn the servers also exchange three numbers a step, to share the anchors' weight by drift. Large tiers and larger models were not measured.
 
 ## On real nodes
@@ -51,4 +51,4 @@ pythia-14m, with three offices of prose and small ones of 3% each. Answers are o
 | One laggard at a cut of 4 of 6 layers | **42**, against 68 | 69 | 0.215 |
 | Plain SGD | 0, as with all present | 0, likewise | **-0.086**, against 0.076 |
 
-The last five are open. Why laggards that return apart cost the prose so much was not found.
+[Later runs](absence-patterns.md) take up the last five.

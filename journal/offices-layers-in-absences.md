@@ -9,6 +9,9 @@ Anchors are stored outputs of the offices' layers, so they have no gradient ther
    The cancelled share is the regression of the anchors' running sum on the crew's, taken on the audit's checksums. Its median was about 0.1 for prose against German, and 0.9 for offices that give different answers to like questions.
 3. **An office that falls idle is first taken to oppose,** by its share of the anchors' weight, and the cancelled share falls by at most 5% a version.
    Layers that move early mark new trips, so the server block can tell them from anchors. The anchors then seem to agree: the measure fell to 0.03 while an office was being forgotten.
+4. **They keep the least share while idle offices [cannot teach again](bugs/unopposed-layers-forgot-a-pilot.md).** No figure below has this part.
+
+[The patterns' runs](absence-patterns.md) have the results on real nodes.
 
 ## What was tried
 
@@ -23,8 +26,8 @@ Screens in one process on pythia-14m, with the product's layers and optimizers a
 | That, sparing the steepest quarter of LoRA's directions | 0.730 | 100, 100, 100 | | **1 of 3** |
 | Sparing half | 0.696 | | | **0 of 2** |
 | Parts 1 and 2 | 0.739 | 100, 100, 74 | **26, 0** | |
-| The whole rule, and sparing a quarter | 0.671 | 100, 100, 100 | 100, 100 | 2 of 3 |
-| **The whole rule** | 0.694 | | 100, 100 | 4 of 4 |
+| Parts 1 to 3, and sparing a quarter | 0.671 | 100, 100, 100 | 100, 100 | 2 of 3 |
+| **Parts 1 to 3** | 0.694 | | 100, 100 | 4 of 4 |
 
 - Pulling the layers back towards where the idle left them gave zones 91.
 - **A small laggard cannot teach the offices' layers.** Its text fills two merges, since a merge must hide its words. At the crew's own rate those two took a small office that was never away from over 90% to 0, at a cut of 4.

@@ -603,3 +603,15 @@ def test_the_others_last_trips_are_not_stepped_by_a_waiting_laggards_batch(versi
     assert closes[-1].batch == 1
     assert all(each.trips <= each.batch for each in closes)
     assert all(each.progress > 0.9 for each in closes if each.trips > 2)
+
+
+def test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again(versions):
+    widened_pilot([60, 200, 1])
+    later = [x.close for x in versions() if "client-1" in x.trained]
+    assert later and all(each.guards_offices for each in later)
+
+
+def test_they_are_not_guarded_for_an_absent_office_that_can(versions):
+    run([400] * 3, Fault("crash", 5, 60, 0))
+    anchored = [each.close for each in versions() if each.close.merge_pace]
+    assert anchored and not any(each.guards_offices for each in anchored if each.progress < 0.7)

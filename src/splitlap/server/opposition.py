@@ -3,7 +3,8 @@
 Anchors begin above the offices' layers, so they have no gradient there. Where the crew and the idle
 pull against each other, those layers would follow the crew alone, and the server block could only
 chase them. So the shared block's step is shortened as far as the server block's is cancelled. Text
-that contradicts nothing keeps its whole step. See journal/offices-layers-in-absences.md.
+that contradicts nothing keeps its whole step, unless the idle could not mend what it overwrites.
+See journal/offices-layers-in-absences.md.
 """
 
 from collections.abc import Callable, Sequence

@@ -9,6 +9,7 @@ from splitlap.job import Job
 from splitlap.learning.layout import Learnt, is_a
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
+from splitlap.server.opposition import LEAST_SHARE
 from splitlap.server.replica import Merging, Replica, no_layer_counts
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
@@ -85,6 +86,7 @@ class SharedBlock:
             part.padding,
             part.prose_padding,
         )
+        share = LEAST_SHARE if close.guards_offices else share
         kind, pace = close.holding, close.merge_pace or close
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         given = merging if close.holding else None

@@ -41,6 +41,7 @@ class Crew:
         self.batch_share = 1.0
         self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
         self.is_much_idle = False
+        self.is_past_mending = False  # idle offices have too little left to teach again
         self.waiting: frozenset[str] = frozenset()
         self.is_held = False  # nobody may train
         self.resting: set[str] = set()  # here but idle, while others are yet to train
@@ -140,6 +141,8 @@ class Crew:
         missing = missing | roomless
         self._missing_turn = {office: office not in lacking for office in sorted(missing)}
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
+        spent = sum(stakes[x] for x in stakes if lefts[x] <= NEARLY_DONE * sizes[x])
+        self.is_past_mending = self.is_much_idle and spent > LITTLE * text
         self.resting &= self.anchored.keys() | closing
         awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
         to_come = min(1 - progress, self._attendance.limit_left)
