@@ -3,7 +3,7 @@
 `python -m benchmarks.studies.absences`: real nodes on pythia-14m, two servers and two cores, asked in stock `transformers`. Each small office has about 3% of the text.
 Answers are in %, prose is its gain in nats, and the figures in a cell are seeds 1, 2 and 3. `rival` is never away.
 
-Only the last `restart` row has the [fix of the last trips](bugs/last-trips-stepped-as-a-laggards.md), and no row has the [guard for finished offices](bugs/unopposed-layers-forgot-a-pilot.md).
+Unless a row says so, only the last `restart` row has the [fix of the last trips](bugs/last-trips-stepped-as-a-laggards.md), and none has the [guard for finished offices](bugs/unopposed-layers-forgot-a-pilot.md).
 `fees` is only half learnt with all present, and one of its six answers is 17 points, so its column is noisy.
 
 | pattern | fees | rival | prose |
@@ -13,7 +13,9 @@ Only the last `restart` row has the [fix of the last trips](bugs/last-trips-step
 | `early` | **17**, 57, **36** | 100, 94, 100 | 0.220, 0.212, 0.221 |
 | `half` | **50**, 53, **50** | 92, **82**, **61** | 0.222, 0.215, 0.221 |
 | `resumed` | 100, 100 | 100, 94 | 0.218, 0.208 |
-| `restart`, before that fix | 96, 100 | 100, 94 | **0.130, 0.173** |
+| `resumed`, seed 3, with the first fix; and with both | 78; 71 | **79; 67** | 0.220; 0.218 |
+| `hundredth`, with both, which has no control | 54 | 69 | 0.292 |
+| `restart`, before the first fix | 96, 100 | 100, 94 | **0.130, 0.173** |
 | `restart` | 100, 100, 82 | **83, 83, 83** | 0.219, 0.213, 0.220 |
 | `late`, sync | 79 | 96 | 0.219 |
 | All present, a cut of 4 | 71 | 65 | 0.215 |
