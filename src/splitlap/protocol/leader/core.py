@@ -108,6 +108,7 @@ class Leader(Core):
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
+        self._pace = t.Pace(1, 0)  # the crew's, when the last version closed
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
@@ -630,15 +631,21 @@ class Leader(Core):
             self.anchoring.note_step()
         by_limit = 1 - self.measures.limit_left(self.tokens)
         tallies = self.batching.tallies.values()
+        batch = self.batch
+        progress = self.progress if crew.progress is None else max(crew.progress, by_limit)
+        earlier, self._pace = self._pace, t.Pace(batch, progress)
+        if batch < min(trips, earlier.batch):  # a larger crew began this version
+            batch, progress = earlier.batch, earlier.progress
         close = t.Close(
-            self.batch,
-            self.progress if crew.progress is None else max(crew.progress, by_limit),
+            batch,
+            progress,
             merge,
             cut,
             trips=trips,
             settles=self.broker.close_version(),
             beside_merge=self.batching.is_merging(),
             is_partial=crew.progress is not None,
+            guards_offices=crew.is_past_mending,
             probes=crew.batch_share < 1,
             merge_pace=t.Pace(self._whole_batch, self.progress) if crew.is_much_idle else None,
             pools_anchors=crew.is_much_idle and all(x.can_hold for x in tallies),
