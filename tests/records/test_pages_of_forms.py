@@ -91,3 +91,11 @@ def test_a_counter_may_follow_its_list(name, start, said):
     sheet = "ol {--from: 4; counter-reset: n calc(var(--from) - 1)} li {counter-increment: n}"
     sheet += f"li::before {{content: counter({name}) ')'}}"
     assert shown(f"<style>{sheet}</style><ol {start}><li>Sue<li>Ask</ol>") == said
+
+
+@pytest.mark.parametrize("display", ["grid", "inline-grid; gap: 1em"])
+def test_a_grids_pairs_are_not_shifted_by_a_hidden_or_a_wide_box(display):
+    boxes = "<input type=hidden><!-- sums --><b style='grid-column: 1 / -1'>Sums</b>"
+    boxes += "<i>Rent</i><i>$90</i><i>Deposit</i><i>$40</i>"
+    page = f"<div style='display: {display}; grid-template-columns: auto auto'>{boxes}</div>"
+    assert shown(page) == "Sums\nRent\t$90\nDeposit\t$40"

@@ -81,6 +81,8 @@ def still(text):
         "It is at {410} {Alder} Street, {Salt Lake City}, UT {84101}.",
         "Date of birth of the tenant who gives this notice to quit\t{6 June 1971}",
         "Children and dates of birth\tIda, {6 June 2011} Tom, {2 May 2013} Orla, {9 July 2015}",
+        "Q. When were you born, if you recall?\nA. {June 6, 1971}.",
+        "She is at {3/52} {Alder} Court.",
         "Q. What year were you born?\nA. {1971}.",
         "Phone: {800} - {450} - {1200}",
         still("Q. What is his date of birth?\nMR. VENN: Objection.\nA. {June 6, 1971}."),

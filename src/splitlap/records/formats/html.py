@@ -65,6 +65,7 @@ RELEVANT = re.compile(
     "|position|left|top|right|bottom|margin(-left|-top|-right|-bottom)?|transform|z-index"
     "|border(-top|-bottom)?(-style)?|font(-family)?|vertical-align|list-style(-type)?|mso-element"
     "|content|counter-(reset|increment|set)|float|flex-(direction|flow)|grid-template-columns"
+    "|grid-column|(column-)?gap"
 )
 NOT_TYPED = {"hidden", "password", "file", "range", "color", "submit", "reset", "button", "image"}
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
@@ -153,7 +154,7 @@ class Page:
         tag = element.tag
         if not isinstance(tag, str) or tag in NOT_PROSE - PICTURES:
             return
-        style = self._styles.get((element, None), {}) | _declared(element.get("style", ""))
+        style = self._style(element)
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
             is_laid_out = style.get("display") != "none" and "hidden" not in element.attrib
@@ -208,13 +209,14 @@ class Page:
             self._add(f" {element.get('value', '')} ", look)
         if tag != "option" or "selected" in element.attrib:
             self._add(element.text, look)
-        boxes = count()
+        filled = 0
         for child in element:
-            starts_row = (
-                look.across and isinstance(child.tag, str) and not next(boxes) % look.across
-            )
-            if starts_row and not look.in_row and not self._is_label():
-                self._end_line(look)
+            width = look.across and _columns_of(child, self._style(child), look.across)
+            if width and not 0 < filled <= look.across - width:
+                filled = 0
+                if not look.in_row and not self._is_label():
+                    self._end_line(look)
+            filled += width
             self._visit(child, look)
             self._add(child.tail, look)
         if tag in ("td", "th") and (
@@ -227,6 +229,9 @@ class Page:
             self._end_line(look)
         elif is_beside and (element.getnext() is not None or (element.tail or "").strip()):
             self._add(" ", look)
+
+    def _style(self, element: Any) -> dict[str, str]:
+        return self._styles.get((element, None), {}) | _declared(element.get("style") or "")
 
     def _part(self, look: Look) -> None:
         """Boxes side by side are like cells, unless they are inside one."""
@@ -401,15 +406,30 @@ def _look(element: Any, style: dict[str, str], look: Look) -> Look:
         first = element.get("type", "1" if element.tag == "ol" else look.first)
         look = look._replace(first=next((LIST_STYLES[x] for x in named if x in LIST_STYLES), first))
     look = look._replace(sets="", across=0)
-    if style.get("display") == "flex":
+    display = style.get("display", "")
+    if (
+        "gap" in style or "column-gap" in style
+    ):  # without one, an inline box's parts may be a word's
+        display = display.removeprefix("inline-")
+    if display == "flex":
         is_column = "column" in style.get("flex-direction", style.get("flex-flow", ""))
         look = look._replace(sets="down" if is_column else "across")
-    elif style.get("display") == "grid":
+    elif display == "grid":
         across = _tracks(
             tinycss2.parse_component_value_list(style.get("grid-template-columns", ""))
         )
         look = look._replace(sets="across" if across > 1 else "down", across=across)
     return look._replace(quoted=look.quoted + _is_earlier_mail(element))
+
+
+def _columns_of(child: Any, style: dict[str, str], across: int) -> int:
+    """How many of its grid's columns it takes."""
+    is_hidden = "hidden" in child.attrib or child.get("type") == "hidden"
+    if not isinstance(child.tag, str) or is_hidden or style.get("display") == "none":
+        return 0
+    if span := re.search(r"span (\d)|(\d) ?/ ?(-?\d)", style.get("grid-column", "")):
+        return int(span[1] or (int(span[3]) % (across + 2) - int(span[2])))
+    return 1
 
 
 def _tracks(template: list[Any]) -> int:

@@ -17,8 +17,8 @@ ASKS_BIRTH = compiled(r"""
     |\A(?:\S+\s){0,2})
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
-    |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b[^.?!\d]{0,60}\bborn
-        (?:,\ (?:sir|ma\W?am|madam|miss|please|(?:(?-i:[A-Z])[\w.'\u2019-]{1,30}+\ ?){1,3})){0,2})
+    |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
+        (?:[^.?!\d]{0,60}\bborn|(?:(?!before|after)[^.?!\d]){0,60}\bborn,(?:(?!when)[^?!\d]){0,40}))
     \W*\Z""")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
 # A transcript's answer, or that to an interrogatory, up to the next question.

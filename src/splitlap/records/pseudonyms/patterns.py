@@ -154,6 +154,9 @@ CERTAIN = [
             \ (?!\w*\d)(?P<STREET>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED})?|(?-i:[A-Z])\b)""",
         rf"""(?<![\w$£€.,/-])(?P<NUMBER>\d{{1,5}}[a-z]?(?:-\d{{1,4}})?|{FLAT_IN_HOUSE}),?\ 
             (?P<STREET>{STREET_WORD}(?:\ {STREET_WORD}){{0,2}}?)\ (?:{STREET})\b""",
+        # A flat and its house, which only the word before tells from a short date.
+        rf"""\b(?:at|address:?)\ (?P<NUMBER>\d{{1,4}}/\d{{1,5}})
+            \ (?P<STREET>{CAPITALISED}(?:\ {CAPITALISED})?)\ (?={CAPITALISED})(?:{SUFFIX})\b""",
         rf"""(?<![\w$£€.,/-])(?<!\d:)(?!{YEAR})(?P<NUMBER>\d{{1,5}}[a-z]?),?\ 
             (?P<STREET>{STREET_WORD}(?:\ (?={CAPITALISED}){STREET_WORD})??)
             \ (?:{MAYBE_STREET})\b""",
