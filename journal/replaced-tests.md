@@ -190,3 +190,4 @@ The independent tests of each group of fixes read the later rows. They found the
 | The expected failure `test_the_offices_layers_learn_from_a_laggard` | Its flag is gone. | **Looser:** a test and an expected failure of the leader's order alone |
 | `test_a_slight_rise_from_before_a_laggards_first_step...` | Its fix left a late office out of a complete model, and was undone. | **Looser:** an expected failure again |
 | The expected failure `test_a_late_offices_long_chats_fit` | It passes for an invited office. | A unit test, a whole job, and an expected failure with many offices |
+| `test_the_caller_gets_its_own_network_back_unchanged` | It failed a full run, as `contention.py` listed the process's threads at that moment. | The same assertions, without the two paths that only that file opens |

@@ -240,7 +240,9 @@ def test_the_caller_gets_its_own_network_back_unchanged():
         assert view() != before and open_files() - files
     assert view() == before
     # What earlier tests left may close meanwhile. The listing's own descriptor is gone already.
-    assert not [name for name in open_files() - files if not re.search(r"/fd/\d+$", name)]
+    # A thread that they left may be measuring the contention for cores.
+    passing = r"/fd/\d+$|^/proc/\d+/task(/\d+/schedstat)?$"
+    assert not [name for name in open_files() - files if not re.search(passing, name)]
 
 
 @both_shapers
