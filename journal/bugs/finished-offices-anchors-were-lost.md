@@ -24,3 +24,5 @@ On real nodes with pythia-14m, one run each, both offices give 36 of 36 answers 
 A second copy in memory would cover one death, and was not built. A budget whose quarter is less than one anchor for each office still leaves some out.
 
 **Tests.** `tests/system/test_system_bequests.py`, the room and the inheritance in `tests/server/test_anchors.py`, and the three from `test_so_it_is_however_small_the_pilot` on in `tests/protocol/test_crew.py`.
+
+**Still open,** by the independent retest: a server that has lacked the registry for 12 s hands nothing on, since its heir may have been revoked. A second server's word might do, and was not tried. See `tests/server/test_bequests_in_an_outage.py`.

@@ -98,3 +98,14 @@ def test_an_offices_rise_within_its_own_turn_is_not_forgetting(after_their_turn,
         evaluate(leader, number, **at(loss, "abc"))
         history = leader.history
     assert history.forgotten(3) == set(names)
+
+
+@pytest.mark.parametrize(("scorers", "doubted"), [("ab", ()), ("b", (("a",), ("b",)))])
+def test_a_pilots_doubt_stands_until_it_scores_again(scorers, doubted):
+    history = scored(History(), 0, 2, **at(4, "ab"))
+    leader = leader_with(replace(history, unbalanced=(("a",), ("b",))), 1, "ab")
+    train_up_to(leader, a=140, b=140)
+    leader.measures.attendance.sent_home = {"a"}
+    evaluate(leader, 1, **at(3, scorers))
+    leader._finish("complete")
+    assert leader.take_effects()[-1].history.unbalanced == doubted

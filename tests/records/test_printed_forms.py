@@ -148,6 +148,19 @@ def test_other_small_shapes_are_no_ticks(shape, said):
     assert read_back("a.pdf", pdf(shape + ANSWERS))[0] == said
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an empty box shows a form")
+@pytest.mark.parametrize(
+    ("boxes", "said"),
+    [
+        (EMPTY + b"q .5 0 0 rg 110 599 10 10 re B Q ", "Yes No"),
+        (b"50 599 10 10 re B 110 599 10 10 re B ", "☒ Yes ☒ No"),
+    ],
+    ids=["legend", "all ticked"],
+)
+def test_ticks_are_told_from_swatches(boxes, said):
+    assert read_back("a.pdf", pdf(boxes + ANSWERS))[0] == said
+
+
 def test_a_shaded_tick_box_is_empty():
     shaded = b"q .8 g 110 599 10 10 re B Q "
     assert read_back("a.pdf", pdf(EMPTY + shaded + ANSWERS))[0] == "☐ Yes ☐ No"

@@ -192,6 +192,8 @@ class Measures:
         if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
             scorers = turns.keys() & history.row(scored).scores.keys()
             turns = turns | {office: Turns(turns[office].alone) for office in scorers}
+        for before in history.unbalanced[:1]:  # a doubt stands until that office scores again
+            forgotten |= self.crew.overtaken & {*before} - history.row(scored).scores.keys()
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
         return replace(history, unbalanced=doubted)
 
