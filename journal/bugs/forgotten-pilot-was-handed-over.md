@@ -6,7 +6,7 @@
 
 **Change.** One that had finished before others came always counts. Asking whether it had missed a turn did not work, since a connected office misses none. That ends the silence. It is a hold, so the forgetting is still open: anchors cannot protect the offices' own layers.
 
-An independent retest found that the doubt lapsed at the next `resume`, if the pilot had gone. It now stands until the pilot scores again. A pilot that never scores raises none, and neither did two of nine runs on crowded cores, which were not traced.
+An independent retest found that the doubt lapsed at the next `resume`, if the pilot had gone. It now stands until the pilot scores again. A pilot that never scores raises none, and neither did two of nine runs on crowded cores, which were not traced. In one run of another test, a pilot that was stopped one step short fell to 0 of 36 with no doubt, since it did not count as finished.
 
 **Test.** `test_a_pilot_that_a_larger_latecomer_has_wiped_out_puts_the_model_in_doubt`. **Cost.** More models wait for approval.
 

@@ -13,3 +13,6 @@
 **Still open.** Plain SGD has no anchors, since its weights must be the sum of the gradients. So the prose keeps only 90% of its gain.
 
 **Tests.** `test_with_plain_sgd_a_lone_offices_tokens_weigh_no_more_than_among_the_rest`, `test_plain_sgd_is_told_when_a_laggard_trains_alone`.
+
+**The fix was undone, with its tests, so this is open.** The independent checker of a record under faults then found about 100 micro-batches a layer with the wrong weight, those that it listed 30 to 78% too light. By reading, the shortened step is the cause: an ordinary fault also leaves much text idle.
+It also made old and new servers of one tier step their parts differently. The `late` figure for plain SGD in [the patterns](../absence-patterns.md) is with the fix.

@@ -54,19 +54,3 @@ def test_padding_after_prose_delays_a_merge_even_across_a_restart_and_does_not_s
     stepped, state = merge(20, 19)
     assert not (stepped or merge(6, 0, state)[0]) and merge(7, 0, state)[0]
     assert merge(20, 10)[0] == merge(20, 0)[0]
-
-
-@pytest.mark.parametrize("width", [None, 128])
-def test_with_plain_sgd_a_lone_offices_tokens_weigh_no_more_than_among_the_rest(width):
-    def step(tokens, state=None, is_partial=False):
-        start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
-        job = with_settings(JOB, ["train.optimizer=sgd"])
-        replica = Replica(LAYOUT, job, alone, start, state, shared_width=width)
-        replica.accumulate(GRADIENT, tokens, 8)
-        moved = replica.step(batch=8, progress=0, is_partial=is_partial)
-        return float(moved.norm()), replica.optimizer_state()
-
-    after_prose = step(1024)[1]
-    assert step(16, after_prose, True)[0] == pytest.approx(step((1024 + 16) // 2)[0])
-    assert step(1024, after_prose, True)[0] == step(1024)[0]
-    assert step(16, after_prose)[0] == step(16)[0]

@@ -47,9 +47,7 @@ def test_any_tier_gives_one_optimizers_result_on_identical_replicas(size, settin
         expected += optimizer.change(gradients.sum(0), server_step(job, 0, sum(TOKENS), 1))
     results = train(size, job, GRADIENTS)
     torch.testing.assert_close(results[0][0], expected)
-    counts = {"summed": len(GRADIENTS) * torch.tensor([sum(TOKENS), len(TOKENS)])}
-    own = counts if job.train.optimizer == "sgd" else {}
-    torch.testing.assert_close(results[0][1], optimizer.state() | own)
+    torch.testing.assert_close(results[0][1], optimizer.state())
     assert all(torch.equal(weights, results[0][0]) for weights, _ in results)
 
 

@@ -232,7 +232,6 @@ class Close(Message, frozen=True):
     probes: bool = False  # the crew is small, so the drift of every idle office is looked at
     merge_pace: Pace | None = None  # while anchors stand for much of the text
     pools_anchors: bool = False  # the servers share the anchors' weight by their drift
-    is_partial: bool = False  # so much text is idle that the crew is no fair sample of the job
     guards_offices: bool = False  # their layers hold what no office could teach again
 
 

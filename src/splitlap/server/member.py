@@ -490,7 +490,7 @@ class Member:
             self._opposition.note(terms[:trips], terms[trips:], idle)
         else:
             self._opposition.forget()
-        self.replica.step(close.batch, close.progress, is_partial=close.is_partial)
+        self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
         return before
 

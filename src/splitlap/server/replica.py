@@ -34,7 +34,6 @@ from splitlap.storage.room import Room
 
 WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
 STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
-SUMMED = "summed"  # the tokens to learn, and the micro-batches, in all of plain SGD's steps
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
@@ -89,7 +88,7 @@ class Made(NamedTuple):
     """What the last step made of its sum, for the audit."""
 
     weight: float | None = None  # of a micro-batch, over that in one full batch. None: no step
-    share: float = 1  # of the rate, while much of the text is idle
+    share: float = 1  # of the rate, see `opposition.py`
     age: int | None = None  # of the oldest gradient, if A stepped
     dropped: bool = False  # A's sum, for its age
 
@@ -125,7 +124,6 @@ class Replica:
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
-        self._sgd_counts = (optimizer_state or {}).get(SUMMED, torch.tensor([0, 0]))
         self._stepped_before = STEPPED in (optimizer_state or {})
         if optimizer_state:
             self._optimizer.load(optimizer_state)
@@ -182,24 +180,18 @@ class Replica:
         self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
     def step(
-        self,
-        batch: int,
-        progress: float,
-        share: float = 1,
-        merging: Merging | None = None,
-        is_partial: bool = False,
+        self, batch: int, progress: float, share: float = 1, merging: Merging | None = None
     ) -> Tensor:
         """Steps on every server, by `share` of the rate. Returns the weights as a new tensor.
 
         A merge has no `merging` while a server of 0.3.0 takes part.
-        `is_partial` says that the offices at work are no fair sample of the job.
         """
         self.made = Made()
         if (rare := self._optimizer.rare) is None:
-            return self._step(batch, progress, share, merging, is_partial)
+            return self._step(batch, progress, share, merging)
         steps, steps_of_a, drops = self._optimizer.steps, rare.steps, rare.drops
         rare.expect(self._tiers_oldest(merging.oldest) if merging else None)
-        self._step(batch, progress, share, merging, is_partial)
+        self._step(batch, progress, share, merging)
         if rare.steps > steps_of_a:
             self.made = self.made._replace(age=rare.age)
         if self._optimizer.steps > steps:
@@ -210,9 +202,7 @@ class Replica:
     def _tiers_oldest(self, own: int) -> int:
         return int(self._gather(self._gradient.new_tensor([own]), [1] * len(self._sizes)).max())
 
-    def _step(
-        self, batch: int, progress: float, share: float, merging: Merging | None, is_partial: bool
-    ) -> Tensor:
+    def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
         sent, terms = self._gradient.to(self._dtype), []
         if sent is not self._gradient:  # so that rounding needs no wider tolerance
             terms.append(Term(checksums.change(checksum(self._gradient), checksum(sent))))
@@ -239,11 +229,6 @@ class Replica:
         if self._job.train.optimizer == "soap":
             fullest = max(fullest, math.ceil(tokens * batch / count))
             own_share = min(own_share, share_of_rate(tokens * batch / count, fullest))
-        elif self._job.train.optimizer == "sgd":
-            self._sgd_counts = self._sgd_counts + torch.tensor([round(total.tokens), round(count)])
-            all_tokens, all_trips = self._sgd_counts.tolist()
-            if is_partial:  # a mean over short answers alone would weigh each many times more
-                share *= min(1, total.tokens * all_trips / (count * all_tokens))
         step = replace(step, rate=step.rate * (share * own_share))
         if merging and self._must_wait(total, step, merging):
             self._waiting = total
@@ -292,8 +277,6 @@ class Replica:
 
     def _own_state(self) -> dict[str, Tensor]:
         state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}
-        if self._sgd_counts.any():
-            state[SUMMED] = self._sgd_counts
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:

@@ -90,7 +90,7 @@ class SharedBlock:
         kind, pace = close.holding, close.merge_pace or close
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         given = merging if close.holding else None
-        weights = self.replica.step(pace.batch, pace.progress, share, given, close.is_partial).cpu()
+        weights = self.replica.step(pace.batch, pace.progress, share, given).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)

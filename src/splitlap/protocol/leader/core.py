@@ -644,7 +644,6 @@ class Leader(Core):
             trips=trips,
             settles=self.broker.close_version(),
             beside_merge=self.batching.is_merging(),
-            is_partial=crew.progress is not None,
             guards_offices=crew.is_past_mending,
             probes=crew.batch_share < 1,
             merge_pace=t.Pace(self._whole_batch, self.progress) if crew.is_much_idle else None,
