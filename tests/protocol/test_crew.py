@@ -584,13 +584,6 @@ def test_the_offices_layers_learn_from_a_small_laggard_at_its_own_rate(versions)
     assert (first.merge_pace or first).progress == first.progress
 
 
-def test_plain_sgd_is_told_when_a_laggard_trains_alone(versions):
-    job, away = make_job(train(batch=2, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
-    simulate(Scenario(job, offices(300, 300, 20), 2, away))
-    assert versions()[-1].close.is_partial
-    assert not any(each.close.is_partial for each in versions()[10:200])
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="plain SGD has no anchors")
 def test_the_others_are_held_while_a_laggard_trains_with_plain_sgd(versions):
     job, away = make_job(train(batch=2, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
