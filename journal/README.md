@@ -64,6 +64,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [The data plan](data-plan.md)
 - [Offices that a deadline cuts short](deadline.md)
 - [Late and absent offices](absent-offices.md)
+- [The offices' layers in absences](offices-layers-in-absences.md), and [what each pattern costs](absence-patterns.md)
 - [Balancing two shifts of offices](shifts.md)
 - [The last office's return after a server's loss](return.md)
 - [Keeping an assistant's general skills](general-skills.md)

@@ -16,3 +16,5 @@
 
 **The fix was undone, with its tests, so this is open.** The independent checker of a record under faults then found about 100 micro-batches a layer with the wrong weight, those that it listed 30 to 78% too light. By reading, the shortened step is the cause: an ordinary fault also leaves much text idle.
 It also made old and new servers of one tier step their parts differently. The `late` figure for plain SGD in [the patterns](../absence-patterns.md) is with the fix.
+
+With the fix, two of three recorded runs broke that check. The first of them held once it was undone, with a worst error of 0.02 micro-batches where it had 1.3.
