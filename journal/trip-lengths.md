@@ -42,3 +42,5 @@ In lockstep, five seeds gave 0.66 and 0.61. The codec's error in one trip's grad
 Coding 8 or 16 rows twice, in place of 4, gained almost nothing.
 
 **Left.** `plan`, `check` and the recipe still take every trip for one of prose. An office's patience does not grow with a long trip's compute, which may matter at a deep cut.
+
+**Since then** the length [no longer depends on the offices' chats](bugs/late-offices-long-chats-skipped.md), and each office reserves only its own longest trip.

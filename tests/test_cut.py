@@ -28,7 +28,7 @@ def facts_of(offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048, off
         OfficeProfile(size, office, mbps * 1e6 / 8, 0.19, f"office-{number}")
         for number, size in enumerate(sizes)
     )
-    return Facts(width, 24, 18432, profiles, (speed,) * servers)
+    return Facts(width, 24, 18432, profiles, (speed,) * servers, longest_input=2048)
 
 
 def chosen(*settings, job=AUTO, **machines):
@@ -48,7 +48,8 @@ def on_one_box(offices, cores, free_gib):
     ]
     profiles = tuple(OfficeProfile(1000, x, 4e6, 0.1, str(n)) for n, x in enumerate(speeds))
     server = replace(PROCESSORS, box=Box("a", tuple(range(8)), 8))
-    return choose_cut(AUTO, Facts(2048, 24, 18432, profiles, (server,))).model.cut
+    facts = Facts(2048, 24, 18432, profiles, (server,), longest_input=2048)
+    return choose_cut(AUTO, facts).model.cut
 
 
 def test_offices_on_one_box_share_its_cores_and_its_free_memory():
@@ -271,3 +272,10 @@ def test_a_window_that_is_raised_later_reaches_offices_with_cuts_of_their_own(wi
     model = Model("any", client_layers=2, cuts=(OwnCut("a", 1, 2), OwnCut("b", 2, 4)))
     job = Job(model, train=Train(window=window))
     assert [job.for_client(name).train.window for name in "ab"] == own
+
+
+def test_a_cut_leaves_room_for_the_longest_chat_that_may_yet_come():
+    facts = facts_of(offices=4, servers=1, speed=Speed(0.3, 0.1))
+    job = with_settings(AUTO, ["train.max_seconds=600"])
+    short, long = (choose_cut(job, replace(facts, longest_input=n)) for n in (2048, 4096))
+    assert long.train.longest == 4096 and 1 < long.model.cut < short.model.cut

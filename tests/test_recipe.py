@@ -35,7 +35,7 @@ def test_a_wide_model_on_quick_servers_gets_only_scored_values_and_a_window_that
     job = resolved()
     assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 16)
     assert job.wire.bits == (4, 2, 4, 2)
-    assert job.train.batch * job.train.sequence_length == 65536
+    assert job.train.batch * job.train.length == 65536
     assert job.train.most_in_flight == job.train.window >= 15
 
 

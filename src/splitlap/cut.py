@@ -15,7 +15,7 @@ from statistics import median_high, median_low
 from typing import NamedTuple
 
 from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
-from splitlap.lengths import with_lengths
+from splitlap.lengths import INPUT_BYTES, with_lengths
 from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
     EFFICIENCY,
@@ -315,9 +315,9 @@ class Pace:
         # A trip also holds the weights that it set out on, and for A's gradient each input.
         graph = cut * (layer.graph_bytes + input_bytes * learnt * trip_tokens(job)) + 2 * copy
         room = (office.spare_bytes - cut * layer.weight_bytes) / MEMORY_HEADROOM - copies * copy
-        if job.train.longest > job.train.length:
-            room -= graph * job.train.longest / job.train.length
-        fitting = int(room / max(1, graph))
+        a_layer = graph / cut + cut * INPUT_BYTES * self.facts.width * trip_tokens(job)
+        holds_longest = room >= a_layer * job.train.longest / job.train.length  # and no other graph
+        fitting = int(room / max(1, graph)) * holds_longest
         if cut == 1:  # there is no other choice
             fitting = MOST_WINDOW
         asked = job.train.window or 0

@@ -7,8 +7,6 @@ from msgspec.structs import replace
 
 Amount = Annotated[float, Meta(ge=0, le=1e15)]
 Whole = Annotated[int, Meta(ge=0, le=2**40)]
-# Powers of two, each with the number of chats that need it.
-ChatCounts = Annotated[tuple[tuple[Whole, Whole], ...], Meta(max_length=32)]
 
 
 class Box(Struct, frozen=True):
@@ -53,7 +51,6 @@ class OfficeProfile(Struct, frozen=True):
     name: Annotated[str, Meta(max_length=256)] = ""  # a server fills it in
     tokens: Amount = 0  # with a loss, in an epoch. 0: not known
     trip_tokens: Amount = 0  # of the micro-batches that were counted. A server fills it in
-    long_chats: ChatCounts = ()
 
     def __post_init__(self) -> None:
         if 0 < self.upload_bytes_a_second < 1:  # every server would divide by it, and overflow

@@ -256,6 +256,11 @@ def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, m
     learnt = Learnt(blocks[0].layout, job)
     assert_same(*[(loss, learnt.take(low), high) for loss, low, high in results], tolerance)
 
+    given = inputs[0], inputs[2], torch.zeros_like(inputs[2]).bool()
+    sent, whole = blocks[0].forward(*given)
+    wanted = blocks[0].backward(whole, sent)
+    assert relative_error(blocks[0].backward(blocks[0].retrace(*given), sent), wanted) < tolerance
+
 
 @pytest.mark.parametrize("family", FAMILIES)
 def test_a_kept_graph_of_integer_layers_is_smaller_and_as_good(tmp_path, family, monkeypatch):

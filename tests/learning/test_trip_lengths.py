@@ -12,19 +12,21 @@ from splitlap.client.learner import Learner
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
-from splitlap.lengths import trip_lengths, with_room_for_latecomers
+from splitlap.lengths import trip_lengths, trip_scale
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol import client as c
 from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
-from splitlap.server.worker import Item, Task, Worker
+from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import Codec, CodecError
 
 
-def test_trips_of_every_length_share_a_pass_and_teach_what_unsplit_training_would(tmp_path):
+@pytest.mark.parametrize("cut", [1, 2])
+def test_trips_of_every_length_share_a_pass_and_teach_what_unsplit_training_would(tmp_path, cut):
     folder = write_model(tmp_path / "model", "llama", max_position_embeddings=300)
-    job = with_settings(job_for(folder, 300), ["train.prose_length=64", "wire.codec=fp32"])
+    job = job_for(folder, 300, client_layers=cut)
+    job = with_settings(job, ["train.prose_length=64", "wire.codec=fp32"])
     rows = [{"prompt": f"{n}" + "?" * n, "completion": "tax"} for n in (1, 20, 70, 150, 260)]
     (data := tmp_path / "data").mkdir()
     (data / "rows.jsonl").write_text("\n".join(map(json.dumps, [*rows, {"text": "Rang. " * 12}])))
@@ -74,39 +76,40 @@ def test_a_payloads_size_tells_its_length_and_no_other_size_is_taken(seed):
         assert codec.is_mask(mask, length) and not codec.is_mask(mask + b"\0", length)
 
 
-def resolved(*counts, settings=(), longest_input=0, width=2048):
-    offices = tuple(OfficeProfile(1000, name=str(n), long_chats=x) for n, x in enumerate(counts))
-    facts = Facts(width, 24, 1000, offices * 3, (Speed(),), longest_input=longest_input)
+@pytest.mark.parametrize("width", [16, 576, 2048])
+@pytest.mark.parametrize("usual", [16, 100, 512])
+def test_what_an_office_reserves_covers_its_longest_trip(width, usual):
+    lengths = [f"train.prose_length={usual}", "train.sequence_length=8192"]
+    job = with_settings(Job(Model("unused")), lengths)
+    sizes = Sizes(job, width, "cpu")
+    costs = sizes.costs(1, 1)
+    for length in trip_lengths(job.train):
+        first, second, *back = (sizes.codec.size(kind, length) for kind in (1, 2, 3, 4))
+        scale = trip_scale(job.train, length)
+        assert first + second + max(back) + length / 8 <= scale * costs.trip_bytes
+        assert 2 * sizes.held_out_codec.size(1, length) <= scale * costs.evaluation_bytes
+    assert trip_scale(job.train, usual) == 1 and trip_scale(job.train, 0) == costs.most_scale
+
+
+def resolved(*settings, offices=400, longest_input=0):
+    profiles = (OfficeProfile(1000),) * offices
+    facts = Facts(2048, 24, 1000, profiles, (Speed(),) * 16, longest_input=longest_input)
     return resolve(with_settings(Job(Model("unused")), settings), facts)
 
 
-def test_the_derived_length_holds_all_but_outliers_within_the_model_and_the_memory():
-    many, one = ((1024, 50), (4096, 50)), ((4096, 1),)
-    assert resolved((), one).train.sequence_length == 512
-    assert resolved(((1024, 2),), one).train.sequence_length == 1024
-    assert resolved(one, one, one).train.sequence_length == 4096
-    assert resolved(many, longest_input=3000).train.sequence_length == 3000
-    assert resolved(many, longest_input=2048).train.sequence_length == 1024
-    assert resolved(many, settings=["clients.memory_mib=600"]).train.sequence_length == 3072
-    assert resolved(many, settings=["train.sequence_length=256"]).train.longest == 256
+def test_the_derived_length_is_bound_by_the_model_and_the_memory():
+    assert resolved().train.sequence_length == 4352
+    assert resolved(longest_input=3000).train.sequence_length == 3000
+    assert resolved("clients.memory_mib=650").train.sequence_length == 3072
+    assert resolved("train.sequence_length=256").train.longest == 256
 
 
-def begun_without_some(offices, servers):
-    profiles = (OfficeProfile(1000),) * offices
-    facts = Facts(2048, 24, 1000, profiles, (Speed(),) * servers, longest_input=2048)
-    return with_room_for_latecomers(resolve(Job(Model("unused")), facts), facts).train
-
-
-def test_spare_memory_goes_to_a_late_offices_long_chats():
-    train = begun_without_some(16, 4)
+@pytest.mark.parametrize(("offices", "cut"), [(1, 1), (16, 1), (400, 1), (400, 22)])
+def test_a_late_offices_long_chats_fit_whoever_has_gathered(offices, cut):
+    train = resolved(f"model.client_layers={cut}", offices=offices, longest_input=2048).train
     assert (train.longest, train.length) == (2048, 512)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each trip reserves the longest")
-def test_a_late_offices_long_chats_fit_on_full_servers_too():
-    assert begun_without_some(400, 16).longest == 2048
-
-
 def test_long_chats_change_nothing_that_is_derived_for_prose():
-    lengths = "train.sequence_length=4096", "train.prose_length=512"
-    assert resolved(((4096, 50),), ()) == with_settings(resolved((), ()), lengths)
+    lengths = "train.sequence_length=4352", "train.prose_length=512"
+    assert resolved() == with_settings(resolved("train.sequence_length=512"), lengths)

@@ -74,7 +74,8 @@ def test_each_chat_is_taught_whole_once_a_pass_and_keeps_its_number(office, mode
 def test_a_snapshot_is_made_again_only_if_the_derived_length_leaves_a_chat_out(office):
     sizes = {1: 10, 2: 400, 3: 800}
     first = office(sizes)
-    assert first.measure().long_chats == ((1024, 1), (2048, 1))
+    shorter, longer = sorted(first.long_chats())
+    assert 512 < shorter <= 1024 < longer <= first.longest + 1 < longer + 513
     assert not office(sizes, sequence_length=2048, prose_length=512).is_fresh
     shorter = office(sizes, sequence_length=1024, prose_length=512)
     assert (shorter.report.too_long.chats, shorter.report.too_long.needed) == (1, 1664)

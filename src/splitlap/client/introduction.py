@@ -46,16 +46,14 @@ async def introduce(
         trip_bytes = job.train.micro_batch * job.train.length * base.width  # sent, roughly
         timing = loop.run_in_executor(compute, _speed, base, job)
         size = asyncio.create_task(_size(options, words, job, compute))
-        speed, (per_epoch, tokens, long_chats), rate = await asyncio.gather(
+        speed, (per_epoch, tokens), rate = await asyncio.gather(
             timing, size, _upload_rate(channel, trip_bytes, size)
         )
     is_large = per_epoch * trip_tokens(job) > UNDIVIDED_TOKENS
     if speed.fixed_bytes and is_large and not options.privacy.keep_names:
         speed = replace(speed, fixed_bytes=speed.fixed_bytes + DETECTOR_BYTES)
     with suppress(ChannelClosed):
-        own = OfficeProfile(
-            per_epoch or 1, speed, rate, channel.rtt, tokens=tokens or 1, long_chats=long_chats
-        )
+        own = OfficeProfile(per_epoch or 1, speed, rate, channel.rtt, tokens=tokens or 1)
         channel.send(m.Introduce(own))
         dialler.commentary.say("The job begins when its other offices have come.", gap=3600)
         answer = await channel.receive(FROM_SERVER)

@@ -8,6 +8,7 @@ Where chats begin and which places have a loss go with the first two.
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -47,12 +48,11 @@ from splitlap.wire.quantiser import LARGEST
 ANSWER_EVERY = 16  # contributions
 LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
-Tape = Graph | Callable[[], Graph]
-
 
 @dataclass(slots=True)
 class Held:
-    tape: Tape
+    tape: Graph | None
+    retrace: Callable[[], Graph]
     labels: Tensor
     mask: bytes
     tokens: int
@@ -171,10 +171,12 @@ class Learner:
     def _forward(self, seq: int) -> m.Activation:
         at = place(self.snapshot.per_epoch, seq)
         input_ids, labels, opens = self._trimmed(self.snapshot.batch(*at), self.snapshot.opens(*at))
-        activation, tape = self._run_block(input_ids, opens)
+        given, is_long = (self.weights, input_ids, opens), self._is_long(labels)
+        activation, tape = (self.block.run(*given), None) if is_long else self.block.forward(*given)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
-        self._held[seq] = Held(tape, labels, mask, tokens, bool(opens.any()))
+        retrace = partial(self.block.retrace, *given)
+        self._held[seq] = Held(tape, retrace, labels, mask, tokens, bool(opens.any()))
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
 
     def _trimmed(self, batch: Batch, *others: NDArray[Any]) -> list[Tensor]:
@@ -184,15 +186,9 @@ class Learner:
         pairs = [(batch[0], 0), (batch[1], NO_LOSS), *((each, 0) for each in others)]
         return [torch.constant_pad_nd(torch.tensor(each), (0, more), fill) for each, fill in pairs]
 
-    def _run_block(self, input_ids: Tensor, opens: Tensor) -> tuple[Tensor, Tape]:
-        """Returns tensor 1, and its graph or what makes that.
-
-        A long chat's graph is made again when it is needed, so the window need not shrink for it.
-        """
-        block, given = self.block, (self.weights, input_ids, opens)
-        if input_ids.shape[1] > self.job.train.length:
-            return block.run(*given), lambda: block.forward(*given)[1]
-        return block.forward(*given)
+    def _is_long(self, labels: Tensor) -> bool:
+        """A long chat's graph is made when it is needed, so the window need not shrink for it."""
+        return labels.shape[1] > self.job.train.length
 
     def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
         held = self._held[seq]
@@ -202,7 +198,10 @@ class Learner:
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
-        tape = held.tape() if callable(held.tape) else held.tape
+        if self._is_long(held.labels) and self.job.model.cut > 1:  # whose window fills the memory
+            for other in self._held.values():
+                other.tape = None
+        tape = held.tape or held.retrace()
         whole = self.block.backward(tape, _decoded(self.codec, 4, payload, held.labels))
         self._overflowed = self._overflowed.minus(seq)
         if not whole.norm() <= LONGEST_GRADIENT:

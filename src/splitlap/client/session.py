@@ -198,6 +198,7 @@ class Office:
                 too_long=self.learner.snapshot.report.too_long,
                 leaves_in_seconds=self.dialler.options.hours.seconds_left(time.time()),
                 texts=self.learner.texts,
+                longest=self.learner.snapshot.longest,
             )
         )
         chores = [

@@ -71,6 +71,10 @@ class ClientBlock:
         self._files.require()
         return tape.outputs.detach(), tape
 
+    def retrace(self, weights: Tensor, input_ids: Tensor, opens: Tensor) -> Graph:
+        """For a backward pass that follows at once, in the memory of one layer's graph."""
+        return self._stack.trace_by_layer(weights, self._stem.embed(input_ids, opens), opens)
+
     def run(self, weights: Tensor, input_ids: Tensor, opens: Tensor | None = None) -> Tensor:
         """Keeps no graph, for which a full window would leave no room."""
         inputs = self._stem.embed(torch.as_tensor(input_ids), opens)

@@ -5,12 +5,13 @@ from collections.abc import Callable
 from contextlib import nullcontext
 from copy import copy, deepcopy
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch._utils import _flatten_dense_tensors
+from torch.utils.checkpoint import checkpoint
 from torch.utils.weak import WeakTensorKeyDictionary
 from transformers.activations import FastGELUActivation, NewGELUActivation
 from transformers.pytorch_utils import Conv1D
@@ -177,14 +178,24 @@ class Stack:
             self._graph_bytes[inputs.shape] = nbytes
         return Graph(inputs, outputs, self._leaves, nbytes)
 
-    def _forward(self, hidden: Tensor) -> Tensor:
+    @torch.enable_grad()
+    def trace_by_layer(self, weights: Tensor, inputs: Tensor, opens: Tensor) -> Graph:
+        """Keeps only each layer's input. Back-propagate it before other weights are used."""
+        self._bind(weights)
+        outputs = apart(partial(self._forward, by_layer=len(self._layers) > 1), inputs, opens)
+        return Graph(inputs, outputs, self._leaves, len(self._layers) * inputs.nbytes)
+
+    def _forward(self, hidden: Tensor, by_layer: bool = False) -> Tensor:
         calls = self._stem.calls(hidden.shape[1], self._device)[self._span.start : self._span.stop]
         # Only the matrix products are bf16: the residual stream and the norms stay fp32.
         mixed = hidden.is_cuda and self.dtype == torch.bfloat16
-        plain = nullcontext() if self.dtype.is_floating_point else fusing()
-        with torch.autocast("cuda", torch.bfloat16) if mixed else plain:
+        plain = nullcontext if self.dtype.is_floating_point else fusing
+        again = partial(
+            checkpoint, use_reentrant=False, context_fn=lambda: (nullcontext(), plain())
+        )
+        with torch.autocast("cuda", torch.bfloat16) if mixed else plain():
             for layer, (args, kwargs) in zip(self._layers, calls, strict=True):
-                hidden = layer(hidden, *args, **kwargs)
+                hidden = (partial(again, layer) if by_layer else layer)(hidden, *args, **kwargs)
                 between_layers(hidden)
         outputs: Tensor = self._norm(hidden)
         return outputs if self._scale == 1 else outputs * self._scale

@@ -12,7 +12,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitlap.errors import UserError
-from splitlap.lengths import count_long
 from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
@@ -127,11 +126,15 @@ class Snapshot:
         firsts = self._bounds[:-1][np.diff(self._bounds) > 1]
         return [len(self._sequence(first)) for first in firsts]
 
+    @property
+    def longest(self) -> int:
+        """No sequence has more inputs."""
+        return int(np.diff(self._bounds).max(initial=1)) * (self.recipe.sequence_length + 1) - 1
+
     def measure(self) -> Size:
-        counts = count_long(self.long_chats(), self.recipe.sequence_length)
         ready = sum(map(self.manifest.micro_batches, self._parts))
         whole = ready + self.manifest.pending
-        return Size(whole, self.tokens * whole // (ready or 1), counts)
+        return Size(whole, self.tokens * whole // (ready or 1))
 
     def as_earlier(self, job_dir: Path | None = None) -> Earlier:
         """With its `job_dir`, that knows which withdrawn text may be taught again."""

@@ -21,8 +21,6 @@ from typing import NamedTuple, Protocol, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from splitlap.lengths import count_long
-from splitlap.profiles import ChatCounts
 from splitlap.protocol.ledger import MOST_ADDED, Parts
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source
@@ -47,7 +45,6 @@ from splitlap.records.withheld import withheld
 
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
-PSEUDONYM_GROWTH = 1.05
 PARTLY_LEARNT = (
     "has lines that a lost snapshot taught in part, which `max_epochs` leaves to a later job"
 )
@@ -58,7 +55,6 @@ class Size(NamedTuple):
 
     per_epoch: int  # micro-batches
     tokens: int  # with a loss, in one epoch
-    long_chats: ChatCounts
 
 
 class Sealed(Protocol):
@@ -193,8 +189,7 @@ class Reading:
                 contents.common |= set(said(segment, held)).intersection(said(segment, rest))
                 report.lacks_record = history.learnt is None
             if on_estimate and is_slow and (size := estimate(taught, self.recipe))[0]:
-                counts = count_long(self._chat_lengths(segment), self.recipe.sequence_length)
-                on_estimate(Size(*size, counts))
+                on_estimate(Size(*size))
             is_large = is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART
             parts = [entries]
             if is_large:
@@ -223,13 +218,6 @@ class Reading:
         with suppress(Unusable):
             return bool(self.tokeniser.lay_out(segment.read(entry), self.recipe.sequence_length))
         return False
-
-    def _chat_lengths(self, segment: Segment) -> Iterator[int]:
-        """Yields each example's tokens as it is written, with room for longer pseudonyms."""
-        for _, chat in segment.chats() if self.recipe.longest_chat else ():
-            with suppress(Unusable):
-                examples = self.tokeniser.lay_out(chat, self.recipe.longest)
-                yield from (int(PSEUDONYM_GROWTH * len(each)) for each in examples)
 
 
 @dataclass

@@ -21,7 +21,6 @@ from splitlap.learning.precision import Interrupt, is_delicate
 from splitlap.learning.speed import measure_server
 from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
-from splitlap.lengths import with_room_for_latecomers
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
@@ -176,8 +175,6 @@ class Gathering:
         seen = read_sightings(self.registry)
         facts = replace(facts, in_shifts=work_in_shifts(known, seen, len(awaited)))
         resolved = resolve(choose_cut(job, facts), facts)
-        if awaited and job.train.sequence_length is None:
-            resolved = with_room_for_latecomers(resolved, facts)
         if profiles.store_resolved(self.registry, job, resolved):
             self._log_profiles(resolved, known, servers)
         return True

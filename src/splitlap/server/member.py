@@ -277,23 +277,26 @@ class Member:
         session, costs = self.shard.sessions.get(link), self.costs
         owed = costs.contribution_bytes if session and session.asked else 0
         if link in self._channels:
-            self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
+            tensor = costs.most_scale * costs.evaluation_bytes
+            self._channels[link].limit = LEDGER_BYTES + max(tensor, owed)
 
     def _is_well_formed(self, link: int, message: m.Message) -> bool:
-        sizes = self.sizes
+        sizes, session = self.sizes, self.shard.sessions.get(link)
+        reserved = sizes.shape[1] * (session.scale if session else self.costs.most_scale)
         match message:
             case m.Activation(_, payload):
-                return bool(sizes.codec.length_of(1, payload))
+                return 0 < sizes.codec.length_of(1, payload) <= reserved
             case m.Gradient(seq, mask, payload):
-                length, session = sizes.codec.length_of(3, payload), self.shard.sessions.get(link)
+                length = sizes.codec.length_of(3, payload)
                 trip = session.trips.get(seq) if session else None
                 fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
                 return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
             case m.Recalled(_, mask, payload) if mask or payload:
                 length = sizes.codec.length_of(1, payload)
-                return bool(length) and sizes.codec.is_mask(mask, length)
+                return 0 < length <= reserved and sizes.codec.is_mask(mask, length)
             case m.HeldOutActivation(payload):
-                return sizes.held_out_codec.check(1, payload)
+                codec = sizes.held_out_codec
+                return codec.length_of(1, payload) <= reserved and codec.check(1, payload)
         return True
 
     def _is_finite(self, message: m.Message) -> bool:

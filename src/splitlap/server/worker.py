@@ -24,6 +24,7 @@ from splitlap.learning.screening import (
     longest_tokens,
     tokens_to_fit,
 )
+from splitlap.lengths import trip_scale
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
@@ -90,7 +91,7 @@ class Sizes:
         train = job.train
         self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
         self.shape = (train.micro_batch, train.length, width)
-        self.longest = train.longest
+        self._most_scale = trip_scale(train, train.longest)
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
         self._saved_bytes = EXACT_SAVED_BYTES if job.wire.codec == "fp32" else SAVED_BYTES
@@ -132,25 +133,24 @@ class Sizes:
 
     def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
         """Computes the sizes that admission goes by. A checkpoint has `saved` weights."""
-        # Credit comes before a trip's length is known, so it reserves the longest one's bytes.
-        first, second, *back = (self.codec.size(kind, self.longest) for kind in (1, 2, 3, 4))
-        mask_bytes = math.ceil(self.shape[0] * self.longest / 8)
+        first, second, *back = (self.codec.size(kind) for kind in (1, 2, 3, 4))
         return Costs(
-            trip_bytes=first + second + max(back) + mask_bytes + FRAMING_BYTES,
-            evaluation_bytes=2 * self.held_out_codec.size(1, self.longest) + FRAMING_BYTES,
+            trip_bytes=first + second + max(back) + self.mask_bytes + FRAMING_BYTES,
+            evaluation_bytes=2 * self.held_out_codec.size(1) + FRAMING_BYTES,
             gradient_bytes=self.codec.size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
             checkpoint_bytes=saved * self._saved_bytes,
-            anchor_bytes=first + mask_bytes + self.held_out_codec.size(2, self.longest),
+            anchor_bytes=first + self.mask_bytes + self.held_out_codec.size(2),
             input_bytes=first,
+            most_scale=self._most_scale,
         )
 
 
 def require_room(job: Job, width: int, client_size: int) -> None:
     costs = Sizes(job, width, "cpu").costs(client_size, 1)
-    needed = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes) / 2**20
+    needed = costs.largest_message / 2**20
     if needed > job.server.memory_mib:
         raise UserError(
             f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."

@@ -26,7 +26,7 @@ from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
-from splitlap.profiles import ChatCounts, Facts, OfficeProfile, Speed
+from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
     GAP_FOR_EACH_SECOND_TAKEN,
@@ -63,7 +63,6 @@ class Holding:
     micro_batches: int
     tokens: float
     held_out: int  # micro-batches
-    long_chats: ChatCounts = ()
 
 
 class Traffic(Struct):
@@ -290,9 +289,7 @@ def _profile(name: str, holding: Holding, link: LinkSettings, speed: Speed) -> O
     """What that office would report."""
     rtt = link.rtt_ms / 1000
     rate = 0 if rtt < NEARBY_SECONDS else 1 / _carrying(link, 1)
-    return OfficeProfile(
-        holding.micro_batches, speed, rate, rtt, name, holding.tokens, long_chats=holding.long_chats
-    )
+    return OfficeProfile(holding.micro_batches, speed, rate, rtt, name, holding.tokens)
 
 
 def _counted(job: Job, model: Path) -> dict[str, Holding]:
@@ -304,8 +301,8 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             # Pseudonyms take hours to find, and hardly change the count.
             own = job.for_client(name)
             text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
-            per_epoch, tokens, long_chats = text.measure()
-            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, long_chats)
+            per_epoch, tokens = text.measure()
+            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out)
             is_new[name] = tokens and text.report.has_new_text
     if not any(among(job, is_new).values()):
         raise UserError(NO_NEW_TEXT)

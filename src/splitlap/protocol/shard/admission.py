@@ -13,7 +13,7 @@ FEWEST_TRIPS = 128  # that checkpoints leave room for. The rest of them is then 
 
 @dataclass(frozen=True)
 class Costs:
-    """Sizes that follow from the model and the codec."""
+    """Sizes that follow from the model and the codec. Those of tensors are for prose."""
 
     trip_bytes: int
     evaluation_bytes: int
@@ -23,7 +23,13 @@ class Costs:
     lanes: int = 1  # passes that can run at once
     anchor_bytes: int = 0  # with its target, if not a trip's
     checkpoint_bytes: int = 0  # at most
-    input_bytes: int = 0  # of the longest tensor 1
+    input_bytes: int = 0  # of tensor 1
+    most_scale: int = 1  # of any session
+
+    @property
+    def largest_message(self) -> int:
+        tensors = self.most_scale * max(self.trip_bytes, self.evaluation_bytes)
+        return max(tensors, self.contribution_bytes)
 
     @property
     def sum_bytes(self) -> int:
@@ -42,7 +48,8 @@ class Budget:
         self.excess = 0  # of checkpoints over their share, while the disk cannot take them
         if costs:
             needed = CHECKPOINTS_HELD * costs.checkpoint_bytes
-            self._least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
+            usual = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
+            self._least = max(usual, costs.largest_message)
             self.checkpoints = max(0, min(needed, limit - self._least))
         self.total, self.peak = limit - self.checkpoints, self.checkpoints
 

@@ -12,6 +12,7 @@ again: that is a *recall*, which `leader/anchoring.py` orders.
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from itertools import islice
+from math import ceil
 from random import Random
 
 from splitlap.job import Job, Wire
@@ -103,10 +104,10 @@ class Kept:
 class Anchors:
     def __init__(self, core: Core, budget: Budget, costs: Costs, job: Job, kept: Kept) -> None:
         self.core, self.budget, self.kept, self._is_used = core, budget, kept, job.train.has_anchors
-        self._largest, self._longest = costs.anchor_bytes or costs.trip_bytes, costs.input_bytes
-        message = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes)
-        self._most_room = int(MOST_OF_MEMORY * max(0, budget.total - message))
-        self._most_room *= self._most_room >= self._largest
+        self._usual, self._input_bytes = costs.anchor_bytes or costs.trip_bytes, costs.input_bytes
+        self._largest = self._usual  # so far
+        self._most_room = int(MOST_OF_MEMORY * max(0, budget.total - costs.largest_message))
+        self._most_room *= self._most_room >= self._usual
         self._to_ask: dict[Session, list[int]] = {}
         self._told: frozenset[str] | None = None
         self._counted: dict[str, Sample] | None = None
@@ -143,13 +144,12 @@ class Anchors:
     def recall(self, session: Session) -> None:
         """Begins to ask the office for micro-batches that it has sent before."""
         sent = list(islice(session.server_set, MOST_TO_DRAW_FROM))
-        self._to_ask[session] = self._random.sample(
-            sent, min(len(sent), MOST * bool(self._most_room))
-        )
+        has_room = self._most_room >= session.scale * self._usual
+        self._to_ask[session] = self._random.sample(sent, min(len(sent), MOST * has_room))
 
     def take(self, session: Session, answer: m.Recalled, is_sound: bool, now: float) -> None:
         session.recalls.remove(answer.seq)
-        self.budget.release(self._largest)
+        self.budget.release(session.scale * self._usual)
         session.heard_at = now
         if is_sound and any(answer.mask):
             self._add(self._sample_of(session), Anchor(answer.payload, answer.mask))
@@ -157,7 +157,7 @@ class Anchors:
     def stop(self, session: Session) -> None:
         """Forgets a recall that the session's end has cut short."""
         self._to_ask.pop(session, None)
-        self.budget.release(len(session.recalls) * self._largest)
+        self.budget.release(len(session.recalls) * session.scale * self._usual)
 
     def advance(self, now: float) -> None:
         """Asks offices for anchors.
@@ -167,7 +167,7 @@ class Anchors:
         self._reserve()
         for session, seqs in list(self._to_ask.items()):
             while seqs and len(session.recalls) < max(ENOUGH, session.window):
-                if not self.budget.reserve(self._largest):
+                if not self.budget.reserve(session.scale * self._usual):
                     break
                 session.expect(now)
                 session.recalls.add(seqs[-1])
@@ -193,13 +193,14 @@ class Anchors:
 
     def _bytes(self, anchor: Anchor) -> int:
         """Counts its target too."""
-        share = len(anchor.activation) / self._longest if self._longest else 1
-        return int(min(1, share) * self._largest)
+        share = len(anchor.activation) / self._input_bytes if self._input_bytes else 1
+        return int((share if share < 1 else ceil(share)) * self._usual)
 
     def _add(self, sample: Sample, anchor: Anchor) -> None:
         sample.anchors.append(anchor)
         sample.offered += 1
         self._used_bytes += self._bytes(anchor)
+        self._largest = max(self._largest, self._bytes(anchor))
         if len(sample.anchors) > MOST:
             self._used_bytes -= self._bytes(sample.anchors.pop(0))
         self._reserve()
@@ -208,7 +209,8 @@ class Anchors:
         """Enforces *accepted*: holds the anchors' bytes in the budget, and room for a few more."""
         samples = self.kept.samples
         if samples is not self._counted:
-            self._used_bytes = sum(self._bytes(x) for own in samples.values() for x in own.anchors)
+            sizes = [self._bytes(x) for own in samples.values() for x in own.anchors]
+            self._used_bytes, self._largest = sum(sizes), max([self._usual, *sizes])
             self._counted = samples
         room = max(int(SHARE_OF_MEMORY * self.budget.total), len(samples) * ENOUGH * self._largest)
         room = min(room, self._most_room)

@@ -95,7 +95,8 @@ class Borrowing:
         return min(ends, key=ends.__getitem__, default=None)
 
     def send(self, lender: str, work: Pass, now: float) -> None:
-        graph, size = work.trips[0].graph, len(work.trips) * self.costs.trip_bytes
+        graph = work.trips[0].graph
+        size = sum(trip.session.scale for trip in work.trips) * self.costs.trip_bytes
         number, work.lender, keeps_graph = self._next_number, lender, work.spare_bytes > 0
         loan = Loan(number, work.kind, work.version, size, keeps_graph, graph and graph.number)
         self._next_number += 1

@@ -17,6 +17,7 @@ from math import ceil
 from msgspec.structs import replace
 
 from splitlap.job import Job
+from splitlap.lengths import trip_scale
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
@@ -159,7 +160,7 @@ class Shard(Core):
     def flushed(self, link: int) -> None:
         if session := self.sessions.get(link):
             session.unflushed -= 1
-            self.budget.release(self.costs.trip_bytes)
+            self.budget.release(self.desk.bytes_of(session))
             self.desk.review(session)
 
     def _take_activation(self, session: Session, seq: int, payload: bytes) -> None:
@@ -256,6 +257,7 @@ class Shard(Core):
             ),
             admit.lead,
             starting=bool(self.pipeline.bound),
+            scale=trip_scale(self.job.train, hello.longest),
             stops=hello.stops,
             may_be_known=bool(self.job.model.start_is_export),
             lacks_history=hello.lacks_history,
@@ -386,7 +388,7 @@ class Shard(Core):
 
     def _sweep(self) -> None:
         now = self._swept_at = self.now
-        bulk = 2 * self.costs.contribution_bytes + self.costs.trip_bytes
+        bulk = 2 * self.costs.contribution_bytes + self.desk.largest_trip
         allowed, on_link = self.job.clients.patience_seconds, bulk / SLOW_LINK_BYTES_A_SECOND
         if self.trips.results != self._trained[0]:
             self._trained = self.trips.results, now
@@ -504,7 +506,7 @@ class Shard(Core):
         """Returns the bytes of the budget that more graphs may take."""
         # No more offices than the server has trips open for can hold a window at once.
         offices = min(len(self.sessions), max(FEWEST_PROVIDED_FOR, self.desk.workload.most_open))
-        for_trips = offices * (self._window + 1) * self.costs.trip_bytes
+        for_trips = offices * (self._window + 1) * self.desk.largest_trip
         spoken_for = for_trips + self.trips.graphs.held_bytes + self.lending.held_bytes
         return self.budget.total - max(spoken_for, self.budget.held)
 
@@ -547,7 +549,7 @@ class Shard(Core):
         for trip in list(session.trips.values()):
             self.trips.drop(trip, "abandoned")
         unused = session.granted - session.used + session.unflushed
-        self.budget.release(unused * self.costs.trip_bytes)
+        self.budget.release(unused * self.desk.bytes_of(session))
         self.scoring.stop(session)
         self.anchors.stop(session)
         session.ended = True

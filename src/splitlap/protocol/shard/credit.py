@@ -31,7 +31,8 @@ class CreditDesk:
         feed: Feed,
     ) -> None:
         self.feed, self._awake = feed, awake
-        self.core, self.budget, self.trip_bytes = core, budget, costs.trip_bytes
+        self.core, self.budget, self._trip_bytes = core, budget, costs.trip_bytes
+        self.largest_trip = costs.trip_bytes  # of the offices that have come with work
         self.sessions, self.train, self.workload = sessions, train, Workload(costs.lanes)
         self.plan = Plan()
         self._allowance: int | None = None
@@ -44,6 +45,10 @@ class CreditDesk:
         self._untold: set[Session] = set()  # those with room that have not been told `Busy`
         self._resting: set[Session] = set()
         self._changed: set[Session] = set()
+
+    def bytes_of(self, session: Session) -> int:
+        """Credit comes before a trip's length is known, so it reserves the office's longest."""
+        return session.scale * self._trip_bytes
 
     def review(self, session: Session) -> None:
         session.wake(session)
@@ -96,7 +101,7 @@ class CreditDesk:
             fitting -= self._hand_out(
                 fitting if slots is None else min(slots, fitting), version, now
             )
-        if not fitting and (self.workload.pace or self.budget.free < self.trip_bytes):
+        if not fitting and (self.workload.pace or self.budget.free < self.largest_trip):
             for session in sorted(self._untold, key=lambda each: each.link):
                 self.refuse(session)
                 self.core.emit(ToClient(session.link, m.Busy()))
@@ -116,9 +121,10 @@ class CreditDesk:
             self._allowance -= most
         credited: dict[Session, None] = {}
         for _ in range(most):
-            if not self.budget.reserve(self.trip_bytes):
-                break
             session = self._line.pop()
+            if not self.budget.reserve(self.bytes_of(session)):
+                self._set_room(session, self._room[session])
+                break
             session.expect(now)
             session.grant(self.feed.base, now)
             session.told_busy = False
@@ -132,7 +138,7 @@ class CreditDesk:
     def _grant_last_trips(self, version: int, now: float) -> None:
         """Lets an office that has lost all its trips send one that nobody can make too old."""
         for session in self._awake:
-            if session.is_owed_a_trip and self.budget.reserve(self.trip_bytes):
+            if session.is_owed_a_trip and self.budget.reserve(self.bytes_of(session)):
                 session.has_had_last_trip = True
                 session.expect(now)
                 session.grant(self.feed.base, now)
@@ -145,7 +151,8 @@ class CreditDesk:
         self.core.emit(ToClient(session.link, credit))
 
     def _fitting(self, now: float) -> int:
-        by_bytes, most_open = self.budget.free // self.trip_bytes, self.workload.most_open
+        """Counts by the largest trip, or small ones would take its room for ever."""
+        by_bytes, most_open = self.budget.free // self.largest_trip, self.workload.most_open
         if most_open > len(self.sessions) * self.train.most_in_flight:
             return by_bytes
         open_trips = sum(each.open_trips for each in self._awake if not each.is_stalled(now))
@@ -181,6 +188,7 @@ class CreditDesk:
             self._line.discard(session)
             return
         self._room[session] = room
+        self.largest_trip = max(self.largest_trip, self.bytes_of(session))
         self._line.put(session, session.place_in_line(0), session.link)
         if not session.told_busy:
             self._untold.add(session)

@@ -42,7 +42,8 @@ class Lending:
         self.core, self.pipeline, self.budget, self._spare = core, pipeline, budget, spare
         self.held_bytes = 0
         costs = pipeline.costs  # an office that comes later must be able to close a version
-        self._kept_free = costs.trip_bytes + costs.evaluation_bytes + costs.contribution_bytes
+        tensors = costs.most_scale * (costs.trip_bytes + costs.evaluation_bytes)
+        self._kept_free = tensors + costs.contribution_bytes
         self._waiting: list[GuestPass] = []
         self._running: list[GuestPass] = []
         self._finished: dict[tuple[str, int], GuestPass] = {}

@@ -32,7 +32,7 @@ class Scoring:
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.longest
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: dict[Session, float] = {}  # when each was last asked for something
-        self._most_under_way = 1
+        self._most_under_way, self._largest = 1, costs.evaluation_bytes
         self._order: t.StartEvaluation | None = None
         self._queue: list[tuple[Session, bytes]] = []
 
@@ -55,6 +55,7 @@ class Scoring:
             able = [session for session in able if session.client in order.latecomers]
         self._order = order
         self.due = dict.fromkeys(each for each in able if each.client not in order.done)
+        self._largest = max(map(self._bytes_of, self.due), default=self._largest)
         for session in self.due:
             session.is_scoring = True
         block = EARLIER if order.kept else UNTRAINED
@@ -64,7 +65,7 @@ class Scoring:
         if self._order is None:
             return
         self._most_under_way = self._fitting(draining)
-        while self.needs_room and self.budget.reserve(self.costs.evaluation_bytes):
+        while self.needs_room and self.budget.reserve(self._bytes_of(next(iter(self.due)))):
             session = next(iter(self.due))
             del self.due[session]
             session.scores_base = session.may_be_known and self._order.is_untrained
@@ -135,7 +136,7 @@ class Scoring:
         session.owes_held_out = session.is_scoring = False
         if session in self._under_way:
             del self._under_way[session]
-            self.budget.release(self.costs.evaluation_bytes)
+            self.budget.release(self._bytes_of(session))
             self._queue = [each for each in self._queue if each[0] is not session]
 
     def _begin(self, session: Session, now: float) -> None:
@@ -150,7 +151,10 @@ class Scoring:
 
     def _fitting(self, draining: bool) -> int:
         room = self.budget.total if draining else int(BUDGET_SHARE * self.budget.total)
-        return max(1, room // self.costs.evaluation_bytes)
+        return max(1, room // self._largest)
+
+    def _bytes_of(self, session: Session) -> int:
+        return session.scale * self.costs.evaluation_bytes
 
     def _ask(self, session: Session, message: m.Message, now: float) -> None:
         session.expect(now)

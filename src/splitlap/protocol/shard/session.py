@@ -53,6 +53,7 @@ class Session:
     conduct: Conduct
     lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
+    scale: int = 1  # trips of prose whose bytes each of its own reserves
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
     may_be_known: bool = False  # its text to the starting model, so it scores the base model first

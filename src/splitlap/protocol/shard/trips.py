@@ -96,7 +96,7 @@ class Trips:
         for trip in task.trips:
             trip.in_pass, trip.weights_at = False, None
             if not trip.alive:
-                self.budget.release(self.costs.trip_bytes)
+                self.budget.release(self.desk.bytes_of(trip.session))
 
     def finish_forward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
         pipeline = self.pipeline
@@ -192,7 +192,7 @@ class Trips:
         self._log("drop", trip, side="server", reason=reason, age=self.pipeline.age(trip))
         self._remove(trip)
         if not trip.in_pass:  # else its bytes are in use until the pass ends
-            self.budget.release(self.costs.trip_bytes)
+            self.budget.release(self.desk.bytes_of(trip.session))
 
     def report_rolled_back(self, session: Session) -> None:
         for trip in session.trips.values():
