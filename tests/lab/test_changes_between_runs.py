@@ -106,8 +106,13 @@ def test_a_server_notices_a_base_that_was_replaced_while_it_waited(job, tmp_path
     monkeypatch.setattr(node, "Supplies", lambda *_: Mock(base=AsyncMock(return_value=base)))
     monkeypatch.setattr(node, "serve", AsyncMock(return_value=Mock()))
     monkeypatch.setattr(node, "require_checked", Mock())
-    monkeypatch.setattr(node, "keep_telling", Mock())
-    monkeypatch.setattr(node, "first_of", lambda training, *_: training)
+
+    def only(training, *chores):
+        for chore in chores:
+            chore.close()
+        return training
+
+    monkeypatch.setattr(node, "first_of", only)
     options = Mock(listen="127.0.0.1:1", device="cpu", lanes=AsyncMock())
     with pytest.raises(RunError, match="has changed since"):
         asyncio.run(node._serve_job(options, Mock(job=job, **{"commit.job": FIRST_JOB}), Mock()))
