@@ -485,9 +485,13 @@ def test_hours_that_need_their_exact_timing(seed):
     assert simulate_absences(seed).status.ending == "complete"
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="no score is to be had from one that left")
 @pytest.mark.parametrize("seed", [942, 1112])
 def test_a_model_is_handed_over_though_the_only_scorer_that_taught_it_has_left(seed):
+    assert not simulate_absences(seed).status.is_doubted
+
+
+@pytest.mark.parametrize("seed", [53, 217])
+def test_the_doubt_of_an_unfinished_checkpoint_ends_with_the_job(seed):
     assert not simulate_absences(seed).status.is_doubted
 
 

@@ -100,12 +100,32 @@ def test_an_offices_rise_within_its_own_turn_is_not_forgetting(after_their_turn,
     assert history.forgotten(3) == set(names)
 
 
-@pytest.mark.parametrize(("scorers", "doubted"), [("ab", ()), ("b", (("a",), ("b",)))])
-def test_a_pilots_doubt_stands_until_it_scores_again(scorers, doubted):
-    history = scored(History(), 0, 2, **at(4, "ab"))
+@pytest.mark.parametrize(
+    ("scorers", "found", "doubted"),
+    [
+        ("ab", {"a": 140}, ()),
+        ("b", {"a": 140}, (("a",), ("b",))),
+        ("b", {"a": 70}, ()),  # it has taught again
+        ("b", {}, ()),  # the doubt was only of a job that would be cut off there
+    ],
+)
+def test_a_pilots_doubt_stands_until_it_scores_again(scorers, found, doubted):
+    history = scored(History(forgotten_at=found), 0, 2, **at(4, "ab"))
     leader = leader_with(replace(history, unbalanced=(("a",), ("b",))), 1, "ab")
     train_up_to(leader, a=140, b=140)
     leader.measures.attendance.sent_home = {"a"}
     evaluate(leader, 1, **at(3, scorers))
     leader._finish("complete")
     assert leader.take_effects()[-1].history.unbalanced == doubted
+
+
+def test_a_score_that_shows_a_pilot_forgotten_outlasts_the_next_ending():
+    history = scored(History(), 0, 2, **at(4, "ab"))
+    for number, losses in enumerate([{"a": 1}, {"a": 1.4, "b": 3}, {"b": 2}], 1):
+        leader = leader_with(history, number, "ab")
+        train_up_to(leader, a=140, b=140 * (number - 1))
+        leader.measures.attendance.sent_home = {"a"}
+        evaluate(leader, number, **losses)
+        leader._finish("complete")
+        history = leader.take_effects()[-1].history
+        assert bool(history.unbalanced) == (number > 1)

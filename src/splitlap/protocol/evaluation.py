@@ -5,7 +5,7 @@ damage until the loss passes the base model's. Such a rise ends no job early. Bu
 offices find worse than the starting one is in doubt, and waits for the operator's approval.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from math import sqrt
 from statistics import median_high
 
@@ -60,6 +60,8 @@ class History(Ranking, frozen=True):
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
+    forgotten_at: dict[str, int] = field(default_factory=dict)  # own steps, by a last score
+    departed: tuple[str, ...] = ()  # they have left the job, so cannot score
 
     @property
     def first(self) -> Scores:
@@ -307,9 +309,17 @@ class History(Ranking, frozen=True):
             and rise > LITTLE * (self.first.get(name, low).mean - low.mean)
         }
 
+    def with_forgotten(self, checkpoint: int, steps: Mapping[str, int]) -> "History":
+        """Records whom it has forgotten. That stands until the office scores or teaches again."""
+        unscored = but(self.forgotten_at, set(self.row(checkpoint).scores))
+        still = {x for x, then in unscored.items() if steps.get(x) == then}
+        names = (still | self.forgotten(checkpoint)) & steps.keys()
+        return replace(self, forgotten_at={name: steps[name] for name in sorted(names)})
+
     def lacks_scores(self, last: Candidate) -> bool:
         """Tells whether no office has scored those weights, though some that taught them could."""
-        can_score = any(steps and x not in self.non_scorers for x, steps in last.steps.items())
+        mute = {*self.non_scorers, *self.departed}
+        can_score = any(steps and x not in mute for x, steps in last.steps.items())
         scored = [0, *(each.checkpoint for each in self.points[-1:])]
         scored += [number for number, row in self.table.items() if row.scores]
         return bool(self.batches) and can_score and max(scored) < (last.same_as or last.number)

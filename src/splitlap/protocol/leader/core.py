@@ -256,6 +256,8 @@ class Leader(Core):
         if clients != self.measures.roster:
             for client in self.measures.roster.union(self.directory.accounts) - clients:
                 self.anchoring.withdraw(client)
+            departed = tuple(sorted(self.directory.accounts.keys() - clients))
+            self.evaluator.history = replace(self.history, departed=departed)
             self.measures.roster = clients
             self.measures.count_work()
 

@@ -188,12 +188,11 @@ class Measures:
         early: Reach = "cut off" if self.limit_left(self.tokens) else "limit"
         sizes = {client: each.whole_epoch for client, each in own.items()}
         reach: Reach = "complete" if is_complete else early
-        turns, forgotten = self.crew.turns, history.forgotten(scored) | self.owing_scores
+        history = history.with_forgotten(scored, steps)
+        turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
         if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
             scorers = turns.keys() & history.row(scored).scores.keys()
             turns = turns | {office: Turns(turns[office].alone) for office in scorers}
-        for before in history.unbalanced[:1]:  # a doubt stands until that office scores again
-            forgotten |= self.crew.overtaken & {*before} - history.row(scored).scores.keys()
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
         return replace(history, unbalanced=doubted)
 
