@@ -14,5 +14,3 @@ The first also has four smaller finds of the simulator:
 - **Seed 182.** A stop waited 15 s for offices to return, after the 10 s that it took to notice that they had gone. The wait now counts from when they fell silent.
 - **Seed 500.** The leader withdrew only the anchors that it knew of, and not the first few of an office that left during a stop. Real servers drop those by the roster anyway. It now withdraws those of every office that has left.
 - **Seed 1907.** A reread's withdrawal went out after the next recall, and the office was then taken to have no room. One whose anchors went by the leader's order is now recalled again.
-
-**Left.** Seeds 942, 1112, 1294, 1612 and 1989 of the first 2,000 fail. In each, the only office that both taught and holds text out has left, so the model is withheld as unscored. Two are expected failures.

@@ -18,11 +18,21 @@ On real nodes with pythia-14m, one run each, both offices give 36 of 36 answers 
 
 **What failed.** With half of the budget, anchors starved the scoring of a server with room for four trips.
 
-**Cost.** After a server's death, everyone can wait for one small office that finished early and is switched off. A stop takes up to 8 s longer. 25 offices of a model of width 2,048 need 304 MiB, where a sixteenth of the default is 256.
+**Cost.** Once its anchors are lost, everyone can wait for one small office that finished early and is switched off. A stop takes up to 8 s longer. 25 offices of a model of width 2,048 need 304 MiB, where a sixteenth of the default is 256.
 
-**Left.** If a server dies or all stop together, and the office never returns, nothing holds it and the model is withheld. Servers may not write anchors, so no cure is possible for a stop of all.
-A second copy in memory would cover one death, and was not built. A budget whose quarter is less than one anchor for each office still leaves some out.
+**Left.** If all servers stop together, and the office never returns, nothing holds it and the model is withheld. Servers may not write anchors, so no cure is possible. A budget whose quarter is less than one anchor for each office still leaves some out.
 
 **Tests.** `tests/system/test_system_bequests.py`, the room and the inheritance in `tests/server/test_anchors.py`, and the three from `test_so_it_is_however_small_the_pilot` on in `tests/protocol/test_crew.py`.
 
-**Still open,** by the independent retest: a server that has lacked the registry for 12 s hands nothing on, since its heir may have been revoked. A second server's word might do, and was not tried. See `tests/server/test_bequests_in_an_outage.py`.
+## A death, or the loss of the registry
+
+**Found by** the independent retest. A server that died handed nothing on, nor did one that had lacked the registry for 12 s, since its heir might have been revoked. The others then waited half a grace for the office, and the model was withheld.
+
+**Fix.** The copy is made beforehand. Every 5 s a server offers its idle offices' anchors to the next, which asks for those that it lacks, and drops those that are no longer offered.
+A spare stands in only if it is of all that the office had taught when the generation began, and no server has the original.
+
+**Not chosen.** Keeping spares like inherited anchors. They would have taken room from the originals.
+
+**Cost.** Up to twice the memory for anchors, within the same quarter. A second server sees each idle office's. A spare is not copied again until it is used.
+
+**Tests.** `tests/protocol/test_spare_anchors.py`, `tests/operator/test_death_after_a_pilot.py` and `tests/server/test_bequests_in_an_outage.py`.

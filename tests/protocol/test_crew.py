@@ -29,7 +29,8 @@ from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.shard.anchors import MOST, Anchors, Kept
+from splitlap.protocol.shard.anchors import MOST, Anchors
+from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.tier_messages import Anchored, Close, Closed, StartEvaluation, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
@@ -510,12 +511,12 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, **clients):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
     job = make_job(train(batch=2), budget)
     job = replace(job, clients=replace(job.clients, **clients))
-    world = World(Scenario(job, offices(*sizes), 1, faults))
+    world = World(Scenario(job, offices(*sizes), servers, faults))
     real = Measures.work_in_hand
     with (
         patch.object(Measures, "work_in_hand", lambda x: (real(x)[0], 0)),
@@ -551,7 +552,7 @@ def test_a_very_small_pilot_renews_its_lost_anchors_before_anyone_trains(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="servers may not write anchors")
-def test_a_pilot_that_never_returns_is_held_after_its_servers_death(versions):
+def test_a_pilot_that_never_returns_is_held_after_every_servers_death(versions):
     widened_pilot([20, 60, 1], Fault("crash", 50, WEEK), Fault("crash_server", 52, 1))
     assert "client-0" in versions()[-1].held
 

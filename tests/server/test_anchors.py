@@ -17,8 +17,9 @@ from splitlap.learning.model import initial_weights
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Account, Rereads
 from splitlap.protocol.shard.admission import Budget, Costs
-from splitlap.protocol.shard.anchors import ENOUGH, MOST, Anchors, Kept, Sample
+from splitlap.protocol.shard.anchors import ENOUGH, MOST, Anchors
 from splitlap.protocol.shard.effects import Anchor, StandIn
+from splitlap.protocol.shard.kept import Kept, Sample
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.bequests import Bequest, inherit

@@ -1,21 +1,30 @@
-"""A server that has lost the registry should still hand its anchors on."""
+"""A server passes its anchors on before it loses the registry, since it may not afterwards."""
 
 import asyncio
 import time
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
+from splitlap.protocol.shard.kept import Kept, Sample
 from splitlap.server import bequests
+from splitlap.server.poller import first_of
 
-UNSURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its heir may be revoked")
 
+def test_a_peer_has_them_by_then_and_gets_nothing_more(monkeypatch):
+    def send(message):
+        if isinstance(message, bequests.Bequest):
+            given.append(message.office)
+            has_come.set()
 
-@pytest.mark.parametrize("silence", [-600, pytest.param(600, marks=UNSURE)])
-def test_a_peer_that_answers_gets_them(monkeypatch, silence):
-    monkeypatch.setattr(bequests.peers, "reach", AsyncMock(return_value=Mock(receive=AsyncMock())))
-    kept = SimpleNamespace(generation=1, wire=None, offices={"pilot"}, samples={"pilot": None})
-    watch = Mock(seen_at=time.monotonic() - silence, alive_names={"heir"})
-    watch.roster.servers = {"heir": "127.0.0.1:1"}
+    given, has_come, answer = [], asyncio.Event(), bequests.Inherited(True, ("pilot",))
+    channel = Mock(send=send, receive=AsyncMock(return_value=answer))
+    monkeypatch.setattr(bequests.peers, "reach", reach := AsyncMock(return_value=channel))
+    monkeypatch.setattr(bequests, "LOOK_SECONDS", 0)
+    kept = Kept({"pilot": Sample(("text", 0))}, frozenset({"pilot"}))
+    watch = Mock(seen_at=time.monotonic() + 600, alive_names={"b", "c"})
+    watch.server.name, watch.roster.sites = "a", {"a": "here", "b": "here", "c": "there"}
+    watch.roster.servers = dict.fromkeys("abc", "127.0.0.1:1")
+    asyncio.run(first_of(bequests.keep_spares(kept, watch, lambda: True, set), has_come.wait()))
+    assert given == ["pilot"] and reach.call_args.args[1] == "c"
     assert asyncio.run(bequests.bequeath(kept, watch)) == {"pilot"}
+    watch.seen_at -= 1200
+    assert not asyncio.run(bequests.bequeath(kept, watch))

@@ -114,6 +114,7 @@ class Anchored(Message, frozen=True):
     offices: frozenset[str]
     recalled: str = ""  # the office whose Recall has just ended
     inherited: frozenset[str] = frozenset()  # from a server that stopped, so any others are newer
+    spares: frozenset[str] = frozenset()  # which stand only where no server's anchors do
 
 
 class Report(Message, frozen=True):

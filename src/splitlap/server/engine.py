@@ -17,7 +17,7 @@ from splitlap.learning.model_files import has_digest
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.admission import Budget
-from splitlap.protocol.shard.anchors import Kept
+from splitlap.protocol.shard.kept import Kept
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
 from splitlap.server.member import Member

@@ -27,10 +27,10 @@ from splitlap.protocol.ledger import BlockId, chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
-from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.status import ServerLoad

@@ -32,7 +32,7 @@ from splitlap.recipe import trip_tokens
 from splitlap.selection import NOT_INCLUDED, includes
 from splitlap.server import peers
 from splitlap.server.absentees import keep_reporting_commit, keep_telling, overhear
-from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit, keep_bequeathing
+from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit, keep_bequeathing, keep_spares
 from splitlap.server.collective import EXCHANGE_PATH
 from splitlap.server.copies import Copies
 from splitlap.server.engine import Engine
@@ -179,6 +179,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             supplies.keep_all(),
             keep_telling(watch),
             keep_bequeathing(node.tier.anchors, watch, node.is_member),
+            keep_spares(node.tier.anchors, watch, node.is_member, node.offices_at_work),
         )
     )
     try:
@@ -319,6 +320,10 @@ class Node:
 
     def is_member(self) -> bool:
         return self.tier.member is not None
+
+    def offices_at_work(self) -> set[str]:
+        sessions = self.tier.member.shard.sessions.values() if self.tier.member else ()
+        return {each.client for each in sessions if not each.is_down_to_reserve}
 
     async def leave(self) -> None:
         if self.tier.member:

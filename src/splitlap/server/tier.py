@@ -19,7 +19,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.outage import MEMBERS_RENEWAL_SECONDS
 from splitlap.protocol.salvage import Unsaved
-from splitlap.protocol.shard import anchors
+from splitlap.protocol.shard import kept
 from splitlap.protocol.tier_messages import Copied
 from splitlap.server import peers
 from splitlap.server.collective import CollectiveError, Meeting
@@ -75,7 +75,7 @@ class Tier:
         self._invited_to = watch.commit.generation  # at first, the one that it came too late for
         self._change = asyncio.Event()
         self._left = asyncio.Event()
-        self.anchors = anchors.Kept()  # which it may inherit while its engine loads
+        self.anchors = kept.Kept()  # which it may inherit while its engine loads
         self._releases: set[asyncio.Future[None]] = set()  # of leases, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
         # What lasts until the next `End`.

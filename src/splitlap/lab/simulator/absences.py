@@ -5,6 +5,8 @@ anchor of text that is gone, and hand its model over unless a server lost anchor
 """
 
 from collections import Counter, deque
+from copy import deepcopy
+from itertools import pairwise
 from random import Random
 
 from msgspec.structs import replace
@@ -13,9 +15,11 @@ from splitlap.job import Train
 from splitlap.lab.simulator.referee import Key, read, require
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World
+from splitlap.protocol.shard.kept import Kept
 
 DAY = 200  # seconds
 DAYS_OF_GRACE = 7
+SPARES_SECONDS = 5
 SAVING_SECONDS = 15  # until a checkpoint records that an office has no text
 
 
@@ -42,7 +46,27 @@ def _draw(seed: int) -> Scenario:
     return Scenario(job, offices, pick([1, 2, 3]), faults, seed=seed)
 
 
-class _OfficeHours(World):
+class WithSpares(World):
+    """Each member keeps spares of its idle offices' anchors at the next, as real servers do."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        super().__init__(scenario)
+        self._givers: dict[int, Kept] = {}  # held, so that no other takes its id
+        self._after(SPARES_SECONDS, self._give_spares)
+
+    def _give_spares(self) -> None:
+        self._after(SPARES_SECONDS, self._give_spares)
+        members = self.tier.generation.members.values() if self.tier.generation else ()
+        shards = [member.shard for member in members]
+        for shard, other in pairwise([*shards, *shards[:1]]) if len(shards) > 1 else ():
+            kept, heir = shard.anchors.kept, other.anchors.kept
+            self._givers[id(kept)], giver = kept, str(id(kept))
+            at_work = {x.client for x in shard.sessions.values() if not x.is_down_to_reserve}
+            for office in heir.answer(giver, kept.offer(at_work)):
+                heir.take_spare(giver, office, deepcopy(kept.samples[office]), other.budget.total)
+
+
+class _OfficeHours(WithSpares):
     def __init__(self, scenario: Scenario) -> None:
         super().__init__(scenario)
         rng = Random(f"hours {scenario.seed}")
@@ -104,8 +128,8 @@ class _OfficeHours(World):
         )
         kept = {
             term.key
-            for member in generation.members.values()
-            for sample in member.shard.anchors.kept.samples.values()
+            for own in (member.shard.anchors.kept for member in generation.members.values())
+            for sample in (*own.samples.values(), *(each.sample for each in own.spares.values()))
             for anchor in sample.anchors
             for term in read(anchor.activation).terms
         }

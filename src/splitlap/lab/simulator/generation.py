@@ -14,7 +14,7 @@ from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
 from splitlap.protocol.replication import COPIES
-from splitlap.protocol.shard.anchors import Kept
+from splitlap.protocol.shard.kept import Kept
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")

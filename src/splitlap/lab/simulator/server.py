@@ -21,7 +21,7 @@ from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.commands import WARY_CHECKPOINTS
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, knows_roster
 from splitlap.protocol.salvage import Unsaved
-from splitlap.protocol.shard.anchors import Kept
+from splitlap.protocol.shard.kept import Kept
 
 DIAL_SECONDS = 2.0
 PROBE_SECONDS = 1.5

@@ -27,6 +27,7 @@ class Anchoring:
         self.asked: set[str] = set()
         self.recalled: set[str] = set()  # since they last trained, so another would be in vain
         self._held: dict[str, frozenset[str]] = {}  # by server
+        self._spares: dict[str, frozenset[str]] = {}  # likewise
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
         self._dropping: dict[str, set[str]] = {server: set() for server in servers}  # as told
         self._closing: set[str] = set()
@@ -54,13 +55,23 @@ class Anchoring:
                 if others := [x for x, held in self._held.items() if office in held]:
                     self.holders[office] = others[0]
         for office in report.offices - before | report.offices & {report.recalled}:
-            if not (office in report.inherited and office in self.holders):
+            has_holder = office in self._held.get(self.holders.get(office, ""), ())
+            if not (office in report.inherited and has_holder):
                 self.holders[office] = server
+        self._take_spares(server, report)
         self.recalled |= self.asked & {report.recalled}
         self.recalled -= dropped  # by order, and not for lack of room
         self.asked.discard(report.recalled)
         self.outdated.discard(report.recalled)
         self.measures.crew.is_outdated = True
+
+    def _take_spares(self, server: str, report: t.Anchored) -> None:
+        before, self._spares[server] = self._spares.get(server, frozenset()), report.spares
+        for office in before - report.spares - report.offices:
+            if self.holders.get(office) == server:
+                del self.holders[office]
+        for office in report.spares - before:
+            self.holders.setdefault(office, server)
 
     def note_release(self, office: str) -> None:
         self.asked.discard(office)

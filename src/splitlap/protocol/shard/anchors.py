@@ -4,101 +4,30 @@ Offices that train alone overwrite what the rest taught, since nothing pushes ba
 keeps tensor 1 of each office's newest trips, with no label: its *anchors*. `leader/crew.py` says
 whose join a version, and with what weight. `server/stand_ins.py` draws from them.
 
-Anchors count in the budget, and the office with most gives way. They may never be written. So a
-server that stops hands them to the others (`server/bequests.py`), and an office sends lost ones
+Anchors count in the budget: spares give way first, and then the office with most. They may never
+be written. So servers pass them on in memory (`server/bequests.py`), and an office sends lost ones
 again: that is a *recall*, which `leader/anchoring.py` orders.
 """
 
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from itertools import islice
 from math import ceil
 from random import Random
 
-from splitlap.job import Job, Wire
+from splitlap.job import Job
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
-from splitlap.protocol.ledger import Account
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import Anchor, StandIn, ToClient
+from splitlap.protocol.shard.kept import Kept, Sample, Spare, text_of
 from splitlap.protocol.shard.session import Session, Trip
 
 MOST, ENOUGH = 24, 8  # of one office
 SHARE_OF_MEMORY = 1 / 16  # of `server.memory_mib`
 MOST_OF_MEMORY = 1 / 4  # where it takes more for each office to have enough
-SPARE = 4  # anchors whose room is reserved before they come
+AHEAD = 4  # anchors whose room is reserved before they come
 MOST_TO_DRAW_FROM = 2**14  # of an office's micro-batches, which are in a random order anyway
-
-
-@dataclass
-class Sample:
-    text: tuple[str, int]
-    anchors: list[Anchor] = field(default_factory=list)
-    offered: int = 0
-    was_used: bool = False  # so the shell gives its anchors their targets
-
-
-def _text_of(account: Account) -> tuple[str, int]:
-    """Changes whenever the office may have taken text back."""
-    return account.digest, len(account.rereads.digests) - account.rereads.parts.digests
-
-
-def _length(anchor: Anchor) -> int:
-    return len(anchor.activation) + len(anchor.mask) + len(anchor.target)
-
-
-@dataclass
-class Kept:
-    """A server's anchors, which outlive a generation."""
-
-    samples: dict[str, Sample] = field(default_factory=dict)
-    offices: frozenset[str] = frozenset()  # that have sent enough to be stood for
-    inherited: frozenset[str] = frozenset()  # whose anchors another server may have newer
-    wire: Wire | None = None  # by which they are coded
-    generation: int = 0  # the last that this server took part in
-    # At its last generation's start, of the offices that have taken nothing back since.
-    texts: dict[str, tuple[str, int]] = field(default_factory=dict)
-
-    def __len__(self) -> int:
-        return sum(len(each.anchors) for each in self.samples.values())
-
-    def drop(self, offices: Collection[str]) -> None:
-        if gone := self.samples.keys() & offices:
-            self.samples = {x: sample for x, sample in self.samples.items() if x not in gone}
-            self.offices -= gone
-            self.inherited -= gone
-
-    def code_by(self, wire: Wire) -> None:
-        if wire != self.wire:
-            self.keep_only(())
-        self.wire = wire
-
-    def evict(self) -> Anchor:
-        """Takes the oldest anchor of the office that has most."""
-        samples = self.samples
-        fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
-        if len(samples[fullest].anchors) == 1:
-            self.offices -= {fullest}
-        return samples[fullest].anchors.pop(0)
-
-    def inherit(self, office: str, sample: Sample, most_bytes: int) -> None:
-        if office in self.offices:
-            return
-        self.samples = self.samples | {office: sample}
-        self.offices |= {office}
-        self.inherited |= {office}
-        size = sum(_length(x) for each in self.samples.values() for x in each.anchors)
-        while size > most_bytes:
-            size -= _length(self.evict())
-
-    def keep_only(self, offices: Collection[str]) -> None:
-        self.drop([office for office in self.samples if office not in offices])
-
-    def follow(self, accounts: Mapping[str, Account]) -> None:
-        """Drops those of text that has changed, as it may have while this server sat out."""
-        self.texts = {office: _text_of(account) for office, account in accounts.items()}
-        self.keep_only({x for x, each in self.samples.items() if each.text == self.texts.get(x)})
 
 
 class Anchors:
@@ -109,10 +38,11 @@ class Anchors:
         self._most_room = int(MOST_OF_MEMORY * max(0, budget.total - costs.largest_message))
         self._most_room *= self._most_room >= self._usual
         self._to_ask: dict[Session, list[int]] = {}
-        self._told: frozenset[str] | None = None
+        self._told: tuple[frozenset[str], frozenset[str]] | None = None
+        self._spares: dict[str, Spare] | None = None  # as they were counted
         self._counted: dict[str, Sample] | None = None
         self._random = Random(job.seed)
-        self.held_bytes = self._used_bytes = 0
+        self.held_bytes = self._used_bytes = self._spares_bytes = 0
         self._reserve()
 
     def note(self, trip: Trip) -> None:
@@ -124,6 +54,7 @@ class Anchors:
         if sample.was_used:  # the office teaches again, so it is next held to what it then leaves
             sample.anchors = [replace(each, target=b"") for each in sample.anchors]
             sample.was_used = False
+        sample.steps += 1  # this one has yet to join the ledger
         self._add(sample, Anchor(trip.activation, trip.mask))
         has_enough = sample.anchors and sample.offered >= min(ENOUGH, len(session.server_set))
         if has_enough and session.client not in kept.offices:
@@ -134,6 +65,7 @@ class Anchors:
         self.kept.drop(close.withdrawn)
         for office in close.withdrawn:
             self.kept.texts.pop(office, None)
+        self.kept.call_up(close.anchored)
         stand_ins = []
         for office, weight in close.anchored.items() if close.trips else ():
             if (sample := self.kept.samples.get(office)) and sample.anchors:
@@ -178,18 +110,22 @@ class Anchors:
                 has_none_to_give = self._most_room and not sample.offered
                 if (count := len(sample.anchors)) or has_none_to_give:
                     self.kept.offices |= {session.client}
-                self._told = self.kept.offices
                 self.core.log("recall", client=session.client, anchors=count)
-                self.core.emit(Send(t.Anchored(self._told, session.client, self.kept.inherited)))
-        if self.kept.offices is not self._told:
-            if self.kept.offices != self._told:
-                self.core.emit(Send(t.Anchored(self.kept.offices, "", self.kept.inherited)))
-            self._told = self.kept.offices
+                self._tell(session.client)
+        if (self.kept.offices, self.kept.standing_by) != self._told:
+            self._tell()
+        self._told = self.kept.offices, self.kept.standing_by  # the same objects compare at once
+
+    def _tell(self, recalled: str = "") -> None:
+        self._told = offices, spares = self.kept.offices, self.kept.standing_by
+        self.core.emit(Send(t.Anchored(offices, recalled, self.kept.inherited, spares)))
 
     def _sample_of(self, session: Session) -> Sample:
         if session.client in self.kept.inherited:
             self.kept.inherited -= {session.client}
-        return self.kept.samples.setdefault(session.client, Sample(_text_of(session.account)))
+        sample = self.kept.samples.setdefault(session.client, Sample(text_of(session.account)))
+        sample.steps = len(session.server_set)
+        return sample
 
     def _bytes(self, anchor: Anchor) -> int:
         """Counts its target too."""
@@ -212,11 +148,17 @@ class Anchors:
             sizes = [self._bytes(x) for own in samples.values() for x in own.anchors]
             self._used_bytes, self._largest = sum(sizes), max([self._usual, *sizes])
             self._counted = samples
+        if (spares := self.kept.spares) is not self._spares:
+            copies = (x for each in spares.values() for x in each.sample.anchors)
+            self._spares, self._spares_bytes = spares, sum(map(self._bytes, copies))
         room = max(int(SHARE_OF_MEMORY * self.budget.total), len(samples) * ENOUGH * self._largest)
         room = min(room, self._most_room)
-        wanted = min(room, self._used_bytes + SPARE * self._largest * bool(samples))
+        wanted = min(room, self._used_bytes + AHEAD * self._largest * bool(samples))
         self.budget.release(self.held_bytes)
-        self.held_bytes = max(0, min(wanted, self.budget.free))
+        most = min(self._most_room, self.budget.free)
+        self.held_bytes = max(0, min(wanted + self._spares_bytes, most))
         self.budget.reserve(self.held_bytes)
-        while self._used_bytes > self.held_bytes:
+        while self._used_bytes > (own := min(wanted, self.held_bytes)):
             self._used_bytes -= self._bytes(self.kept.evict())
+        while own + self._spares_bytes > self.held_bytes and (anchor := self.kept.evict_spare()):
+            self._spares_bytes -= self._bytes(anchor)

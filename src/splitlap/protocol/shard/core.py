@@ -24,7 +24,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.loans import Answer
 from splitlap.protocol.shard.admission import Budget, Costs
-from splitlap.protocol.shard.anchors import Anchors, Kept
+from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.shard.borrowing import Borrowing
 from splitlap.protocol.shard.collection import Collection
 from splitlap.protocol.shard.conduct import Conduct
@@ -37,6 +37,7 @@ from splitlap.protocol.shard.effects import (
 )
 from splitlap.protocol.shard.feed import Feed
 from splitlap.protocol.shard.idle import Idle
+from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.lane_waits import lane_waits
 from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline

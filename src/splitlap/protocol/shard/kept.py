@@ -1,0 +1,149 @@
+"""The anchors in a server's memory, which outlive a generation.
+
+An office that has finished and gone cannot send its anchors again. So another server keeps a copy
+of each idle office's: a *spare*. It stands in once a generation begins without the original.
+"""
+
+from collections.abc import Collection, Container, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from splitlap.job import Wire
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.shard.effects import Anchor
+
+Stamp = tuple[int, int, bool]
+
+
+@dataclass
+class Sample:
+    text: tuple[str, int]
+    anchors: list[Anchor] = field(default_factory=list)
+    offered: int = 0
+    was_used: bool = False  # so the shell gives its anchors their targets
+    steps: int = 0  # that the office had made
+
+    @property
+    def stamp(self) -> Stamp:
+        """Changes when a copy goes out of date."""
+        return self.steps, self.offered, all(each.target for each in self.anchors)
+
+
+class Spare(NamedTuple):
+    giver: str  # the process that has the original
+    stamp: Stamp  # as it came. It may have lost anchors since, for lack of room
+    sample: Sample
+
+
+def text_of(account: Account) -> tuple[str, int]:
+    """Changes whenever the office may have taken text back."""
+    return account.digest, len(account.rereads.digests) - account.rereads.parts.digests
+
+
+def _length(anchor: Anchor) -> int:
+    return len(anchor.activation) + len(anchor.mask) + len(anchor.target)
+
+
+@dataclass
+class Kept:
+    """A server's anchors, which outlive a generation."""
+
+    samples: dict[str, Sample] = field(default_factory=dict)
+    offices: frozenset[str] = frozenset()  # that have sent enough to be stood for
+    inherited: frozenset[str] = frozenset()  # whose anchors another server may have newer
+    wire: Wire | None = None  # by which they are coded
+    generation: int = 0  # the last that this server took part in
+    # At its last generation's start, of the offices that have taken nothing back since.
+    texts: dict[str, tuple[str, int]] = field(default_factory=dict)
+    spares: dict[str, Spare] = field(default_factory=dict)
+    standing_by: frozenset[str] = frozenset()  # spares that were current as the generation began
+
+    def __len__(self) -> int:
+        return sum(len(each.anchors) for each in self.samples.values())
+
+    def drop(self, offices: Collection[str]) -> None:
+        self._drop_spares(offices)
+        if gone := self.samples.keys() & offices:
+            self.samples = {x: sample for x, sample in self.samples.items() if x not in gone}
+            self.offices -= gone
+            self.inherited -= gone
+
+    def code_by(self, wire: Wire) -> None:
+        if wire != self.wire:
+            self.keep_only(())
+        self.wire = wire
+
+    def evict(self) -> Anchor:
+        """Takes the oldest anchor of the office that has most."""
+        samples = self.samples
+        fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
+        if len(samples[fullest].anchors) == 1:
+            self.offices -= {fullest}
+        return samples[fullest].anchors.pop(0)
+
+    def inherit(self, office: str, sample: Sample, most_bytes: int) -> None:
+        if office not in self.offices:
+            self._adopt(office, sample)
+            self._fit(most_bytes)
+
+    def offer(self, at_work: Container[str]) -> dict[str, Stamp]:
+        """Lists the anchors of which another server should have a spare."""
+        return {x: self.samples[x].stamp for x in sorted(self.offices) if x not in at_work}
+
+    def answer(self, giver: str, offer: Mapping[str, Stamp]) -> list[str]:
+        """Names the spares that are lacking, and drops that giver's which are out of date."""
+        own = {x: each.stamp for x, each in self.spares.items() if each.giver == giver}
+        self._drop_spares([x for x, stamp in own.items() if stamp[:1] != offer.get(x, ())[:1]])
+        return [office for office, stamp in offer.items() if own.get(office) != stamp]
+
+    def take_spare(self, giver: str, office: str, sample: Sample, most_bytes: int) -> None:
+        if office not in self.spares or self.spares[office].sample.steps <= sample.steps:
+            self.spares = self.spares | {office: Spare(giver, sample.stamp, sample)}
+            self._fit(most_bytes)
+
+    def call_up(self, offices: Collection[str]) -> None:
+        """Makes these offices' spares this server's own anchors, if it has none of theirs."""
+        for office in self.standing_by.intersection(offices) - self.offices:
+            self._adopt(office, self.spares[office].sample)
+            self._drop_spares([office])
+
+    def evict_spare(self) -> Anchor | None:
+        """Takes the oldest anchor of the spare that has most."""
+        left = {x: each.sample.anchors for x, each in self.spares.items() if each.sample.anchors}
+        if not left:
+            return None
+        fullest = max(left, key=lambda office: len(left[office]))
+        if len(left[fullest]) == 1:
+            self.standing_by -= {fullest}
+        return left[fullest].pop(0)
+
+    def _adopt(self, office: str, sample: Sample) -> None:
+        self.samples = self.samples | {office: sample}
+        self.offices |= {office}
+        self.inherited |= {office}
+
+    def _fit(self, most_bytes: int) -> None:
+        samples = *self.samples.values(), *(each.sample for each in self.spares.values())
+        size = sum(_length(x) for each in samples for x in each.anchors)
+        while size > most_bytes:
+            size -= _length(self.evict_spare() or self.evict())
+
+    def _drop_spares(self, offices: Collection[str]) -> None:
+        if gone := self.spares.keys() & offices:
+            self.spares = {x: spare for x, spare in self.spares.items() if x not in gone}
+            self.standing_by -= gone
+
+    def keep_only(self, offices: Collection[str]) -> None:
+        self.drop([x for x in (*self.samples, *self.spares) if x not in offices])
+
+    def follow(self, accounts: Mapping[str, Account]) -> None:
+        """Drops those of text that has changed, as it may have while this server sat out."""
+        self.texts = {office: text_of(account) for office, account in accounts.items()}
+        current = {
+            office: spare
+            for office, spare in self.spares.items()
+            if spare.sample.anchors and spare.sample.text == self.texts.get(office)
+            if spare.sample.steps >= len(accounts[office].server_set)
+        }
+        self.keep_only({x for x, each in self.samples.items() if each.text == self.texts.get(x)})
+        self.spares, self.standing_by = current, frozenset(current)
