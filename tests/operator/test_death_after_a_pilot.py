@@ -19,6 +19,6 @@ def test_a_latecomer_neither_waits_for_the_pilot_nor_trains_without_its_anchors(
     site.nodes[holder].exit_code.result()
     site.start(holder)
     site.run('resume cluster --set clients.only=["*"]')
-    site.start("late", more=["--keep-names"])
+    site.start("late", more=["--keep-names", "--stay"], entry="eager_office:run")
     last = site.status_once(lambda status: status.ending and status.saved > first.saved)
     assert (last.ending, last.is_doubted) == ("complete", False)
