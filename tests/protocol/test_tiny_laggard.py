@@ -129,3 +129,23 @@ def test_a_score_that_shows_a_pilot_forgotten_outlasts_the_next_ending():
         leader._finish("complete")
         history = leader.take_effects()[-1].history
         assert bool(history.unbalanced) == (number > 1)
+
+
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged one scores alike")
+
+
+@pytest.mark.parametrize(
+    ("steps", "last", "names"),
+    [pytest.param(124, 0.7, "", marks=ALIKE), (124, 2, "a"), (80, 0.7, "a")],
+)
+def test_a_shift_is_not_held_to_a_score_from_before_the_others_had_taught(steps, last, names):
+    history = scored(History(), 0, 2, **at(8, "ab"))
+    turns = [(72, 0, 0, 0.1), (steps, 400, 72, 0.6), (steps, 560, steps, last)]
+    for number, (own, others, missed_at, loss) in enumerate(turns, 1):
+        leader = leader_with(history, number, "ab")
+        train_up_to(leader, a=own, b=others)
+        missed = {"a": Turns(own).missing_one(missed_at, True)}
+        leader.measures.record = replace(leader.measures.record, turns=missed)
+        evaluate(leader, number, a=loss, b=1)
+        history = leader.history
+    assert history.forgotten(3) == set(names)
