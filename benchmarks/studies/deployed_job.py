@@ -99,13 +99,19 @@ def _deploy(cleanup: ExitStack, folder: Path, has_hours: bool, settings: list[st
         _start(cleanup, folder, "client", office, f"--data={office}", "--cores=1", link, *hours)
 
 
+def _ending(folder: Path) -> dict[str, object]:
+    while True:
+        reported = _run(folder, "status", "cluster", "--json", check=False).stdout
+        if reported and (status := dict(json.loads(reported)))["ending"]:
+            return status
+        time.sleep(20)
+
+
 def measure(folder: Path, corpus: Path, has_hours: bool, settings: list[str]) -> dict[str, object]:
     _write(corpus, folder)
     with ExitStack() as cleanup:
         _deploy(cleanup, folder, has_hours, settings)
-        asking = "status", "cluster", "--json"
-        while not (status := json.loads(_run(folder, *asking, check=False).stdout))["ending"]:
-            time.sleep(10)
+        status = _ending(folder)
         office = "office-0.invite", "--dir=cluster/nodes/office-0"
         fetched = _run(folder, "fetch", *office, "--out=fetched", check=False)
         _run(folder, "export", "cluster", "--out=model")
