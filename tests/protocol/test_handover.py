@@ -152,10 +152,24 @@ def test_a_stop_with_no_leader_hands_over_only_what_has_been_scored(last_scored)
         assert resumed.is_doubted == (scores.latest_checkpoint == 1)
 
 
+def kept_at_a_fourth_stop(second, third):
+    history = scored(scored(History(), 0, 5, **at(9, "abcde")), 1, 5, **at(3, "abcde"))
+    for number, losses in (2, second), (3, third):
+        scores = {name: Sums(300 * loss, 300) for name, loss in losses.items()}
+        history = history.with_row(Candidate(number, scores=scores))
+    history = replace(history, batches=1, held=(1, 2, 3))
+    return history.handing_over(4, Candidate(4)).to_keep
+
+
+@pytest.mark.parametrize(("second", "third", "better"), [(3.01, 3.02, 2), (3.02, 3.01, 3)])
+def test_of_two_held_checkpoints_that_may_go_the_worse_does(second, third, better):
+    assert kept_at_a_fourth_stop({"a": second}, {"a": third}) == {1, better, 4}
+
+
+def test_a_few_of_its_scorers_free_no_held_checkpoint_that_the_rest_could_not_compare():
+    assert 2 in kept_at_a_fourth_stop(at(2, "stuvwxyz"), at(1.9, "xyz"))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stops would hold ever more")
 def test_one_offices_scores_free_no_held_checkpoint_that_the_rest_might_prefer():
-    history = scored(scored(History(), 0, 5, **at(9, "abcde")), 1, 5, **at(3, "abcde"))
-    for number, loss in (2, 3.01), (3, 3.02):
-        history = history.with_row(Candidate(number, scores={"a": Sums(300 * loss, 300)}))
-    history = replace(history, batches=1, held=(1, 2, 3))
-    assert 2 in history.handing_over(4, Candidate(4)).to_keep
+    assert {2, 3} <= kept_at_a_fourth_stop({"a": 3.01}, {"a": 3.02})

@@ -160,7 +160,9 @@ class Learner:
                 whole = self._kept[scored] if whole is None else whole
                 whole = torch.zeros_like(whole) if work.of_base else whole
                 head, train = self.block.head, self.job.train
-                self._scoring = Scoring(work, whole, head, train, self.snapshot, self.test)
+                self._scoring = Scoring(
+                    work, whole, head, train, self.snapshot, self.test, self.texts
+                )
                 return self._score_next()
             case m.HeldOutOutput(payload):
                 marker, labels, *places = self._awaited

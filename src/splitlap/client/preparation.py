@@ -18,13 +18,14 @@ from splitlap.client.learner import Learner
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.pacing import pace
 from splitlap.client.requests import ask_folder
+from splitlap.client.scoring import texts_to_score
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model_files import as_taught, has_digest, require_unchanged, resolve_model
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.messages import Settings, Texts
+from splitlap.protocol.messages import Settings
 from splitlap.records.earlier_jobs import history_of
 from splitlap.records.early import EarlyReading
 from splitlap.records.fixed_text import FixedText, open_fixed_text
@@ -269,7 +270,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
     learner.test = test
-    learner.texts = Texts(test.batches, test.digest, own_split(snapshot.manifest))
+    learner.texts = texts_to_score(snapshot, test, own_split(snapshot.manifest))
     if options.parts and snapshot.manifest.pending:
         require_detector(options)
         options.parts.start(finish)

@@ -1,18 +1,43 @@
-"""One evaluation at an office: its held-out micro-batches, and then those of its test text."""
+"""One evaluation at an office: its held-out micro-batches, and then those of its test text.
 
+One that holds nothing out scores a micro-batch that it teaches, which can only show a ruin.
+"""
+
+import hashlib
 from collections.abc import Iterator
 
 from torch import Tensor
 
 from splitlap.job import Train
+from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
 from splitlap.learning.marking import Marker
 from splitlap.protocol import messages as m
-from splitlap.protocol.marks import OfficeMarks
-from splitlap.records.fixed_text import FixedText, Scored, held_out_batch
+from splitlap.protocol.ledger import place
+from splitlap.protocol.marks import OfficeMarks, TaughtScore
+from splitlap.records.fixed_text import FixedText, Scored, held_out_batch, other_batch
 from splitlap.records.snapshot import Snapshot
 
 WORST_LOSS = 1e15
+
+
+def texts_to_score(snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
+    taught = _digest(_taught_batch(snapshot))
+    return m.Texts(test.batches + bool(taught), test.digest, split, taught)
+
+
+def _taught_batch(snapshot: Snapshot) -> Scored | None:
+    """Finds the first micro-batch that still has text, unless some text is held out."""
+    if snapshot.held_out or not snapshot.manifest.spans:
+        return None
+    account = snapshot.account(1)
+    batches = (other_batch(snapshot, place(account.per_epoch, x)[1]) for x in account.due(1))
+    return next((each for each in batches if (each.batch[1] != NO_LOSS).any()), None)
+
+
+def _digest(scored: Scored | None) -> str:
+    """Tells two texts apart. It is too short to single out a guess at the text."""
+    return hashlib.sha256(repr(scored.batch[1].tolist()).encode()).hexdigest()[:4] if scored else ""
 
 
 class Scoring:
@@ -24,10 +49,14 @@ class Scoring:
         train: Train,
         snapshot: Snapshot,
         test: FixedText,
+        texts: m.Texts,
     ) -> None:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
         self._held_out, self._test = Marker(head), Marker(head, test.digest)
+        has_credit = test.batches < min(texts.test_batches, train.tested_batches)
+        self._sample = _taught_batch(snapshot) if has_credit and order.with_test else None
+        self._taught = Marker(head)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
 
@@ -36,16 +65,25 @@ class Scoring:
     ) -> Iterator[tuple[Marker, Scored]]:
         for index in range(min(snapshot.held_out, train.scored_batches)):
             yield self._held_out, held_out_batch(snapshot, index)
+        if self._sample:
+            yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
             yield self._test, test.batch(index)
 
     def score(self) -> m.Score:
-        held_out = self._held_out
-        loss = min(WORST_LOSS, held_out.loss)  # in this order, for a NaN
-        loss = max(0.0, loss)  # that of certain answers can round below 0, which servers refuse
-        marks = OfficeMarks(held_out.marks() if self._knows_kinds else None, self._test.marks())
-        return m.Score(loss, held_out.tokens, self.order.number, marks)
+        held_out, tokens = self._held_out, self._taught.tokens
+        marks = OfficeMarks(
+            held_out.marks() if self._knows_kinds else None,
+            self._test.marks(),
+            TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
+        )
+        return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)
         return self.score()
+
+
+def _loss(marker: Marker) -> float:
+    loss = min(WORST_LOSS, marker.loss)  # in this order, for a NaN
+    return max(0.0, loss)  # that of certain answers can round below 0, which servers refuse

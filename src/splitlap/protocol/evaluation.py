@@ -12,7 +12,7 @@ from statistics import median_high
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from splitlap.protocol.marks import MarkBook
+from splitlap.protocol.marks import MarkBook, worse_at_taught
 from splitlap.protocol.ranking import Ranking
 from splitlap.protocol.scores import (
     CHANCE_NATS,
@@ -60,6 +60,7 @@ class History(Ranking, frozen=True):
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
+    worse_at_taught: dict[str, bool] = field(default_factory=dict)  # each office's last word
 
     @property
     def first(self) -> Scores:
@@ -200,10 +201,12 @@ class History(Ranking, frozen=True):
             latest_checkpoint=scored.number,
             latest_is_open=is_open,
             is_unchecked=False,
+            worse_at_taught={},
             gathered=Gathered(),
         )
         if not (scored := history._joined(scored)).scores:
-            return history._pruned()
+            words = self.worse_at_taught | worse_at_taught(self.marks, scored.number)
+            return replace(history, worse_at_taught=words)._pruned()
         row, scores = replace(scored, scores=sane(scored.scores), left={}), _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         lows = history.lows
@@ -314,9 +317,16 @@ class History(Ranking, frozen=True):
         scored += [number for number, row in self.table.items() if row.scores]
         return bool(self.batches) and can_score and max(scored) < (last.same_as or last.number)
 
+    @property
+    def has_unlearnt(self) -> bool:
+        """Whether most find their taught text harder than at the start, if none holds text out."""
+        words = self.worse_at_taught.values()
+        return not self.points and 2 * sum(words) > len(words)
+
     def is_in_doubt(self, checkpoint: int) -> bool:
         """Tells whether that model must wait for the operator's approval."""
-        return bool(checkpoint and (self.unbalanced or self.doubters(checkpoint)))
+        doubts = self.unbalanced, self.has_unlearnt, self.doubters(checkpoint)
+        return bool(checkpoint) and any(doubts)
 
     @property
     def may_have_diverged(self) -> bool:

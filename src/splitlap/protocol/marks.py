@@ -1,15 +1,21 @@
 """An office's scores by kind of text, as sums from which the leader derives means and intervals.
 
-They are only shown. No verdict on a checkpoint depends on them.
+Those of held-out and test text are only shown. Those of taught text are never shown, since they
+flatter. But a model that has got worse at the very text that it was taught is ruined.
 """
 
 from collections.abc import Collection
+from math import sqrt
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from splitlap.protocol.scores import CHANCE_NATS, FINAL_NATS
 
 Sum = Annotated[float, Meta(ge=0, le=1e30)]
 Count = Annotated[int, Meta(ge=1, le=2**56)]
+Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
 
 
 class Totals(Struct, frozen=True, array_like=True):
@@ -33,16 +39,29 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     chats: Totals | None = None
     exact: Totals | None = None  # right answers, by answer
     near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in one short stretch
-    digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")] = ""  # of a test text
+    digest: Digest = ""  # of a test text
 
     def is_of_same_text(self, other: "Marks") -> bool:
         ours, theirs = ([x and x.n for x in (each.prose, each.chats)] for each in (self, other))
         return ours == theirs and self.digest == other.digest
 
 
+class TaughtScore(Struct, frozen=True, array_like=True):
+    """The loss on one training micro-batch, of an office that holds nothing out."""
+
+    loss: Sum
+    tokens: Count
+    digest: Digest
+
+    def is_worse_than(self, before: "TaughtScore") -> bool:
+        rise = self.loss / self.tokens - before.loss / before.tokens
+        return rise > max(FINAL_NATS, CHANCE_NATS / sqrt(before.tokens))
+
+
 class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):
     held_out: Marks | None = None
     test: Marks | None = None
+    taught: TaughtScore | None = None
 
 
 MarkBook = dict[int, dict[str, OfficeMarks]]  # by checkpoint and office
@@ -59,6 +78,16 @@ def only(book: MarkBook, checkpoints: Collection[int]) -> MarkBook:
 def without_held_out(book: MarkBook, office: str) -> MarkBook:
     """Drops the marks of an office's held-out text, and keeps those of its test text."""
     return {
-        number: row | {office: OfficeMarks(None, row[office].test)} if office in row else row
+        number: row | {office: replace(row[office], held_out=None)} if office in row else row
         for number, row in book.items()
+    }
+
+
+def worse_at_taught(book: MarkBook, checkpoint: int) -> dict[str, bool]:
+    """Tells, for each office that can compare, whether it is worse than the job's start."""
+    first = {name: each.taught for name, each in book.get(0, {}).items()}
+    return {
+        name: now.is_worse_than(before)
+        for name, each in book.get(checkpoint, {}).items()
+        if (now := each.taught) and (before := first.get(name)) and before.digest == now.digest
     }

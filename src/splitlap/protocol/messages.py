@@ -57,9 +57,10 @@ class Arrive(Message, frozen=True):
 class Texts(Struct, frozen=True, array_like=True):
     """What an office says of the texts that it scores."""
 
-    test_batches: Number = 0
+    test_batches: Number = 0  # with any taught one
     test_digest: Digest = ""
     split: Digest = ""  # by which `evaluate` knows its folder and held-out documents
+    taught_digest: Digest = ""  # of a micro-batch that it scores for want of held-out text
 
 
 class Hello(Message, frozen=True):

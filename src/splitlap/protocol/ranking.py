@@ -10,8 +10,9 @@
    have kept up with the rest since the best.
 6. Too few to end a job can still have the best handed over, unless that gives up others' work.
 7. Whatever becomes of the best, one that most chose or an ending handed over is held until most
-   find a later one no worse. Losing scores frees none, and lowers no bar. Beyond three, one's own
-   scorers can free it for any other that is held, unless it is the oldest, the latest or the best.
+   find a later one no worse. Losing scores frees none, and lowers no bar. Beyond three, most of its
+   own scorers can free one for another that is held, the worst first. The oldest, the latest and
+   the best stay.
 """
 
 from statistics import median_high, median_low
@@ -116,9 +117,14 @@ class Ranking(Struct, frozen=True):
 
     def _holding(self, number: int) -> Self:
         held = [*(each for each in self.held if each != number), number]
-        for each in [x for x in held if x not in (number, self.best_checkpoint, min(held))]:
-            if len(held) > MOST_HELD and any(map(self.row(each).gives_way_to, map(self.row, held))):
-                held.remove(each)
+        while len(held) > MOST_HELD:
+            inner = (
+                self.row(x) for x in held if x not in (number, self.best_checkpoint, min(held))
+            )
+            defeats = {x.number: sum(x.gives_way_to(self.row(n)) for n in held) for x in inner}
+            if not any(defeats.values()):
+                break
+            held.remove(max(defeats, key=defeats.__getitem__))
         return replace(self, held=tuple(held)) if number else self
 
     def _holding_best(self, voters: int) -> Self:

@@ -6,7 +6,7 @@ ever compared with its own earlier one.
 """
 
 from collections.abc import Collection
-from math import sqrt
+from math import inf, sqrt
 from statistics import median, median_low
 from typing import NamedTuple, TypeVar
 
@@ -78,9 +78,10 @@ class Candidate(Struct, frozen=True, omit_defaults=True):
         return before.number < self.number and is_most
 
     def gives_way_to(self, other: "Candidate") -> bool:
-        """Tells whether that one has the same weights, or this one's scorers find it no worse."""
+        """Tells whether that one has the same weights, or most of our scorers find it no worse."""
         rises = rises_between(self.scores, other.scores)
-        is_no_worse = len(rises) >= most_of(len(self.scores)) and median(rises) <= 0
+        unheard = [inf] * (len(self.scores) - len(rises))
+        is_no_worse = bool(rises) and median(rises + unheard) <= 0
         is_same = (self.same_as or self.number) == (other.same_as or other.number)
         return self.number != other.number and (is_same or is_no_worse)
 

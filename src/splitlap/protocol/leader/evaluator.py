@@ -265,7 +265,7 @@ class Evaluator:
         return self.directory.scorers & self.directory.owners.keys()
 
     def _testers(self) -> set[str]:
-        """Names the offices that are here and have a test text. They may hold nothing out."""
+        """Names the offices that are here and score a test text, or taught text."""
         texts, here = self.directory.texts, self.directory.owners if self.history.batches else ()
         return {x for x in here if x in texts and texts[x].test_batches}
 
@@ -273,7 +273,14 @@ class Evaluator:
         """Names the testers that have not scored the weights before training on that very text."""
         first = self.history.marks.get(0, {})
         scored = {name: each.test.digest for name, each in first.items() if each.test}
-        return {x for x in self._testers() if scored.get(x) != self.directory.texts[x].test_digest}
+        taught = {name: each.taught.digest for name, each in first.items() if each.taught}
+        texts, needs_taught = self.directory.texts, not self.history.points
+        return {
+            x
+            for x in self._testers()
+            if scored.get(x, "") != texts[x].test_digest
+            or (needs_taught and taught.get(x, "") != texts[x].taught_digest)
+        }
 
     def _scored_base(self) -> set[str]:
         return {*self.history.befores, *self._mute()} - self._untested()

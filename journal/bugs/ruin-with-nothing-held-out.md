@@ -1,0 +1,14 @@
+# A ruined model was handed over if no office held text out
+
+**Found by** the review of what the docs admit. With one document at each office and a rate of 3, the job was complete and exported its model, with a notice that it was unchecked.
+
+**Cause.** Only held-out text was ever scored for a verdict.
+
+**Fix.** Such an office scores its first training micro-batch, on the starting weights and at each evaluation. Sound training lowers that loss. So the model is in doubt if most see it rise by 0.15 nats, and beyond chance. An office's word stands until it compares again.
+That loss flatters, so it chooses no best, is on no curve, and counts for nothing once any office has scored held-out text.
+
+**Still open.** It cannot show overfitting. And a job with `train.held_out_batches = 0` has asked for no scores, so nothing shows its ruin. [Doubting every unscored model](unscored-model-handed-over.md) was tried. The test's last case is expected to fail.
+
+**Tests.** `test_a_job_that_holds_nothing_out_is_judged_on_what_it_taught`, and `tests/protocol/test_taught_scores.py`.
+
+**Cost.** One more forward pass in each evaluation, for each office that holds nothing out. Servers learn that micro-batch's loss. `Texts` and `OfficeMarks` each have a new trailing field, which 0.3.0 ignores.

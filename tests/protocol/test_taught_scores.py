@@ -1,0 +1,49 @@
+"""With no held-out text, the loss on taught text can put a model in doubt, and do nothing else."""
+
+import pytest
+from msgspec.structs import replace
+from test_verdicts import scored
+
+from splitlap.protocol.evaluation import Candidate, History
+from splitlap.protocol.handover import hand_over
+from splitlap.protocol.marks import OfficeMarks, TaughtScore, entered
+
+NO_SCORES = History(batches=1, non_scorers=tuple("abc"))
+
+
+def taught(history, number, tokens=500, text="aa", **losses):
+    row = {x: OfficeMarks(taught=TaughtScore(tokens * losses[x], tokens, text)) for x in losses}
+    history = replace(history, marks=entered(history.marks, number, row))
+    return history.with_scores(Candidate(number), 0)
+
+
+def is_doubted(history):
+    return hand_over(history, Candidate(history.latest_checkpoint)).at_ending().is_doubted
+
+
+@pytest.mark.parametrize(
+    ("losses", "tokens", "expected"),
+    [
+        ((4, 4, 2), 500, True),
+        ((4, 2, 2), 500, False),
+        ((3.1,) * 3, 500, False),
+        ((3.5,) * 3, 9, False),
+    ],
+)
+def test_most_offices_must_see_a_clear_rise(losses, tokens, expected):
+    start = taught(NO_SCORES, 0, tokens, a=3, b=3, c=3)
+    assert is_doubted(taught(start, 1, tokens, **dict(zip("abc", losses, strict=True)))) == expected
+
+
+def test_the_doubt_stands_until_the_office_compares_again():
+    history = taught(taught(taught(NO_SCORES, 0, a=3), 1, a=9), 2)
+    assert is_doubted(history) and not is_doubted(taught(history, 3, a=2))
+
+
+def test_scores_of_other_text_do_not_compare():
+    assert not is_doubted(taught(taught(NO_SCORES, 0, a=3), 1, text="bb", a=9))
+
+
+def test_held_out_scores_overrule_those_of_taught_text():
+    start = scored(taught(NO_SCORES, 0, a=3), 0, 1, d=3)
+    assert not is_doubted(taught(start, 1, a=9))
