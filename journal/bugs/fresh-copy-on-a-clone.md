@@ -1,7 +1,13 @@
-# A fresh copy of the operator's folder passes for the real one
+# A fresh copy of the operator's folder passed for the real one
 
 **Found by** the independent retest of the servers' fixes, in two of two runs. After a `status` within seconds of the copying, on a host with the same uptime, `stop` exited 0 while the job trained on.
 
-**Cause.** `_servers_host` in `operator/cluster.py` trusts the copied leases until they end.
+**Cause.** `_servers_host` in `operator/cluster.py` trusted the copied leases until they ended. So did the check that asks the servers whether they see a mark, which it skipped while any lease was live.
 
-**Open.** No fix has been tried, and it has no test.
+**Fix.** A lease shows a server only if one is still there after a whole term. The servers are always asked for the mark, and the first that sees it settles the matter.
+
+**Cost.** The first command on a new machine waits 6 s. A command that changes the cluster waits 5 s if every server is silent.
+
+**Limit.** A clone with the same host name and path, which can reach no server, looks in every way like the real machine with its servers down.
+
+**Tests.** In `tests/operator/test_whose_cluster.py`, `test_a_lease_that_was_copied_with_the_folder_shows_no_server`, and the fresh case of `test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy`. The first case now exits 2.

@@ -9,3 +9,6 @@
 **Cost.** Until then they treat the registry as down: training pauses, and after five minutes the unsaved work is done again. `stop` still needs a write, as its checkpoint would.
 
 **Test.** `test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out`.
+
+**Second fix.** Servers of 0.3.0 ignore that word, and any server forgets it at a restart. So the operator's folder keeps it too, and the next command that can write, `status` included, stores it.
+Until then such a server lets the node in. The test is `test_a_refused_revocation_that_no_server_kept_is_stored_by_the_next_command`.

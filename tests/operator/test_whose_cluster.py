@@ -17,6 +17,7 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.control import request_stop
 from splitlap.server import peers
 from splitlap.server.enrol import open_server, serve
+from splitlap.server.watch import ALIVE_SECONDS
 from splitlap.storage.commit import JOB_KEY, Commit, read_commit, read_job
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.storage.registry_copy import RegistryCopy, write_copy
@@ -180,14 +181,31 @@ def test_at_the_same_path_on_another_machine_it_takes_none_until_a_server_runs_t
     monkeypatch.setattr("socket.gethostname", lambda: "a-spare")
     assert main(["revoke", "first", "office"]) == 2
     registry = Cluster.open(Path("first")).shared
+    monkeypatch.setattr("splitlap.operator.cluster.ALIVE_SECONDS", 0)
     registry.hold("alive/server", "it", 600)
     assert main(["revoke", "first", "office"]) == 0
     registry.release("alive/server", "it")
     assert main(["stop", "first"]) == 0
 
 
-@pytest.mark.parametrize(("read", "code"), [("first", 0), ("copy", 2)])
-def test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy(read, code, monkeypatch):
+def copy_a_lease():
+    Cluster.open(Path("first")).shared.hold("alive/server", "it", ALIVE_SECONDS)
+
+
+def test_a_lease_that_was_copied_with_the_folder_shows_no_server(monkeypatch, capsys):
+    copied_cluster()
+    monkeypatch.setattr("socket.gethostname", lambda: "a-clone")
+    copy_a_lease()
+    Cluster.open(Path("first")).refresh()
+    assert main(["stop", "first"]) == 2 and "is a copy" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("read", "code", "is_fresh"), [("first", 0, False), ("copy", 2, False), ("copy", 2, True)]
+)
+def test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy(
+    read, code, is_fresh, monkeypatch
+):
     """As with the same path on another machine, or a folder from before a move to another etcd."""
     monkeypatch.setattr(peers, "CENSUS_SECONDS", 50)
     cluster = init("first", RegistrySettings(path="first/registry.sqlite"))
@@ -198,6 +216,8 @@ def test_servers_are_asked_if_the_folder_cannot_tell_that_it_is_a_copy(read, cod
 
     async def stop():
         with closing(await serve(server, *split_address(address), None, lambda _: 60)):
+            if is_fresh:
+                copy_a_lease()
             await asyncio.to_thread(request_stop, Path("first"))
 
     with pytest.raises(UserError, match="is a copy") if code else nullcontext():

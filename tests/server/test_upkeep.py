@@ -707,9 +707,12 @@ def test_a_revocation_takes_no_lock_that_nfs_would_refuse(story, monkeypatch):
         assert await tier.run("revoke cluster a") == 0
 
 
-@pytest.mark.parametrize(("refused", "makes_way"), [("ab", True), ("abc", False)])
+@pytest.mark.parametrize(
+    ("servers", "refused", "makes_way"),
+    [("abc", "ab", True), ("abc", "abc", False), ("a", "a", False)],
+)
 def test_a_leader_that_cannot_commit_makes_way_only_if_another_could(
-    story, monkeypatch, refused, makes_way
+    story, monkeypatch, servers, refused, makes_way
 ):
     monkeypatch.setattr(watch, "INQUIRY_GAP_SECONDS", 0)
     asking = AsyncMock(side_effect=peers.none_can_write)
@@ -717,7 +720,7 @@ def test_a_leader_that_cannot_commit_makes_way_only_if_another_could(
 
     @story
     async def _(tier):
-        await tier.start(*OLD)
+        await tier.start(*servers)
         for name, call in itertools.product(refused, ["put", "swap"]):
             refusal = Mock(side_effect=RegistryUnavailable("database or disk is full"))
             monkeypatch.setattr(tier.nodes[name].watch.server.registry, call, refusal)
@@ -746,6 +749,22 @@ def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(story
                 await tier.look()
         await tier.look()
         assert tier.cluster.roster.read().members["office"].state == "revoked"
+
+
+def test_a_refused_revocation_that_no_server_kept_is_stored_by_the_next_command(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        tier.office()
+        tier.stop("a")
+        with monkeypatch.context() as full:
+            full.setattr(type(tier.cluster.shared), "swap", Mock(side_effect=RegistryUnavailable))
+            assert await tier.run("revoke cluster office") == 2
+            assert tier.cluster.refresh().members["office"].state == "active"
+        await tier.run("status cluster")
+        assert tier.cluster.roster.read().members["office"].is_signed_off
+        tier.cluster.invite_client("office", Path("again.invite"))
+        assert tier.cluster.refresh().members["office"].state == "active"
 
 
 def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):

@@ -6,7 +6,7 @@ generation in which it was asked for.
 
 import asyncio
 import secrets
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from itertools import starmap
 
@@ -240,11 +240,20 @@ async def ask_known(address: str, credentials: Credentials, endpoints: bool) -> 
     return told if isinstance(told, TellKnown) else TellKnown([], ())
 
 
-async def see_mark(servers: Mapping[str, str], credentials: Credentials, mark: str) -> set[bool]:
-    """Returns what those that can tell say: whether that lease is in their registry."""
-    question = AskKnown(False, mark)
-    answers = (await _ask_each(servers, credentials, question, CENSUS_SECONDS, KNOWN_PATH)).values()
-    return {x.sees_mark for x in answers if isinstance(x, TellKnown) and x.sees_mark is not None}
+async def all_miss_mark(servers: Mapping[str, str], credentials: Credentials, mark: str) -> bool:
+    """Tells whether some can read their registry, and none finds that lease in it."""
+    missed: set[str] = set()
+
+    async def sees(name: str, address: str) -> bool:
+        question = AskKnown(False, mark)
+        told = await ask(address, credentials, question, CENSUS_SECONDS, KNOWN_PATH, name)
+        if not isinstance(told, TellKnown):
+            return False
+        if told.sees_mark is False:
+            missed.add(name)
+        return bool(told.sees_mark)
+
+    return not await _first_that(sees, servers) and bool(missed)
 
 
 def believed_endpoints(
@@ -311,15 +320,24 @@ async def first_holder(
 ) -> str | None:
     """Asks all at once, and names the first to say that it has that checkpoint on its disk."""
 
-    async def if_holding(name: str, address: str) -> str | None:
+    async def holds(name: str, address: str) -> bool:
         held = await ask_copies(name, address, credentials, AskCopies(), CENSUS_SECONDS)
-        return name if copy_name(reference) in (held or ()) else None
+        return copy_name(reference) in (held or ())
 
-    asking = [asyncio.create_task(if_holding(*each)) for each in servers.items()]
+    return await _first_that(holds, servers)
+
+
+async def _first_that(
+    says_yes: Callable[[str, str], Awaitable[bool]], servers: Mapping[str, str]
+) -> str | None:
+    async def if_yes(name: str, address: str) -> str | None:
+        return name if await says_yes(name, address) else None
+
+    asking = [asyncio.create_task(if_yes(*each)) for each in servers.items()]
     try:
         for answer in asyncio.as_completed(asking):
-            if holder := await answer:
-                return holder
+            if name := await answer:
+                return name
         return None
     finally:
         for each in asking:
@@ -341,10 +359,10 @@ async def obstacles(servers: Mapping[str, str], credentials: Credentials) -> dic
 
 
 async def none_can_write(servers: Mapping[str, str], credentials: Credentials) -> bool:
-    """Tells whether some of them can read the registry, and it refuses the writes of all those."""
+    """Tells whether there are none, or some can read the registry and none of those can write."""
     answers = (await _ask_each(servers, credentials, AskStatus(True), CENSUS_SECONDS)).values()
     readers = [each for each in answers if isinstance(each, TellStatus) and not each.obstacle]
-    return {each.is_refused_writes for each in readers} == {True}
+    return not servers or {each.is_refused_writes for each in readers} == {True}
 
 
 async def answer_probe(channel: Channel) -> None:
