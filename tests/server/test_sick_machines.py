@@ -196,6 +196,8 @@ def test_a_disk_that_refused_a_copy_is_full_until_it_has_room_for_the_job(
     monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=free))
     health = Health(Mock(job=Job(Model("any"))), copies, tmp_path)
     assert ("No space left" in health._try_disk()) == is_full
+    free = 150  # which takes the next copy
+    assert ("No space left" in health._try_disk()) == is_full
 
 
 @pytest.mark.parametrize("said", ["", UNWRITABLE.format("locked")])

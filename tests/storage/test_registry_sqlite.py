@@ -184,3 +184,14 @@ def test_an_sqlite_that_is_too_old_is_refused_with_the_cause(tmp_path, monkeypat
     monkeypatch.setattr("sqlite3.sqlite_version_info", (3, 34, 1))
     with pytest.raises(UserError, match=r"needs 3\.35"):
         SqliteRegistry(str(tmp_path / "registry"))
+
+
+def test_leases_need_no_more_of_the_disk_than_the_first_one_took(registry, path):
+    def sizes():
+        return {each: each.stat().st_size for each in path.parent.iterdir()}
+
+    registry.hold("leader", "a", 600)
+    taken = sizes()
+    for turn in range(2000):
+        registry.hold(f"alive/{turn % 50}", "a long place" * 10, 600)
+    assert sizes() == taken

@@ -77,6 +77,8 @@ class Health:
             needed = self.bytes_to_spare() if self._copies.has_failed_to_write else 0
             if shutil.disk_usage(place).free < (needed or 0):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            if needed:
+                self._copies.has_failed_to_write = False
         except OSError as error:
             return f"it cannot write to its disk ({error.strerror})"
         return ""

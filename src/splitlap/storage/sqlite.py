@@ -34,9 +34,13 @@ CREATE TABLE IF NOT EXISTS entries (
     revision INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT UNIQUE NOT NULL, base64 TEXT NOT NULL);
 """
 # Leases have a file of their own, so that a renewal never waits for a commit's fsync.
+# Nor does it need free disk: the log is reused after 1,000 pages, and `room` takes more at once.
 LEASES = """
+PRAGMA page_size = 512;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
+CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob(600000);
+DELETE FROM room;
 CREATE TABLE IF NOT EXISTS leases (key TEXT PRIMARY KEY, holder TEXT, renewed REAL, ttl REAL);
 DELETE FROM leases WHERE renewed > now();  -- from before the machine restarted
 """
