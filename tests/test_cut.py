@@ -271,3 +271,12 @@ def test_a_window_that_is_raised_later_reaches_offices_with_cuts_of_their_own(wi
     model = Model("any", client_layers=2, cuts=(OwnCut("a", 1, 2), OwnCut("b", 2, 4)))
     job = Job(model, train=Train(window=window))
     assert [job.for_client(name).train.window for name in "ab"] == own
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cuts are chosen once")
+def test_an_office_that_has_become_slow_is_given_fewer_layers():
+    first, *others = (facts := facts_of(offices=20, servers=1)).offices
+    slow = facts_of(1, office=Speed(5, 7.5, 96 * MIB, 26 * MIB, 900 * MIB)).offices
+    begun, later = choose_cut(AUTO, facts), replace(facts, offices=(*slow, *others))
+    kept, wanted = (choose_cut(job, later).cut_of(first.name).layers for job in (begun, AUTO))
+    assert kept <= wanted

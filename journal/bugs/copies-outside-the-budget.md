@@ -8,6 +8,7 @@
 
 **Cost.** Without the refresh, a server refuses a lent backward pass that is older than all its own trips. That was not timed.
 
-**Still open.** A trip that does take K versions keeps K copies, and no budget counts them.
+**Second fix.** A trip that did take K versions still kept K copies. Now only the versions that open trips ran on are kept, the budget sets room aside for them, and no forward pass begins that would need one more.
+A lender refuses a backward pass on a version that it has not kept. With room for a single old copy, a slow office holds up the others' forward passes: in one of 136 simulated jobs with such small budgets, a trip waited 28 s.
 
-**Tests.** `tests/server/test_scoring_memory.py`, and the two tests of weights without the refresh in `tests/protocol/test_sick_servers.py`.
+**Tests.** `tests/server/test_scoring_memory.py`, and the three tests of weights without the refresh in `tests/protocol/test_sick_servers.py`.

@@ -6,6 +6,7 @@ from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_salvage import merge
+from test_sick_servers import under_dying_leaders
 
 from splitlap.job import Train
 from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
@@ -35,6 +36,12 @@ def test_the_others_finish_though_an_office_overstates_its_text():
     world = World(Scenario(job(batch=4, window=2), offices(2**30, 10, 10)))
     assert len(times(run(world, 60), "apply")) > 100
     expect(len(times(world, "apply", client="client-1")) == 10)
+
+
+@fails("an office's score is kept only once it is whole")
+def test_a_job_ends_though_no_leader_outlives_one_offices_score():
+    assert under_dying_leaders(200, compute=2) == "complete"
+    expect(under_dying_leaders(12, compute=2))
 
 
 @fails("a salvage needs three copies")

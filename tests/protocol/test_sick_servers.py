@@ -9,7 +9,7 @@ from test_failover import JOB, longest_gap, members, run, times, world_of
 from splitlap.job import Checkpoint, Train
 from splitlap.lab.simulator import tier
 from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
+from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.shard.core import Shard
@@ -144,15 +144,31 @@ def test_a_server_that_sits_out_stays_for_the_last_save_if_that_needs_it():
 
 def test_without_the_refresh_no_weights_are_kept_that_no_trip_needs():
     pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
-    assert pipeline.oldest_weights > 990
+    assert not pipeline.old_weights()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each later version is kept too")
 def test_without_the_refresh_one_slow_trip_keeps_few_copies_of_the_weights():
     pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
     pipeline.forwarded[Mock(computed_at=600, weights_at=None)] = None
     shard = Mock(pipeline=pipeline, running=[], **{"lending.versions": set()})
     assert len(Shard.versions_in_use(shard)) < 10
+
+
+@pytest.mark.parametrize("share", [2, 0.2, 0.1])
+def test_without_the_refresh_old_weights_stay_within_the_budget(monkeypatch, share):
+    train = Train(sequence_length=TOKENS, batch=1, max_staleness=200, correction="precondition")
+    offices = [OfficeSpec(f"client-{n}", 20, 0, rtt=0.1 * (n + 1)) for n in range(10)]
+    scenario = Scenario(job := make_job(train), offices, 1)
+    size, in_use, held = int(share * job.server.memory_mib * 2**20), Shard.versions_in_use, []
+
+    def watched(shard):
+        beyond_a_pass = len(in_use(shard)) - 2  # which has the newest weights and its own
+        held.append((shard.budget.held + beyond_a_pass * size) / shard.budget.limit)
+        return in_use(shard)
+
+    monkeypatch.setattr(Shard, "versions_in_use", watched)
+    result = simulate(replace(scenario, costs=replace(scenario.costs, weights_bytes=size)))
+    assert result.status.ending == "complete" and max(held) <= 1
 
 
 @pytest.mark.parametrize("bound", [1, 2, 3])
@@ -164,3 +180,26 @@ def test_a_poor_link_does_not_hold_up_saves_under_a_tight_bound(monkeypatch, bou
     costs = replace(Scenario(job, ()).costs, contribution_bytes=2**19)
     world = run(World(Scenario(job, offices, 1, costs=costs)), 400)
     assert longest_gap(world, "commit") < 40
+
+
+def under_dying_leaders(every, away=0, compute=0.01):
+    """Kills each leader in turn from the last save on, and returns how the job ends."""
+    offices = [OfficeSpec(f"client-{n}", 2, 8, compute=compute) for n in range(3)]
+    world = World(Scenario(JOB, offices, 5))
+    while sum(world.referee.newest.record.steps.values()) < 6:
+        world.clock.step()
+    for (office,) in list(world.processes.values())[:away]:
+        office.kill()
+    for _ in range(10):
+        world.tier.crash(members(world)[0], 2)
+        until = world.clock.now + every
+        while world.clock.now < until:
+            world.clock.step()
+            if world.tier.final:
+                return world.tier.final.ending
+    return None
+
+
+@pytest.mark.parametrize("every", [25, 50])
+def test_leaders_that_keep_dying_share_one_wait_for_the_last_scores(every):
+    assert under_dying_leaders(every, away=2) == "complete"

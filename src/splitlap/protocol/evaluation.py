@@ -60,6 +60,7 @@ class History(Ranking, frozen=True):
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
+    waited_seconds: float = 0  # in the last scoring, for offices that have left
 
     @property
     def first(self) -> Scores:

@@ -145,6 +145,7 @@ class Sizes:
             checkpoint_bytes=saved * self._saved_bytes,
             anchor_bytes=first + mask_bytes + self.held_out_codec.size(2, self.longest),
             input_bytes=first,
+            weights_bytes=saved * torch.float32.itemsize,
         )
 
 

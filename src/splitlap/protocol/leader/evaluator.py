@@ -55,7 +55,8 @@ class Evaluator:
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
         self._left_at: dict[str, float] = {}
-        self._led_since = measures.now
+        waited = min(self.history.waited_seconds, LAST_RETURN_SECONDS - RETURN_SECONDS)
+        self._led_since = measures.now - waited  # or leaders that keep dying would wait for ever
         self.kept_out_at = -inf  # when the servers last let no office in
         self.is_stopping = False
         self.moved: set[str] = set()  # to other servers for a stop, which must not cost their votes
@@ -352,7 +353,13 @@ class Evaluator:
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
         away = (clients & self.measures.remaining(())) - self._present()
         unseen = self._led_since if is_final else since  # it may have left in a restart
-        return any(max(self._left_at.get(x, unseen), self.kept_out_at) > since for x in away)
+        left = (max(self._left_at.get(x, unseen), self.kept_out_at) for x in away)
+        if (left_at := max(left, default=since)) <= since:
+            return False
+        if is_final and abs(now - left_at - self.history.waited_seconds) > ARRIVAL_SECONDS:
+            self.history = replace(self.history, waited_seconds=now - left_at)
+            self.core.emit(KeepScores())
+        return True
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Tells whether the verdict waits for scores of a kept checkpoint. It asks for them."""
@@ -384,6 +391,7 @@ class Evaluator:
         if self._order.last:
             self.scored_last = record.trained
         self._kept_tries.clear()
+        self.history = replace(self.history, waited_seconds=0)
         voters, epochs = self._voters(), self.measures.job.train.epochs
         scorers = scores.keys() | self.history.row(record.trained).scores.keys()
         is_open = not self._order.last or 2 * len(scorers) <= voters

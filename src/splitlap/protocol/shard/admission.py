@@ -24,6 +24,7 @@ class Costs:
     anchor_bytes: int = 0  # with its target, if not a trip's
     checkpoint_bytes: int = 0  # at most
     input_bytes: int = 0  # of the longest tensor 1
+    weights_bytes: int = 0  # of one version, at most
 
     @property
     def sum_bytes(self) -> int:
@@ -34,12 +35,14 @@ class Costs:
 class Budget:
     """A server's bytes of memory, and how many are reserved.
 
-    `total` and `held` are for accepted work. `limit` and `peak` include the checkpoints.
+    `total` and `held` are for accepted work. `limit` and `peak` include what is set aside for
+    checkpoints and old weights.
     """
 
     def __init__(self, limit: int, costs: Costs | None = None) -> None:
         self.limit, self.checkpoints, self.held, self._least = limit, 0, 0, 0
         self.excess = 0  # of checkpoints over their share, while the disk cannot take them
+        self.old_weights = 0  # copies that room is set aside for
         if costs:
             needed = CHECKPOINTS_HELD * costs.checkpoint_bytes
             self._least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
@@ -49,7 +52,17 @@ class Budget:
     @classmethod
     def of(cls, job: Job, costs: Costs) -> "Budget":
         keeps_graphs = costs.pass_size == 1
-        return cls(int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20), costs)
+        budget = cls(int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20), costs)
+        if job.train.bound and costs.weights_bytes and not job.train.refreshes:
+            budget._set_aside(job.train.bound, costs.weights_bytes)
+        return budget
+
+    def _set_aside(self, most: int, size: int) -> None:
+        """Gives old weights up to half of what can be spared. One copy is a pass's, and extra."""
+        further = min(most - 1, max(0, self.total - self._least) // 2 // size)
+        self.old_weights = 1 + further
+        self.total -= further * size
+        self.peak = self.in_use
 
     @property
     def free(self) -> int:
@@ -57,7 +70,7 @@ class Budget:
 
     @property
     def in_use(self) -> int:
-        return self.checkpoints + self.excess + self.held
+        return self.limit - self.total + self.excess + self.held
 
     def reserve(self, size: int) -> bool:
         """Enforces *accepted*: a trip's bytes are reserved before its first one may be sent."""

@@ -73,6 +73,7 @@ class Shard(Core):
         self.sessions: dict[int, Session] = {}
         self.budget = Budget.of(job, costs)
         self.pipeline = Pipeline(job.train, costs, record.version)
+        self.pipeline.most_old_weights = self.budget.old_weights or job.train.bound
         sessions, budget = self.sessions.values(), self.budget
         self.idle = Idle()
         self.desk = CreditDesk(self, budget, costs, sessions, self.idle.awake, job.train, self.feed)
@@ -307,11 +308,11 @@ class Shard(Core):
     def versions_in_use(self) -> set[int]:
         """Returns the versions whose weights a later pass may need."""
         pipeline = self.pipeline
-        of_graphs = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
-        recent = range(pipeline.oldest_weights, pipeline.weights_version + 1)
-        of_passes = (each.version for each in self.running if isinstance(each, Pass))
-        corrected = () if pipeline.on_current_weights else of_passes  # even if its office has gone
-        return of_graphs.union(recent, corrected, self.lending.versions)
+        if pipeline.on_current_weights:
+            used = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
+        else:  # a pass is corrected at its end, even if its office has gone
+            used = {each.version for each in self.running if isinstance(each, Pass)}
+        return used.union([pipeline.weights_version], pipeline.old_weights(), self.lending.versions)
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())

@@ -57,7 +57,8 @@ class Lending:
     def take(self, home: str, loan: Loan) -> None:
         guest, pipeline = GuestPass(home, loan), self.pipeline
         if loan.graph is None:
-            can_run = loan.version >= pipeline.oldest_weights
+            is_old = loan.version < pipeline.weights_version
+            can_run = not is_old or loan.version in pipeline.old_weights()
         elif can_run := (home, loan.graph) in self._finished:
             forward = self._finished.pop((home, loan.graph))
             guest.graph, guest.held_bytes = forward.graph, forward.held_bytes

@@ -48,6 +48,7 @@ class Pipeline:
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
         self.max_lag = train.lag_bound
+        self.most_old_weights = self.bound  # copies that the budget has room for
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
         # Those of them whose gradient is back, oldest first: without a slot, and ready to run.
@@ -106,13 +107,12 @@ class Pipeline:
         trip.computed_at = None
         self.arrived.append(trip)
 
-    @property
-    def oldest_weights(self) -> int:
-        """The oldest version that a pass with no graph can run on."""
-        first = next(iter(self.forwarded), None)
-        if self.on_current_weights or first is None:
-            return self.weights_version
-        return max(self.version - self.age(first), self.weights_version - self.bound)
+    def old_weights(self) -> set[int]:
+        """Returns the earlier versions that a pass with no graph can run on."""
+        if self.on_current_weights:
+            return set()
+        used = {self.version - self.age(trip) for trip in self.forwarded}
+        return {each for each in used if 0 < self.weights_version - each <= self.bound}
 
     def age(self, trip: Trip) -> int:
         return 0 if trip.computed_at is None else self.version - trip.computed_at
@@ -296,6 +296,8 @@ class Pipeline:
         lag, free_lanes = self.version - self.weights_version, self.costs.lanes - len(running)
         if not self.arrived or (lag and lag >= self.bound):
             return None
+        if self.most_old_weights < self.bound and len(self.old_weights()) >= self.most_old_weights:
+            return None  # since the next step would make these weights one more
         # Little's law: what is forwarded beyond K versions' worth of slots would come back stale.
         live = len(self.forwarded) - len(self._expired()) - self._parked
         room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
