@@ -12,3 +12,6 @@
 A lender refuses a backward pass on a version that it has not kept. With room for a single old copy, a slow office holds up the others' forward passes: in one of 136 simulated jobs with such small budgets, a trip waited 28 s.
 
 **Tests.** `tests/server/test_scoring_memory.py`, and the three tests of weights without the refresh in `tests/protocol/test_sick_servers.py`.
+
+**Third fix.** Blocks and their news were encoded once for each cut, and only the last ten were remembered. With more cuts than that, nearly every office had its own copy: 319 MiB for a block of 1 MiB, 400 offices and 16 cuts.
+They are now spliced as the orders are, and that cache is gone.

@@ -11,3 +11,6 @@
 **Cost.** Two more requests to etcd for each command.
 
 **Tests.** `tests/storage/test_registry_clock.py`, on a real etcd. The life cycle's simulator catches numbers that are taken from operators' clocks an hour apart. Its registry's clocks differ by only a second.
+
+**The roster had the same mistake,** as the next independent test found. An invite from a machine that was an hour fast outranked a later `revoke` from another copy of the folder, so a recovery let that office back in.
+Invites and revocations now go by the registry's clock too. The test is `test_an_invite_from_a_fast_clock_is_ended_by_a_folder_that_never_saw_it`.

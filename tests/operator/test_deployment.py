@@ -6,7 +6,6 @@ import os
 import re
 import shutil
 import time
-from types import SimpleNamespace
 
 import pytest
 import torch
@@ -35,7 +34,6 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.monitoring.fleet import with_fleet
 from splitlap.operator.status import read_status
 from splitlap.records.snapshot import Snapshot
-from splitlap.storage import roster
 from splitlap.storage.events import read_events
 from splitlap.storage.registry import RegistrySettings
 
@@ -200,10 +198,9 @@ def test_status_says_why_each_box_is_not_at_work(site, monkeypatch, capsys):
     site.invite(["s0"], ["good", "changed", "asleep", "gone"])
     site.run("revoke cluster gone")
     with monkeypatch.context() as patch:
-        last_month = SimpleNamespace(
-            time=lambda: time.time() - 31 * 86400, monotonic=time.monotonic
+        patch.setattr(
+            type(Cluster.open(site.cluster).shared), "now", lambda _: time.time() - 31 * 86400
         )
-        patch.setattr(roster, "time", last_month)
         site.run("invite cluster expired")
     site.start("s0", "good", "changed", "gone")
     site.start("asleep", more=[time.strftime("--hours=%a", time.gmtime(time.time() + 3 * 86400))])

@@ -1,4 +1,4 @@
-"""Offices that lack the scored block share one copy of it in the server's queues."""
+"""Offices that lack a block share one copy of it in the server's queues."""
 
 import os
 import tracemalloc
@@ -6,20 +6,26 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from splitlap.protocol import messages as m
 from splitlap.protocol.shard.effects import ToClient
 from splitlap.server.member import Member
 
-OFFICES, SIZE = 16, 2**20
+OFFICES, SIZE = 64, 2**20
 
 
-def test_each_office_gets_its_own_order_and_layers_from_one_copy_of_the_block():
+@pytest.mark.parametrize("kind", [m.Evaluate, m.Block])
+def test_each_office_gets_its_own_order_and_layers_from_one_copy_of_the_block(kind):
     block, queue = os.urandom(SIZE), []
     channels = dict.fromkeys(range(OFFICES), SimpleNamespace(send=queue.append))
-    member = Mock(_channels=channels, _layers_at=lambda link: 1 + link % 2, **{"job.model.cut": 2})
+    member = Mock(
+        _channels=channels, _layers_at=lambda link: 1 + link % 16, **{"job.model.cut": 16}
+    )
     orders = [m.Evaluate((1, 2), block, link, link / 4) for link in channels]
+    if kind is m.Block:
+        orders = [m.Block((1, 2), block, True, False)] * OFFICES
     tracemalloc.start()
     for link, order in enumerate(orders):
         Member._carry_out(member, ToClient(link, order))
@@ -29,5 +35,5 @@ def test_each_office_gets_its_own_order_and_layers_from_one_copy_of_the_block():
     for link, (order, sent) in enumerate(zip(orders, queue, strict=True)):
         edges = [0, 3 * link, 5000, len(sent) - link, len(sent) + 1]
         data = b"".join(sent[edges[at] : edges[at + 1]] for at in range(4))
-        expected = replace(order, payload=block[: SIZE // 2 * (1 + link % 2)])
-        assert msgspec.msgpack.decode(data, type=m.Evaluate) == expected
+        expected = replace(order, payload=block[: SIZE // 16 * (1 + link % 16)])
+        assert msgspec.msgpack.decode(data, type=kind) == expected

@@ -23,7 +23,7 @@ from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.ledger import BlockId, chat_epoch
+from splitlap.protocol.ledger import chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
@@ -59,7 +59,6 @@ from splitlap.wire.spliced import Spliced
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
 MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' worth
-BLOCKS_ENCODED = 10  # about as many news as are shorter than the whole block
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
 Taken = tuple[Tensor, dict[str, Tensor]]  # a block's weights and state, as one step left them
@@ -107,7 +106,6 @@ class Member:
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
         self._weights = {start.record.version: self._saved_weights}
-        self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
@@ -353,9 +351,7 @@ class Member:
         match effect:
             case Log(event, fields):
                 self.log.write(event, self.generation, **fields)
-            case s.ToClient(link, m.Block() as block) if link in self._channels:
-                self._channels[link].send(self._encode_once(block, self._layers_at(link)))
-            case s.ToClient(link, m.Evaluate() as order) if link in self._channels:
+            case s.ToClient(link, m.Block() | m.Evaluate() as order) if link in self._channels:
                 whole, layers = memoryview(order.payload), self._layers_at(link)
                 payload = first_layers(whole, layers, self.job.model.cut)
                 self._channels[link].send(Spliced(order, payload) if payload else order)
@@ -532,16 +528,6 @@ class Member:
             item.graph, item.examine = trip.graph, trip.examine
             item.stops = trip.session.stops
         return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
-
-    def _encode_once(self, block: m.Block, cut: int) -> msgspec.Raw:
-        """So that the offices' queues share one copy."""
-        key, encoded = (None if block.whole else block.id, cut), self._encoded
-        if key not in encoded or encoded[key][0] is not block:
-            if len(encoded) >= BLOCKS_ENCODED:
-                del encoded[next(iter(encoded))]
-            part = replace(block, payload=first_layers(block.payload, cut, self.job.model.cut))
-            encoded[key] = (block, msgspec.Raw(msgspec.msgpack.encode(part)))
-        return encoded[key][1]
 
     def _run(
         self,

@@ -35,7 +35,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     state: Literal["active", "revoked", "left"] = "active"
     address: str = ""  # a server's
     key: str = ""  # an office's, once it has enrolled
-    invited_at: float = 0  # orders one name's invites
+    invited_at: float = 0  # by the registry's clock. It orders one name's invites
     revocations: tuple[Revocation, ...] = ()  # of this name's invites that have ended
     revoked_at: float = 0  # ends each invite up to then, also one that the revoker had forgotten
     site: str = ""  # a server's failure domain
@@ -287,10 +287,11 @@ class Roster:
 
     def add(self, members: Iterable[Member]) -> None:
         """Ends any earlier credentials of the same names."""
+        now = self._registry.now()
 
         def put(member: Member) -> None:
             earlier = self._get(member.role, member.name)[0] or member
-            at = max(time.time(), earlier.invited_at + 1, earlier.revoked_at)
+            at = max(now, earlier.invited_at + 1, earlier.revoked_at)
             member = replace(member, invited_at=at, revocations=_all_revocations(earlier, member))
             member = replace(member, revoked_at=earlier.revoked_at)
             self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
@@ -313,7 +314,7 @@ class Roster:
             if member is None:
                 raise UserError(f"nobody named {name!r} was invited. Check the spelling.")
             if state == "revoked":
-                member = replace(member, revoked_at=max(time.time(), member.revoked_at))
+                member = replace(member, revoked_at=max(self._registry.now(), member.revoked_at))
             if self._swap(replace(member, state=state), revision):
                 self._mark_change()
                 return

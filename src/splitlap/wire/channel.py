@@ -152,7 +152,7 @@ class Channel:
 
     def send(
         self,
-        message: msgspec.Struct | msgspec.Raw | Spliced,
+        message: msgspec.Struct | Spliced,
         on_flushed: Callable[[], None] | None = None,
     ) -> None:
         """`on_flushed` runs later, once the message has left the queue, unless we close first.
@@ -164,9 +164,9 @@ class Channel:
         if len(self._outbox) >= MAX_QUEUED_MESSAGES:
             self.close("the peer does not read what it is sent")
             return
-        data = message if isinstance(message, msgspec.Raw | Spliced) else _encode(message)
+        data = message if isinstance(message, Spliced) else memoryview(_encode(message))
         self.queued += len(data)
-        self._outbox.append((data if isinstance(data, Spliced) else memoryview(data), on_flushed))
+        self._outbox.append((data, on_flushed))
         if self.peer.role != "client":
             self._pump()
         elif not self._next_pump:
