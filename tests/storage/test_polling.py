@@ -41,6 +41,9 @@ class Restorable:
         self.entries[key] = Entry(value, revision)
         return revision
 
+    def now(self):
+        return time.time()
+
     def holders(self, prefix):
         return {}
 
