@@ -279,3 +279,12 @@ def test_a_cut_leaves_room_for_the_longest_chat_that_may_yet_come():
     job = with_settings(AUTO, ["train.max_seconds=600"])
     short, long = (choose_cut(job, replace(facts, longest_input=n)) for n in (2048, 4096))
     assert long.train.longest == 4096 and 1 < long.model.cut < short.model.cut
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cuts are chosen once")
+def test_an_office_that_has_become_slow_is_given_fewer_layers():
+    first, *others = (facts := facts_of(offices=20, servers=1)).offices
+    slow = facts_of(1, office=Speed(5, 7.5, 96 * MIB, 26 * MIB, 900 * MIB)).offices
+    begun, later = choose_cut(AUTO, facts), replace(facts, offices=(*slow, *others))
+    kept, wanted = (choose_cut(job, later).cut_of(first.name).layers for job in (begun, AUTO))
+    assert kept <= wanted

@@ -63,6 +63,7 @@ class History(Ranking, frozen=True):
     forgotten_at: dict[str, int] = field(default_factory=dict)  # own steps, by a last score
     departed: tuple[str, ...] = ()  # they have left the job, so cannot score
     worse_at_taught: dict[str, bool] = field(default_factory=dict)  # each office's last word
+    waited_seconds: float = 0  # in the last scoring, for offices that have left
 
     @property
     def first(self) -> Scores:

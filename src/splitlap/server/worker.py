@@ -147,6 +147,7 @@ class Sizes:
             anchor_bytes=first + self.mask_bytes + self.held_out_codec.size(2),
             input_bytes=first,
             most_scale=self._most_scale,
+            weights_bytes=saved * torch.float32.itemsize,
         )
 
 
