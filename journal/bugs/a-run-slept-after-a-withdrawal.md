@@ -7,5 +7,3 @@
 **Fix.** A look that withdrew something is followed by the shortest rest.
 
 **Test.** `test_a_long_withdrawal_does_not_put_off_the_next_look`.
-
-**Open.** Clients go on training while the shares are rewritten, which took 16 s for that text.

@@ -4,10 +4,12 @@
 
 **Cause.** An office withdraws doubtful text and prepares it again. The run did only the first.
 
-**Fix.** The run decides at once. It reads the kept mail, and takes a file on a share that is down to hold what it last held.
+**Fix.** The run decides at once. The deal records a digest of each sentence that a mail file quotes (`records/quotations.py`), and a paragraph stays while kept mail quotes all of it. A file on a share that is down holds what it last held.
 
-**Tests.** `test_what_kept_mail_quotes_stays_until_that_is_excluded_too` and `test_a_kept_file_on_a_share_that_is_down_keeps_its_text`.
+**What failed.** The first fix read the kept mail at each withdrawal. It missed mail whose share was down, and quotations that were wrapped anew.
 
-**Cost.** One reading of the kept mail for each such withdrawal.
+**Tests.** The three on quotations in `test_dealt_withdrawals.py`, and `test_a_kept_file_on_a_share_that_is_down_keeps_its_text`.
 
-**Open.** Mail that is out of sight at that moment cannot be read, so what only it quotes is lost: `test_what_mail_on_a_share_quotes_is_dealt_again_once_that_is_back`. Keeping the message meanwhile would teach excluded text. Dealing text again was not tried.
+**Cost.** 14 bytes for each sentence that a file quotes.
+
+**Open.** If kept mail quotes only part of a paragraph, that part goes with the rest: `test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph`. Leaving it in the share would not do, since a client erases whole lines and adds none unasked.

@@ -3,12 +3,14 @@
 import queue
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from splitlap.job import Job, Local, Model
 from splitlap.lab import dealt_files
 from splitlap.lab.deal import prepare_offices
+from splitlap.records import excluded_later
 from splitlap.storage.files import write_file
 
 SECRET = "The tenant has agreed to settle the whole of the claim for a sum"
@@ -74,8 +76,7 @@ def test_a_link_to_a_file_that_was_moved_out_keeps_nothing(data):
     assert SECRET not in dealt(data, "sealed.txt")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run deals no text again")
-def test_what_mail_on_a_share_quotes_is_dealt_again_once_that_is_back(data):
+def test_what_mail_on_a_share_quotes_stays_while_that_is_down(data):
     file = on_a_share(data, "re.eml", REPLY)
     (data / "in.eml").write_text(MESSAGE)
     dealt(data)
@@ -83,6 +84,40 @@ def test_what_mail_on_a_share_quotes_is_dealt_again_once_that_is_back(data):
     dealt(data, "in.eml")
     away.rename(file)
     assert SECRET in dealt(data, "in.eml")
+
+
+def test_a_quotation_keeps_its_message_however_it_is_wrapped(data):
+    body = f"Dear Ann,\n\n{SECRET}. It is due in May. {SECRET.upper()} or two.\n\nYes.\n"
+    quoted = body.replace(". ", ".\n").replace(" to ", "\nto ").replace("\n", "\n> ")
+    (data / "in.eml").write_text(HEAD + body)
+    (data / "other.eml").write_text(f"{HEAD}Nobody has quoted this message, or have they?\n\nYes.")
+    (data / "re.eml").write_text(f"{HEAD.replace('Lease', 'RE: Lease')}Noted.\n\n> {quoted}")
+    whole = next(row for row in dealt(data).split("\n") if "Dear Ann" in row)
+    assert whole in (left := dealt(data, "in.eml\nother.eml")) and left.count("Yes") == 1
+    (data / "re.eml").rename(data / "sealed.eml")
+    assert "Ann" not in dealt(data, "in.eml\nother.eml\nsealed.eml")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run deals no text again")
+def test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph(data):
+    (data / "in.eml").write_text(MESSAGE.replace(".\n\nNobody", ". Nobody"))
+    (data / "re.eml").write_text(REPLY)
+    dealt(data)
+    assert SECRET in dealt(data, "in.eml")
+
+
+def test_a_client_sends_nothing_while_its_share_is_rewritten(data, monkeypatch):
+    (data / "a.txt").write_text(SECRET)
+    dealt(data)
+    manifest = SimpleNamespace(contents=b"", report=SimpleNamespace(read=[dealt_files.SHARE]))
+    watch = excluded_later.ExclusionWatch(manifest, data.parent / "run/dealt/client-0", ())
+    assert not watch.finds_any()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(dealt_files, "_keep_only", Mock(side_effect=KeyboardInterrupt))
+        dealt(data, "a.txt")
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: dealt(data, "a.txt"))
+    monkeypatch.setattr(excluded_later, "time", clock)
+    assert watch.finds_any()
 
 
 def test_a_long_withdrawal_does_not_put_off_the_next_look(data, monkeypatch):

@@ -34,8 +34,10 @@ from splitlap.records.folder import (
     read_listed,
     require_text,
 )
+from splitlap.records.formats.found import Mail
 from splitlap.records.lines import lines_of
 from splitlap.records.presence import Stamp
+from splitlap.records.quotations import quoted_by
 from splitlap.records.report import Report
 from splitlap.records.tree import marks_of
 from splitlap.storage.files import replacing, write_file
@@ -233,15 +235,19 @@ def _deal(
 ) -> dict[str, set[bytes]]:
     """A family goes back to the client among `holders` that knows what was learnt of it.
 
-    Returns the digests that each file holds.
+    Returns the digests that each file holds, or quotes.
     """
     report, lengths, families = Report(), array("q"), Families()
     seen: dict[bytes, list[int]] = {}
     held = defaultdict[str, set[bytes]](set)
+
+    def note(file: str, mail: Mail) -> None:
+        held[file] |= quoted_by(mail)
+
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
         files, cores = list_files(Path(deal.data), report, ignore), len(os.sched_getaffinity(0))
-        for file, _, document in read_listed(files, report, (), cores):
+        for file, _, document in read_listed(files, report, (), cores, note):
             if isinstance(document, Unusable):
                 continue
             line = msgspec.json.encode(document)

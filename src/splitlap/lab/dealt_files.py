@@ -2,13 +2,13 @@
 
 A client sees only its share. So the rest of that is written under a new name, and the old one is
 excluded in its turn. The client then withdraws what no kept file holds, as any office does.
+From the first doubt until the last share is written, the clients are held, and send nothing.
 """
 
 import logging
 import os
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from itertools import accumulate
@@ -17,16 +17,15 @@ from pathlib import Path
 import msgspec
 
 from splitlap.errors import UserError
-from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
+from splitlap.records.contents import Contents, Listing, Withdrawal
 from splitlap.records.documents import Chat, Text
 from splitlap.records.edited_chats import answers
-from splitlap.records.excluded_later import MAIL, REST_A_LOOK, excluded_among, follower
+from splitlap.records.excluded_later import HOLD_FILE, REST_A_LOOK, excluded_among, follower
 from splitlap.records.exclusions import IGNORE_FILE
-from splitlap.records.folder import list_files, read_listed
-from splitlap.records.formats.readers import reader
 from splitlap.records.lines import lines_of
-from splitlap.records.presence import Look, Stamp, is_stale_link, path_of
-from splitlap.records.report import Report, some
+from splitlap.records.presence import Look, Stamp, is_stale_link, path_of, size_and_time
+from splitlap.records.quotations import quoted_ends
+from splitlap.records.report import some
 from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted
 
@@ -46,6 +45,7 @@ class DealtFiles:
         self._data, self._dealt = data, dealt
         self._look: Callable[[], Withdrawal | None] | None = None
         self.withdrawals = 0
+        self._may_hold = True  # a run that was killed may have left its clients held
 
     def withdraw_excluded(self) -> None:
         """Judges the corpus as an office's folder. Can be broken off, and done again."""
@@ -55,9 +55,9 @@ class DealtFiles:
         while True:
             if not self._look:
                 listing = msgspec.msgpack.decode(record.read_bytes(), type=Listing)
-                self._look = follower(listing, self._data)
+                self._look = follower(listing, self._data, self._hold_clients)
             if not (change := self._look()):
-                return
+                break
             files = counted(len(change.files), "excluded file")
             log.warning("Withdrawing %s (%s).", files, some(change.files))
             contents = msgspec.msgpack.decode(record.read_bytes(), type=Contents)
@@ -68,18 +68,19 @@ class DealtFiles:
             write_file(record, msgspec.msgpack.encode(contents))
             self._look = None
             self.withdrawals += 1
+        for hold in self._dealt.glob(f"client-*/{HOLD_FILE}") if self._may_hold else ():
+            hold.unlink()
+        self._may_hold = False
+
+    def _hold_clients(self) -> None:
+        self._may_hold = True
+        for folder in self._dealt.glob("client-*/"):
+            (folder / HOLD_FILE).touch()
 
     def _decided(self, change: Withdrawal, contents: Contents) -> Withdrawal:
-        """Nothing is dealt twice, so what an office would prepare again must stay.
-
-        That is what kept mail quotes, and what a kept file held when it was last in sight.
-        """
-        if not change.unsure:
+        """Nothing is dealt twice, so what a kept file held when it was last in sight must stay."""
+        if not (unheld := set(change.unsure)):
             return change
-        kept, unheld = dict(change.kept), set(change.unsure)
-        for name, (stamp, own) in self._in_mail(unheld).items():
-            kept[name] = stamp, own | kept.get(name, (stamp, own))[1]
-            unheld -= own
         look = Look(self._data, contents.files, contents.mounts)
         for name in contents.held.keys() - change.files:
             path = path_of(name, self._data)
@@ -89,16 +90,7 @@ class DealtFiles:
                 and not is_stale_link(path, self._data)
             ):
                 unheld -= contents.held[name]
-        return change._replace(lost=change.lost | unheld, kept=kept, unsure=frozenset())
-
-    def _in_mail(self, sought: set[bytes]) -> dict[str, tuple[Stamp, set[bytes]]]:
-        files = list_files(self._data, Report(), self._dealt.parent)
-        mail = {name: path for name, path in files if reader(name) in MAIL}
-        held = defaultdict[str, set[bytes]](set)
-        for name, _, found in read_listed(mail.items(), Report(), (), 1):
-            if isinstance(found, Text):
-                held[name].update(*(x.piece.digests & sought for x in lines_of(found.text)))
-        return {x: (at, own) for x, own in held.items() if own and (at := stamp_of(mail[x], None))}
+        return change._replace(lost=change.lost | unheld, unsure=frozenset())
 
     def _require_none_excluded(self) -> None:
         read = msgspec.json.decode((self._dealt / FILES).read_bytes(), type=dict[str, Stamp])
@@ -117,8 +109,9 @@ def _rest_of(row: bytes, lines: Lines, present: set[bytes]) -> tuple[bytes, Line
         return row if all(each.piece in present for _, each in answers(chat)) else b"", []
     text = fields["text"]
     own = lines or [(line.size, line.piece.digests) for line in lines_of(text)]
-    ends = accumulate(size for size, _ in own)
-    kept = {end: line for end, line in zip(ends, own, strict=True) if line[1] & present}
+    ends = dict(zip(accumulate(size for size, _ in own), own, strict=True))
+    quoted = set() if all(x & present for _, x in own) else set(quoted_ends(text, present))
+    kept = {end: line for end, line in ends.items() if line[1] & present or end in quoted}
     if len(kept) == len(own):
         return row, lines
     rest = "".join(text[end - size : end] for end, (size, _) in kept.items())
@@ -157,8 +150,9 @@ def following_exclusions(data: Path, dealt: Path) -> Iterator[None]:
     is_over = threading.Event()
 
     def follow() -> None:
-        files, rest, said = DealtFiles(data, dealt), 0.0, ""
-        while (dealt / FILES).exists() and not is_over.wait(rest):
+        files, said = DealtFiles(data, dealt), ""
+        while (dealt / FILES).exists() and not is_over.is_set():
+            patterns = size_and_time(data / IGNORE_FILE)
             began, withdrawals = time.thread_time(), files.withdrawals
             try:
                 files.withdraw_excluded()
@@ -166,7 +160,9 @@ def following_exclusions(data: Path, dealt: Path) -> Iterator[None]:
                 if said != (said := str(error)):
                     log.warning("Excluded text cannot be withdrawn for now: %s", said)
             looked = time.thread_time() - began if files.withdrawals == withdrawals else 0
-            rest = max(LOOK_SECONDS, REST_A_LOOK * looked)
+            for _ in range(1 + int(REST_A_LOOK * looked / LOOK_SECONDS)):
+                if is_over.wait(LOOK_SECONDS) or size_and_time(data / IGNORE_FILE) != patterns:
+                    break
 
     (thread := threading.Thread(target=follow, daemon=True)).start()
     try:

@@ -35,6 +35,8 @@ from splitlap.text import printable
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
+HOLD_FILE = ".splitlap-dealing"  # in the folder of a run's client, while the run may rewrite it
+HOLD_SECONDS = 0.05
 UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
 
 MAIL = {reader(f"a.{suffix}") for suffix in ("eml", "mbox", "msg")}
@@ -60,14 +62,25 @@ def withdrawal(
     return search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
 
 
-def follower(listing: Listing, data: Path) -> Callable[[], Withdrawal | None]:
-    """Returns a function that looks at the whole folder, and names no file that is only deleted."""
+def follower(
+    listing: Listing, data: Path, on_doubt: Callable[[], object]
+) -> Callable[[], Withdrawal | None]:
+    """Returns a function that looks at the whole folder, and names no file that is only deleted.
+
+    It calls `on_doubt` before it settles a new one, and before it returns a withdrawal.
+    """
     search = _Search({x: listing.files.get(x) for x in listing.held}, listing, data, ())
-    search.told = set(listing.held)
+    search.told, settled = set(listing.held), set[str]()
 
     def look() -> Withdrawal | None:
+        nonlocal settled
         search.follow(dict(search.seen))
-        return search.settle()
+        if (doubted := search.doubted()) - settled:
+            on_doubt()
+        if found := search.settle():
+            on_doubt()
+        settled = doubted
+        return found
 
     return look
 
@@ -86,6 +99,8 @@ class ExclusionWatch:
         self.is_settling = False  # some text is in doubt, and must not be sent meanwhile
 
     def finds_any(self) -> bool:
+        while os.path.exists(self._search.top / HOLD_FILE):
+            time.sleep(HOLD_SECONDS)
         began, search = time.monotonic(), self._search
         is_whole = began >= self._rests_until
         paths = search.seen if is_whole else self._likely

@@ -69,14 +69,18 @@ def require_text(data: Path, report: Report) -> None:
 
 
 def read_listed(
-    files: Iterable[tuple[str, Path]], report: Report, columns: Sequence[str], cores: int
+    files: Iterable[tuple[str, Path]],
+    report: Report,
+    columns: Sequence[str],
+    cores: int,
+    on_mail: Callable[[str, Mail], object] = lambda _name, _mail: None,
 ) -> Iterator[Placed]:
     """Yields each document, and each skipped row's reason, after its file's name and its place."""
 
     def placed(name: str, place: str | None, found: Document | Unusable) -> Placed:
         return name, place, found
 
-    return _read(files, report, placed, columns, cores, placed)
+    return _read(files, report, placed, columns, cores, placed, on_mail)
 
 
 def _read(
@@ -86,6 +90,7 @@ def _read(
     columns: Sequence[str],
     cores: int | None,
     skipped: Callable[[str, str | None, Unusable], T] | None = None,
+    on_mail: Callable[[str, Mail], object] = lambda _name, _mail: None,
 ) -> Generator[T, None, None]:
     threads = Threads()
     names: dict[str, None] = {}
@@ -110,6 +115,7 @@ def _read(
                     yield from take(name, place, found)
                     continue
                 threads.add(name, found)
+                on_mail(name, found)
                 if found.own:
                     yield from take(name, place, Text(found.own))
                 quoting.add(name)

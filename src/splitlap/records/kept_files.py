@@ -8,9 +8,11 @@ from splitlap.records.documents import Chat, Document, Text, Unusable
 from splitlap.records.edited_chats import answers
 from splitlap.records.families import digest_of
 from splitlap.records.folder import read_listed
+from splitlap.records.formats.found import Mail
 from splitlap.records.lines import digests_of, lines_of
 from splitlap.records.old_lines import OldLines
 from splitlap.records.presence import Stamp
+from splitlap.records.quotations import quoted_by
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings
 
@@ -47,7 +49,11 @@ class KeptFiles:
             return
         wrappings, old = Wrappings(contents := self._contents()), OldLines(contents, {})
         self._read |= {self._stamps[name].digest: set() for name in files}
-        for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1):
+
+        def note(name: str, mail: Mail) -> None:  # only a run's listing asks for these
+            self._read[self._stamps[name].digest] |= quoted_by(mail)
+
+        for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1, note):
             if isinstance(found, Text):
                 as_read = Text(wrappings.undo(old.undo(found.text)))
                 self._read[self._stamps[name].digest] |= _digests(as_read)
