@@ -30,4 +30,4 @@ Two sides of a frame with as many lines, none wrapped, are read across. Of two s
 The rule for frames broke LibreOffice's tables of three columns, so it stops at two. Prose in a wider frame is still joined, which 0.3.0 may not have done.
 
 **A second independent test** found that these limits had gone too far in turn. Births stayed after "born, if you recall?", and so did "at 2/17 Fenwick Court". A hidden or wide box shifted a grid's pairs, and inline boxes with a gap ran together.
-All four are mended, with cases in `test_planted.py` and `test_pages_of_forms.py`. Still open: a figure under a lone "Case" or "File" is replaced, and a legend with a white swatch is read as ticks.
+All four are mended, with cases in `test_planted.py` and `test_pages_of_forms.py`. [A later fix](framed-columns-and-cut-names.md) took up its other finds, the frames and the objection.

@@ -15,6 +15,6 @@
 **What failed.** Any ink in a box first counted as a tick, and an icon with an "i" became one. The mark must now be a shape about as wide as it is tall.
 
 **Open.** A label or a sum that the first recognition got wrong is left out, and the rest of its line stays: 3 of 6 labels on one page. The report names the page. A page whose only drawn boxes are ticked gives no ticks.
-A name, an e-mail address or a bare number that is too wide for its cell stays in pieces, since two of them would be drawn the same. Each piece is judged by itself.
+A bare number that is [too wide for its cell](framed-columns-and-cut-names.md) stays in pieces, since two of them would be drawn the same. Each piece is judged by itself.
 
 **Tests.** `tests/records/test_printed_forms.py`, and `test_a_cell_is_read_through_its_format`. **Cost.** Not timed.

@@ -36,9 +36,21 @@ def add_table(document, rows, style="Table Grid"):
             "4. PIN\n7302|5. Wed\n1999|6. Sons\n2",
         ],
         ["A|B|C|D|E|F|G|H", "1|2|3|4|5|Beneficiary|$73,250.00|03/11/1971"],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|Okonkw said|Orla Krzyzanowski|Papadopoulos, Ida|Vandenberghe"],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|5|6|a@bc.com b@cd.org|tom.marsh@mail.example.co.uk today"],
         ["Child|School|Home", "Ida\nTom|North\nSouth|Mother\nFather"],
     ],
-    ids=["full", "two columns", "wrapped", "two wrapped", "form", "cut", "lists"],
+    ids=[
+        "full",
+        "two columns",
+        "wrapped",
+        "two wrapped",
+        "form",
+        "cut",
+        "names",
+        "addresses",
+        "lists",
+    ],
 )
 def test_a_tables_rules_give_its_cells(rows):
     add_table(document := docx.Document(), rows)
@@ -73,10 +85,29 @@ def test_prose_in_a_frame_keeps_its_paragraphs(side):
 
 
 @needs_libreoffice
+@pytest.mark.parametrize("sizes", [[1] * 27, [9, 9]])
+def test_three_ruled_columns_inside_a_pages_border_are_prose(sizes):
+    section = (document := docx.Document()).sections[0]._sectPr
+    sides = "".join(f'<w:{x} w:val="single" w:sz="4"/>' for x in ("top", "left", "bottom", "right"))
+    (columns,) = section.xpath("./w:cols")
+    columns.addprevious(parse_xml(f"<w:pgBorders {nsdecls('w')}>{sides}</w:pgBorders>"))
+    section.replace(columns, parse_xml(f'<w:cols {nsdecls("w")} w:num="3" w:sep="1"/>'))
+    said = [document.add_paragraph(" ".join([PROSE] * size)).text for size in sizes]
+    assert printed(document).split("\n") == said
+
+
+@needs_libreoffice
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="three columns are a table's row")
 def test_prose_in_a_frame_of_three_columns_keeps_its_paragraphs():
     add_table(document := docx.Document(), [f"{PROSE}\n{PROSE}|{PROSE}\n{PROSE}|{PROSE}"])
     assert printed(document) == "\n".join([PROSE] * 5)
+
+
+@needs_libreoffice
+def test_paragraphs_under_three_headings_stay_in_their_cells():
+    rows = ["Was|Now|Why", f"{PROSE}\n{PROSE}|{PROSE}\n{PROSE}|{PROSE}"]
+    add_table(document := docx.Document(), rows)
+    assert [line.count("\t") for line in printed(document).split("\n")] == [2, 2]
 
 
 @needs_libreoffice
@@ -141,8 +172,9 @@ def test_drawn_tick_boxes_are_read(ticked):
         (EMPTY + b"52 601 6 6 re f ", "Yes No"),
         (EMPTY + words(b"X", 51), "X Yes No"),
         (EMPTY + b"110 599 10 10 re S 115 601 m 115 607 l S ", "☐ Yes No"),
+        (EMPTY + b"q .5 0 0 rg 110 599 10 10 re B 0 0 1 rg 150 599 10 10 re B Q ", "Yes No"),
     ],
-    ids=["bullet", "colour", "lone icon", "typed", "narrow icon"],
+    ids=["bullet", "colour", "lone icon", "typed", "narrow icon", "legend"],
 )
 def test_other_small_shapes_are_no_ticks(shape, said):
     assert read_back("a.pdf", pdf(shape + ANSWERS))[0] == said
@@ -199,7 +231,8 @@ def test_a_scans_sum_is_not_learnt_without_its_misread_label():
 
 
 @needs_libreoffice
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two numbers would look the same")
-def test_a_bare_number_that_is_too_wide_for_its_cell_stays_whole():
-    add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", "a|b|c|d|e|f|g|7302661845"])
-    assert "7302661845" in printed(document)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of them would look the same")
+@pytest.mark.parametrize("whole", ["7302661845", "Witherspoon", "VANDENBERGHE"])
+def test_a_bare_number_or_name_that_is_too_wide_for_its_cell_stays_whole(whole):
+    add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", f"a|b|c|d|e|f|g|{whole}"])
+    assert whole in printed(document)

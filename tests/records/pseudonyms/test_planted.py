@@ -85,7 +85,10 @@ def still(text):
         "She is at {3/52} {Alder} Court.",
         "Q. What year were you born?\nA. {1971}.",
         "Phone: {800} - {450} - {1200}",
-        still("Q. What is his date of birth?\nMR. VENN: Objection.\nA. {June 6, 1971}."),
+        "Q. What is his date of birth?\nMR. VENN: Objection.\nA. {June 6, 1971}.",
+        "Q. When was he born? MS. O'DAY: Form.\nTHE COURT: Overruled.\nTHE WITNESS: {6/6/1971}.",
+        "1  Q. When was he born?\n2  MR. VENN: Objection, asked at\n3  page 12.\n4  BY MS. DAY:\n"
+        "5  Q. You can answer.\n6  A. {June 6, 1971}.",
     ],
 )
 def test_an_identifier_goes_however_a_form_or_a_speaker_puts_it(marked):
@@ -105,6 +108,9 @@ def test_an_identifier_goes_however_a_form_or_a_speaker_puts_it(marked):
         "He forgot her date of birth and will ring us later today. Time to answer: {06/06/2023}.",
         "Date of birth: ______ Signed by the tenant before the clerk of the court on {6 June 2023}",
         "Q. When was it let, before Ida was born, or after?\nA. On {June 6, 2019}.",
+        "Q. When was he born?\nA. No idea.\nQ. And hired?\nMR. VENN: Form.\nA. {June 6, 2019}.",
+        "Q. When was he born?\nMR. VENN: Form.\nQ. Withdrawn. When did he go?\nA. {June 6, 2019}.",
+        still("Hours billed, by type of work\nCase\n{1200}"),
         still("Inspected {6/17} Alder Street with the tenant."),
         still("We took her date of birth by phone. Next hearing: {June 6, 2023}."),
     ],

@@ -188,7 +188,7 @@ def _sides(words: list[Word], edge: float, boxed: bool) -> list[list[Row]]:
         return _halves([word for word in words if word not in fence], edge)
     # The last column may hold only the end of a sentence, at its top.
     stub = len(right) < 3 < len(left) / 2 and right[0][0].y > left[1][0].y
-    prose = _is_prose(left), _is_prose(right) or (stub and right[0][0].text[0].islower())
+    prose = is_prose(left), is_prose(right) or (stub and right[0][0].text[0].islower())
     return [left, right] if all(prose) or (boxed and any(prose)) else []
 
 
@@ -211,14 +211,14 @@ def _drawn_cells(words: list[Word], edge: float, least: int) -> list[list[Row]]:
         # Columns that are drawn line by line never go back up.
         back_up = left and right and right[0][0].y - left[-1][0].y > 0.45 * right[0][0].size
         # A form may draw its labels, and then their values.
-        labelled = len(left) == len(right) > 2 and not (_is_prose(left) or _is_prose(right))
+        labelled = len(left) == len(right) > 2 and not (is_prose(left) or is_prose(right))
         split = back_up and len(left) + len(right) > 2 and not labelled
         pieces += [left, right] if split else [rows(pair)]
         wrapped = wrapped or bool(split)
     return pieces if wrapped and not any(word.field for word in words) else []
 
 
-def _is_prose(lines: list[Row]) -> bool:
+def is_prose(lines: list[Row]) -> bool:
     """Several lines of several words, of which some run on to the next, or numbered clauses."""
     if (
         sum(len(row) > 3 and bool(CLAUSE.fullmatch(row[0].text)) for row in lines)

@@ -11,7 +11,7 @@ from itertools import islice, pairwise, starmap
 from statistics import median
 from typing import NamedTuple
 
-from splitlap.records.formats.english import dictionary
+from splitlap.records.formats.english import RAREST, dictionary, may_be_name
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
@@ -51,6 +51,7 @@ DATED = re.compile(
 SUM_OR_DATE = re.compile(
     rf"[-($£€]*(?:\d{{1,3}}(?:,\d{{3}})+(?:\.\d\d)?|\d+\.\d\d)\)?|(?:\d\d?[/.-]){{2}}{YEAR}"
 )
+ADDRESS = re.compile(r"[\w.+-]+@[\w.-]+\.(?:[a-z]{2}|com|org|net|edu|gov|mil|biz|law|info|legal)")
 # Courts number the pages of a bundle, an appendix or a record after its name or initials.
 PAGED = re.compile(
     rf"\b(?:page|pg?\.) ?\d+"
@@ -339,12 +340,34 @@ def _pattern(row: Row) -> str:
 
 
 def _said(row: Row) -> str:
-    joined = starmap(_followed, pairwise(row))
-    said = "".join([*joined, *(word.text for word in row[-1:])])
+    words = list(_uncut(row))
+    joined = starmap(_followed, pairwise(words))
+    said = "".join([*joined, *(word.text for word in words[-1:])])
     # A hyphen that breaks a word may be drawn by itself, a little way off.
     if len(row) > 1 and row[-1].text == "-" and row[-1].left - row[-2].right < row[-1].size / 5:
         return f"{said[:-2]}-"
     return said
+
+
+def _uncut(row: Row) -> Iterator[Word]:
+    """Joins the pieces of each name or e-mail address that is too wide for its cell."""
+    at = 0
+    while at < len(row):
+        end = at + 1
+        while end < len(row) and row[end - 1].ends_line and row[end - 1].fills_line:
+            end += 1
+        while end > at + 1 and not _are_one([word.text for word in row[at:end]]):
+            end -= 1
+        yield row[end - 1]._replace(text="".join(word.text for word in row[at:end]))
+        at = end
+
+
+def _are_one(pieces: list[str]) -> bool:
+    first, *rest = (piece.rstrip(",.;:)") for piece in pieces)
+    if ADDRESS.fullmatch(whole := "".join(pieces).rstrip(",.;:)")):
+        return not first.istitle() or may_be_name(first)
+    is_name = whole.isalpha() and whole.istitle()
+    return is_name and all(dictionary()[x] <= RAREST for x in rest) and may_be_name(first)
 
 
 def _followed(word: Word, following: Word) -> str:

@@ -22,6 +22,7 @@ from splitlap.records.formats.pdf_columns import (
     Rule,
     Word,
     cells,
+    is_prose,
     rows,
 )
 
@@ -84,10 +85,14 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             over = (x.y for x in rules if x.left < fmean(walls) < x.right) if walls else ()
             top = min((y for y in over if y > line[0].y), default=None)
             (placed if top is None else boxes[round(top)]).extend(cell)
+    heights = Counter(walls for box in boxes.values() for walls in {word.walls for word in box})
     for box in boxes.values():
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
-        if len(parts) < FEWEST_COLUMNS and _are_framed_prose(parts):
+        is_alone = all(heights[word.walls] == 1 for word in box)  # unlike a table's row
+        if (is_alone and _flows(parts)) or (
+            (is_alone or len(parts) < FEWEST_COLUMNS) and _are_framed_prose(parts)
+        ):
             is_uneven = len(set(map(len, parts))) > 1  # unlike questions beside their answers
             placed += [word._replace(walls=None, framed=is_uneven) for word in box]
             continue
@@ -147,6 +152,14 @@ def _are_framed_prose(parts: list[list[Row]]) -> bool:
     said = [[[x for line in each for x in line] for each in _paragraphs(part)] for part in parts]
     closed = [[len(x) > 2 and bool(CLOSED.search(x[-1].text)) for x in side] for side in said]
     return all(map(any, closed)) and sum(any(x[:-1]) for x in closed) >= max(1, len(parts) - 1)
+
+
+def _flows(parts: list[list[Row]]) -> bool:
+    """Whether they are one column of prose, or a sentence runs from one into the next."""
+    goes_on = (
+        not CLOSED.search(a[-1][-1].text) and b[0][0].text[0].islower() for a, b in pairwise(parts)
+    )
+    return all(map(is_prose, parts[:-1] or parts)) and (len(parts) == 1 or any(goes_on))
 
 
 def _fills_line(word: Word) -> bool:
@@ -265,12 +278,12 @@ def _end(parted: list[list[Row]], start: int) -> int:
         # Cells may be read one by one, so the line before need not be the lowest.
         drops = [each[0][0].y - word.y for each in parted[max(start, at - TALLEST_CELL) : at]]
         # Prose ends a table, but one wide line between two of its rows does not.
-        is_prose = all(len(each) == 1 for each in parted[at : at + 2]) or len(said) < FEWEST_COLUMNS
+        may_end = all(len(each) == 1 for each in parted[at : at + 2]) or len(said) < FEWEST_COLUMNS
         if (
             (drops[-1] > widest and not any(0 <= drop <= widest for drop in drops))
             or list(map(_said, row)) == said
             or (len(row) > len(said) and all(WORD.search(_said(x)) for x in row) and _heads(row))
-            or (is_prose and any(_straddles(x, headings) for x in next(_unjoined([row], headings))))
+            or (may_end and any(_straddles(x, headings) for x in next(_unjoined([row], headings))))
         ):
             return at
     return len(parted)

@@ -18,6 +18,7 @@ def ticks(
 ) -> list[tuple[str, Box]]:
     """`written` has the boxes of the page's words and fields. A box around one is left to it."""
     found: dict[Box, bool] = {}
+    fills: dict[Box, float] = {}  # the light of those that are ticked only by being dark
     closed = [x for x in figures if x.is_closed] if len(figures) < MOST_FIGURES else []
     for box, _, _ in sorted(closed, key=lambda figure: -_side(figure.box)):
         middle = _scaled(box, 0.4)
@@ -32,6 +33,10 @@ def ticks(
         is_ticked = any(_marks(x, box) and not is_blank(x.box) for x in within)
         if is_ticked or (is_blank(middle) and any(figure.is_stroked for figure in within)):
             found[box] = is_ticked or light(middle) < FILLED * light(_scaled(box, 2))
+            fills |= {box: light(middle)} if found[box] and not is_ticked else {}
+    if fills and max(fills.values()) - min(fills.values()) > 1:  # a legend: a form has one ink
+        found = {box: is_ticked for box, is_ticked in found.items() if box not in fills}
+        found = found if any(found.values()) else {}
     # An icon may look like a ticked box, but has no empty one of its size on the page.
     empty = [_side(box) for box, is_ticked in found.items() if not is_ticked]
     return [

@@ -28,7 +28,10 @@ ANSWER = re.compile(
     (?=(?P<said>(?:(?!^\s*(?:Q\b|(?i:question|interrogatory|request)\b)|\sQ[.:]).){0,400}))""",
     re.VERBOSE | re.MULTILINE | re.DOTALL,
 )
-LONGEST_QUESTION = 400  # characters
+LONGEST_QUESTION, LONGEST_COLLOQUY = 400, 2000  # characters
+SPEAKER = r"(?:(?:BY )?(?:M[RSX]|MRS|MISS|DR|ATTORNEY|JUDGE)\.?|THE)(?: [A-Z][\w'\u2019-]*){1,3}:"
+TURN = re.compile(rf"(?<!\S){SPEAKER}|^[ \t]*[QA][.:\s]", re.M)
+ASIDE = re.compile(rf"{SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S)
 LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\t)")
 NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[.)]\s+)?
     (?P<name>(?:(?-i:[A-Z])[^\W\d]{{0,30}}+[.'\u2019-]?\ ?){{1,6}}?)(?<!\ )
@@ -67,22 +70,36 @@ def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
-    if (date := ONLY_YEAR.match(text) or ANY_DATE.search(text)) and ASKS_BIRTH.search(
+    if (date := _first_date(text)) and ASKS_BIRTH.search(
         " ".join(question[-LONGEST_QUESTION:].split())
     ):
         yield Span(*date.span(date.lastindex or 0), Kind.BIRTH)
 
 
+def _first_date(text: str) -> re.Match[str] | None:
+    return ONLY_YEAR.match(text) or ANY_DATE.search(text)
+
+
 def birth_answers(text: str) -> Iterator[Span]:
     """The same for the lines of a transcript, and for an answer that is marked as one."""
-    for answer in ANSWER.finditer(text):
-        asked, at = text[max(0, answer.start() - LONGEST_QUESTION) : answer.start()], answer.end()
-        for start, end, kind in birth_answer(asked, answer["said"]):
-            yield Span(at + start, at + end, kind)
+    for answer in (x for x in ANSWER.finditer(text) if _first_date(x["said"])):
+        for asked in _questions(text, answer.start()):
+            for start, end, kind in birth_answer(asked, answer["said"]):
+                yield Span(answer.end() + start, answer.end() + end, kind)
     for question, line in pairwise(re.finditer(r"\S.*", text)):
         if QUESTION.search(question[0][-200:]):
             for start, end, kind in birth_answer(question[0], line[0][:200]):
                 yield Span(line.start() + start, line.start() + end, kind)
+
+
+def _questions(text: str, end: int) -> Iterator[str]:
+    """What stands before an answer, and before each objection or ruling that leads up to it."""
+    yield text[max(0, end - LONGEST_QUESTION) : end]
+    for turn in reversed([*TURN.finditer(text, max(0, end - LONGEST_COLLOQUY), end)]):
+        if turn[0] == "THE WITNESS:" or not ASIDE.match(text, turn.start(), end):
+            return
+        end = turn.start()
+        yield text[max(0, end - LONGEST_QUESTION) : end]
 
 
 def listed_births(text: str) -> Iterator[Span]:
