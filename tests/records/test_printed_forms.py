@@ -74,6 +74,34 @@ def test_a_forms_plain_labels_head_their_values():
     assert printed(document) == "Work\tBorn\tPIN\nNurse\t03/11/1971\t7302"
 
 
+@pytest.mark.parametrize("kind", ["docx", "html", pytest.param("pdf", marks=needs_libreoffice)])
+def test_figures_and_names_in_one_cell_stay_apart(kind):
+    rows = ["Rent due|810\n835\n1160", "Heirs|Orla Okafor\nThomas Marsh", "Due|Each\nMonth"]
+    add_table(document := docx.Document(), rows)
+    page = "<table>" + "".join(f"<tr>|{x}" for x in rows).replace("|", "<td>").replace("\n", "<p>")
+    content = page.encode() if kind == "html" else saved(document.save)
+    text = printed(document) if kind == "pdf" else read_back(f"a.{kind}", content)[0]
+    assert text == "Rent due\t810; 835; 1160\nHeirs\tOrla Okafor; Thomas Marsh\nDue\tEach Month"
+
+
+@needs_libreoffice
+def test_a_merged_total_moves_no_other_row():
+    rows = ["Day|Work|Hours|Rate|Sum", f"1|{PROSE}|2|90|180", "2|Call|1|90|90", "3|Visit|3|90|270"]
+    add_table(document := docx.Document(), [*rows, "Total||||540"])
+    document.tables[0].cell(4, 0).merge(document.tables[0].cell(4, 3))
+    assert printed(document).replace("\t", "|").split("\n") == [*rows, "Total||||540"]
+
+
+@needs_libreoffice
+def test_a_cell_keeps_its_bullet_and_its_ordinal():
+    add_table(document := docx.Document(), ["Steps|Ring the court", "Born|2"])
+    document.tables[0].cell(0, 1).paragraphs[0].style = "List Bullet"
+    (born,) = document.tables[0].cell(1, 1).paragraphs
+    born.add_run("nd").font.superscript = True
+    born.add_run(" June 1971")
+    assert printed(document) == "Steps\t• Ring the court\nBorn\t2nd June 1971"
+
+
 ASKED = "Q. Who let the flat?\nA. Orla Venn.\nQ. Was it dry?\nA. It was not."
 
 

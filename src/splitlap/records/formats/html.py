@@ -33,6 +33,7 @@ from splitlap.records.formats.colours import (
 )
 from splitlap.records.formats.columns import doubts, seen_columns
 from splitlap.records.formats.counters import LIST_STYLES, Counters
+from splitlap.records.formats.entries import parting
 from splitlap.records.formats.found import (
     COMMENTS,
     CONCEALED,
@@ -127,6 +128,7 @@ class Page:
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = self._label = ""
+        self._entry_end = 0, 0  # the line and place at which a cell's last paragraph ended
         self._numbers: dict[Any, int] = {}  # of each list's latest item
         self._counters = Counters()
         parser = lxml.html.HTMLParser(encoding="utf-8", huge_tree=True)
@@ -181,7 +183,7 @@ class Page:
             look = look._replace(in_row=_has_columns(element))
         is_inside = around.in_row and tag not in ("tr", "caption")
         if block and is_inside:
-            self._add(" ", look)
+            self._end_entry(look)
         elif block and not (self._line.endswith("\t") or self._is_label()):
             self._end_line(around)
         if tag == "tr" and self._line.isspace():  # of a table that is laid out inside another
@@ -224,7 +226,7 @@ class Page:
         ):
             self._line = self._line.rstrip(" ") + "\t"
         elif block and is_inside:
-            self._add(" ", look)
+            self._end_entry(look)
         elif block and tag != "br" and not _ends_cell(element):
             self._end_line(look)
         elif is_beside and (element.getnext() is not None or (element.tail or "").strip()):
@@ -239,6 +241,10 @@ class Page:
             self._add(" ", look)
         elif self._line.strip() and not self._is_label():
             self._line = self._line.rstrip() + "\t"
+
+    def _end_entry(self, look: Look) -> None:
+        self._add(" ", look)
+        self._entry_end = len(self._lines), len(self._line)
 
     def _is_label(self) -> bool:
         return self._line == self._label or bool(re.fullmatch(r"\w+\. ", self._line))
@@ -269,6 +275,8 @@ class Page:
             self._line = last
         else:
             text = re.sub(r"\s+", " ", text)
+            if self._line.endswith(" ") and self._entry_end == (len(self._lines), len(self._line)):
+                self._line = self._line[:-1] + parting(self._line[:-1], text.lstrip())
             self._line += text.lstrip() if self._line[-1:] in " \t" else text
 
     def _end_line(self, look: Look) -> None:

@@ -193,17 +193,21 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         problems.append(PENNED)
     if turned > STAMP_WORDS:
         problems.append(TURNED)
-    lines = [_with_bullet(row) for row in pdf_columns.rows(words)]
+    lines = [list(_with_bullets(row)) for row in pdf_columns.rows(words)]
     named = [row for row in lines if not any("\ufffd" in word.text for word in row)]
     if len(named) < len(lines):
         problems.append(UNMAPPED)
     return found._replace(words=[word for row in named for word in row])
 
 
-def _with_bullet(row: list[Word]) -> list[Word]:
-    """A lone unnamed sign at the start of a line is a bullet from a symbol font."""
-    bullet = len(row) > 1 and row[0].text == "\ufffd"
-    return [row[0]._replace(text="•"), *row[1:]] if bullet else row
+def _with_bullets(row: list[Word]) -> Iterator[Word]:
+    """A lone unnamed sign that starts a line or a ruled cell is a bullet from a symbol font."""
+    for at, (word, following) in enumerate(pairwise(row)):
+        opens_cell = following.walls == word.walls != row[at - 1].walls
+        may_be_tick = following.text.lower() in ("yes", "no")
+        is_bullet = word.text == "\ufffd" and (not at or (opens_cell and not may_be_tick))
+        yield word._replace(text="•") if is_bullet else word
+    yield row[-1]
 
 
 class _Drawn:
@@ -461,10 +465,16 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
         box = left.value, bottom.value, right.value, top.value
         found = Letter(letter, box, cell, (x.value, y.value), runs[key], spaces)
         # PDFium may guess that a page's lines run downwards, and end one after every letter.
-        if is_broken and last and abs(_gap(last, found)) > 0.1:
+        if is_broken and last and abs(_gap(last, found)) > 0.1 and not _is_raised(last, found):
             yield None
         yield found
         last, is_broken, spaces = found, False, 0
+
+
+def _is_raised(one: Letter, next_one: Letter) -> bool:
+    """Whether it is set small and close behind the other, as in an ordinal."""
+    is_close = abs(next_one.cell[0] - one.cell[2]) < one.run.size / 10
+    return is_close and next_one.run.size < one.run.size and not _apart(one, next_one)
 
 
 def _cell(text: Any, at: int) -> Box:

@@ -13,6 +13,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from splitlap.records.formats.columns import UNHEADED
+from splitlap.records.formats.entries import parting
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
@@ -126,12 +127,18 @@ def _is_field(cell: list[Row]) -> bool:
 def _on_one_line(parts: Sequence[list[Row]]) -> Iterator[Word]:
     y = max(word.y for part in parts for word in part[0])
     ends = {line[-1] for part in parts for line in part[:-1]}
+    seams = (pair for part in parts for pair in pairwise(_paragraphs(part)))
+    marks = {a[-1][-1]: parting(_said(a[-1]), _said(b[0])).strip() for a, b in seams}
     for words in ([word for line in part for word in line] for part in parts):
         left = min(word.left for word in words)
         step = (max(word.right for word in words) - left) / len(words)
         for at, word in enumerate(words):
             moved = word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
-            yield moved._replace(ends_line=word in ends, fills_line=_fills_line(word))
+            yield moved._replace(
+                text=word.text + marks.get(word, ""),
+                ends_line=word in ends,
+                fills_line=_fills_line(word),
+            )
 
 
 def _paragraphs(cell: list[Row]) -> list[list[Row]]:
@@ -320,6 +327,8 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     under = _columns(bands, headings)
     column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | _bands(wide)
     column_of |= {heading: heading for heading in headings}
+    ruled = {_reach(cell) for row in body for cell in row if cell[0].walls}
+    column_of |= {x: y for x in wide & ruled for y in headings if abs(x.left - y.left) < JOINT}
     order = {column: n for n, column in enumerate(sorted(set(column_of.values()), key=sum))}
     table = []
     for row in head, *body:

@@ -16,6 +16,7 @@ from splitlap.records.documents import Unusable
 from splitlap.records.formats import doc, docx, html, mail, odt, programs, rtf
 from splitlap.records.formats.colours import LINED
 from splitlap.records.formats.columns import doubts, seen_columns
+from splitlap.records.formats.entries import on_one_line
 from splitlap.records.formats.found import (
     CONCEALED,
     LOCKED,
@@ -128,9 +129,7 @@ class _Writer:
             texts = {at: "\n".join(self.lines(cell.blocks)) for at, cell in cells}
             # A row is one line, unless it only frames a text or another table.
             if len(texts) > 1 and not any(x.table for cell in row.values() for x in cell.blocks):
-                texts = {
-                    at: re.sub(r" ?[\t\n]\s*", " ", text.strip()) for at, text in texts.items()
-                }
+                texts = {at: on_one_line(text) for at, text in texts.items()}
             if any(texts.values()):
                 yield "\t".join(texts.get(at, "") for at in range(max(texts) + 1))
 

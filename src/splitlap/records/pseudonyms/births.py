@@ -14,16 +14,17 @@ BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
     (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify)\b[^.?!\d]{0,160}
-    |\A(?:\S+\s){0,2})
+    |(?:\A|\bQ\W+|\b(?:can|could|may)\ (?:i|we)\ |\bwhen(?:\ is|\ was|'s)\ )(?:\S+\s){0,3})
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
     |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
         (?:[^.?!\d]{0,60}\bborn|(?:(?!before|after)[^.?!\d]){0,60}\bborn,(?:(?!when)[^?!\d]){0,40}))
     \W*\Z""")
+UNSPOKEN = compiled(r"\d\d?:\d\d:\d\d(?:\ ?[ap]m\b)?|(?<=\b[md][rsx])\.|(?<=\bmrs)\.")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
 # A transcript's answer, or that to an interrogatory, up to the next question.
 ANSWER = re.compile(
-    r"""(?:^[ \t]*|(?<=\?)\ +)(?:A[.:\s]|THE\ \w+:
+    r"""(?:^[ \t]*|(?<=\?)\ +|(?<=\.)\ +(?=A[.:]|THE))(?:A[.:\s]|THE\ \w+:
         |(?i:answer|response|reply)(?i:\ to\ [a-z ]{1,30})?(?i:\ ?no\.\ ?\d+)?\s?[.:\n])
     (?=(?P<said>(?:(?!^\s*(?:Q\b|(?i:question|interrogatory|request)\b)|\sQ[.:]).){0,400}))""",
     re.VERBOSE | re.MULTILINE | re.DOTALL,
@@ -32,7 +33,7 @@ LONGEST_QUESTION, LONGEST_COLLOQUY = 400, 2000  # characters
 SPEAKER = r"(?:(?:BY )?(?:M[RSX]|MRS|MISS|DR|ATTORNEY|JUDGE)\.?|THE)(?: [A-Z][\w'\u2019-]*){1,3}:"
 TURN = re.compile(rf"(?<!\S){SPEAKER}|^[ \t]*[QA][.:\s]", re.M)
 ASIDE = re.compile(rf"{SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S)
-LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\t)")
+LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\)?\t)")
 NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[.)]\s+)?
     (?P<name>(?:(?-i:[A-Z])[^\W\d]{{0,30}}+[.'\u2019-]?\ ?){{1,6}}?)(?<!\ )
     (?:,?\ \(?(?:aged?\ \d\d?|(?:a\ )?(?:son|daughter|(?:fe)?male|boy|girl))\)?){{0,2}}
@@ -56,6 +57,8 @@ OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|U
 BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
     (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
+OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born|unknown|not?|to|same|withheld)\b)\D*
+    \b(?:dated?|deadline|expir\w+|signed|filed|issued|received|served)\b\D*""")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 
 
@@ -71,7 +74,7 @@ def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
     if (date := _first_date(text)) and ASKS_BIRTH.search(
-        " ".join(question[-LONGEST_QUESTION:].split())
+        " ".join(UNSPOKEN.sub("", question[-LONGEST_QUESTION:]).split())
     ):
         yield Span(*date.span(date.lastindex or 0), Kind.BIRTH)
 
@@ -177,7 +180,7 @@ def _birth_columns(text: str) -> Iterator[Span]:
         cells = list(CELL.finditer(line[0]))
         for at, cell in enumerate(cells):
             is_birth = others is not None and at not in others and len(cells) > 1
-            if is_birth and (date := ANY_DATE.search(line[0], *cell.span())):
+            for date in ANY_DATE.finditer(line[0], *cell.span()) if is_birth else ():
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
         if not line[0].strip():
             others = None
@@ -190,4 +193,6 @@ def _birth_columns(text: str) -> Iterator[Span]:
                 others = said.keys() - headed
             elif follows_prose and not any(map(str.isdigit, line[0])):
                 others = None
+            elif others is not None:  # a form has a label above each value
+                others |= {at for at in said if OTHER_LABEL.fullmatch(said[at])}
         follows_prose = len(cells) == 1

@@ -9,6 +9,7 @@ from splitlap.records.pseudonyms.patterns import BORN, DATE, MONEY, NUMBERED, YE
 
 CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*", re.MULTILINE)
 CONTENT = re.compile(r"[^\s|](?:[^\t|\n]*[^\s|])?")
+ENTRY = re.compile(r"[^\s;](?:(?!(?<=\d); \d).)*")  # of a cell that lists figures
 BORDER = re.compile(r"[\t|]")
 LINE = re.compile(r"(?m)^.*")
 FIGURE = re.compile(r"0|[1-9]\d*")
@@ -75,7 +76,8 @@ def after_labels(text: str) -> Iterator[tuple[str, Cell]]:
         is_labelled = NAMES_NUMBER.match(said[0]) and (
             min(cells) not in headings or VALUE.fullmatch(said[1])
         )
-        for column, cell in cells.items():
+        entries = ((n, x) for n, cell in cells.items() for x in ENTRY.finditer(text, *cell.span()))
+        for column, cell in entries:
             if VALUE.fullmatch(cell[0]) and cell.start() not in sums:
                 labels = headings.get(column), said[0] if is_labelled else None
                 yield from ((f".\n\n{label} ", cell) for label in labels if label)
