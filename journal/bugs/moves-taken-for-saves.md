@@ -14,4 +14,7 @@ And a closed file whose status changed over a second after its birth counts as h
 
 **Cost.** A closed file that is saved by replacing and later written over raises a doubt, which costs only lines that have left the kept files.
 
-**Left.** A file that is moved over an excluded one within a second of its save, or is saved there again before the client looks, leaves just what two saves leave. So does a save, move and replacement within one tick of the clock. Both have expected failures.
+**By the text.** Times cannot tell a script's save and move from two saves, but a save keeps some of a file's lines. So a file that is replaced by one with none of them is in doubt, whatever the times say (`test_a_save_is_told_from_a_quick_move_by_the_lines_that_it_keeps`).
+A file of one line is exempt, since any edit replaces all of it. One whose every line is edited, as a closed one is saved, loses its old text until a reread.
+
+**Left,** if the file has one line or shares one with its successor. A file that is moved over an excluded one within a second of its save, or is saved there again before the client looks, leaves just what two saves leave. So does a save, move and replacement within one tick of the clock. Both have expected failures.

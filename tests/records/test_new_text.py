@@ -366,12 +366,16 @@ def test_a_damaged_snapshot_of_the_third_release_is_made_again_under_its_digest(
 
 @pytest.mark.parametrize("is_reread", [False, True])
 @pytest.mark.parametrize("jobs_between", [0, 1])
+@pytest.mark.parametrize("has_checksums", [True, False], ids=["today", "0.3.0"])
 def test_a_job_of_new_text_teaches_a_correction_of_case(
-    office, monkeypatch, is_reread, jobs_between
+    office, monkeypatch, is_reread, jobs_between, has_checksums
 ):
     office.files = {f"note{n}": [next(office.marks)] for n in range(30)}
     office.files["form"] = unchanged = [next(office.marks) for _ in range(40)]
-    office.begin(Export())
+    with monkeypatch.context() as patch:
+        if not has_checksums:
+            patch.setattr("splitlap.records.segment.spellings", lambda *_: {})
+        office.begin(Export())
     for _ in range(jobs_between):
         office.begin(office.export())
     start = office.export()

@@ -18,6 +18,7 @@ from splitlap.job import SHORT_DIGEST, Job, Model, Taught
 from splitlap.learning.card import earlier_run
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Listing, Source
+from splitlap.records.corrections import OldSpellings
 from splitlap.records.families import OWN_A_SHARED, Families, Family
 from splitlap.records.learnt import learnt_by
 from splitlap.records.lines import KEY_BYTES
@@ -40,6 +41,7 @@ class History:
     start: str = ""  # as in `Taught`
     learnt: set[bytes] | None = field(default_factory=set)  # by that model; None if that is lost
     spellings: dict[bytes, int] = field(default_factory=dict)  # of those lines
+    old_spellings: list[OldSpellings] = field(default_factory=list)
     accepted: str = ""  # the digest with which the office joined this job
     last: Listing = field(default_factory=Listing)  # of its job before this one
 
@@ -111,7 +113,8 @@ def history_under(model: Model, node: Path, job_dir: Path) -> History:
         history.learnt = _learnt(taught, gave)
         history.is_lacking = any(each.is_blind for each in gave)
         for manifest in gave:
-            history.spellings |= manifest.read_contents().spellings
+            history.spellings |= (contents := manifest.read_contents()).spellings
+            history.old_spellings += filter(None, [OldSpellings(contents)])
     return history
 
 

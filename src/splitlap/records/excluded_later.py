@@ -3,7 +3,7 @@
 1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
    gone, that is any that has come or changed. For one whose place another has taken, as in an
    editor's save, it is any of its format that has come. One that was written over has not moved,
-   and one that is out of sight has not gone.
+   and one that is out of sight has not gone. What leaves none of a file's lines is no save.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back. So is a message
    that kept mail quotes, which only a reading of all the mail can tell.
@@ -274,19 +274,19 @@ class _Search:
         stamps = {(reader(path.name), stamp) for path, stamp in new.items()}
         edited = [path for path, stamp in new.items() if stamp not in self._known]
         edited = [path for path in edited if tree.identity(path) not in (marks or ())]
-        names = {path.name for path in edited}
+        names, kinds = {x.name for x in edited}, {reader(x.name) for x in edited}
         births = [(reader(path.name), birth(str(path))) for path in edited]
         come = {reader(x.name) for x in edited if marks is not None and self._has_come(x, marks)}
         for name in self.altered:
             path, stamp = self._paths[name], self._stamps[name]
             kind, backup = reader(path.name), path.with_suffix(".bak")
             rivals = (x for x in edited if reader(x.name) == kind)
-            if size_and_time(backup) == stamp and was_saved_with(path, backup, rivals):
-                continue
+            is_vouched = size_and_time(backup) == stamp and was_saved_with(path, backup, rivals)
             was_here = (tree.mark(path, born) in (marks or ()) for x, born in births if x == kind)
             may_be_edited = path.name in names or kind in come or any(was_here)
-            if (kind, stamp) in stamps or (
-                may_be_edited and tree.identity(path) not in (marks or ())
+            is_new = kind in kinds and tree.identity(path) not in (marks or ())
+            if (not is_vouched and ((kind, stamp) in stamps or (may_be_edited and is_new))) or (
+                is_new and marks is not None and self._kept.is_another(name, path)
             ):
                 yield name
 

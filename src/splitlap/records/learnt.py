@@ -8,7 +8,7 @@ Whatever cannot be shown to be learnt is taught.
 
 import re
 from collections.abc import Collection, Container, Iterable, Iterator
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, product
 from typing import NamedTuple
 
 import numpy as np
@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 
 from splitlap.job import Taught
 from splitlap.records.contents import Contents, Source
+from splitlap.records.corrections import OldSpellings
 from splitlap.records.documents import Chat
-from splitlap.records.lines import KEY_BYTES, Piece, digest
+from splitlap.records.lines import KEY_BYTES, Piece, digest, lines_of
 from splitlap.records.packing import Indices
 from splitlap.records.repeats import stretches_of
 from splitlap.records.segment import Entry, Segment, measured
@@ -83,6 +84,15 @@ def respelt(entries: Iterable[Entry], then: dict[bytes, int], now: dict[bytes, i
     changed = {name for name, spelling in then.items() if now.get(name, spelling) != spelling}
     pieces = (x for entry in entries for stretch in entry.stretches for x in stretch.pieces)
     return {name for piece in pieces if piece.digest in changed for name in piece.digests}
+
+
+def as_spelt(segment: Segment, olds: Iterable[OldSpellings]) -> dict[bytes, int]:
+    """Works out how jobs of release 0.3.0 had the lines of its entries."""
+    found: dict[bytes, int] = {}
+    for old, entry in product(olds, segment.entries):
+        if not isinstance(document := segment.read(entry), Chat):
+            found |= old.compared(document.text, lines_of(document.text))
+    return found
 
 
 def unlearnt(

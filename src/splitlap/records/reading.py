@@ -31,7 +31,7 @@ from splitlap.records.earlier_jobs import History
 from splitlap.records.folder import Placed, require_text
 from splitlap.records.held_out import Split, with_choice
 from splitlap.records.intake import Intake, read_now
-from splitlap.records.learnt import respelt, said, unlearnt
+from splitlap.records.learnt import as_spelt, respelt, said, unlearnt
 from splitlap.records.lines import Piece
 from splitlap.records.new_names import name_keys
 from splitlap.records.presence import Stamp, is_within
@@ -163,6 +163,7 @@ class Reading:
                     report.skip(name, PARTLY_LEARNT)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt - segment.corrected if had else history.learnt or set()
+            as_learnt = as_spelt(segment, () if had else history.old_spellings) | as_learnt
             learnt = learnt - respelt(segment.entries, as_learnt, contents.spellings)
             awaited = (x for x in history.last.held if is_within(x, contents.unread))
             homes = chain(contents.held.values(), map(history.last.held_by, awaited))

@@ -9,7 +9,7 @@ always a run of whole sentences, and is looked for among those.
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 from zlib import crc32
@@ -55,6 +55,12 @@ class Sentences:
     @property
     def texts(self) -> list[str]:
         return [self.written(n, self.gaps[a:b]) for n, (a, b) in enumerate(pairwise(self.starts))]
+
+    def of_lines(self, lines: Sequence[Line]) -> list[set[int]]:
+        """Returns the marks of the sentences that each of the text's lines has a part of."""
+        ends = list(accumulate(map(len, self.texts), initial=len(self.indent)))[1:]
+        spans = pairwise(accumulate((line.size for line in lines), initial=0))
+        return [set(self.marks[bisect_right(ends, a) : bisect_left(ends, b) + 1]) for a, b in spans]
 
     def said(self, first: int, end: int) -> bytes:
         return " ".join(self.words[self.starts[first] : self.starts[end]]).encode()
@@ -141,13 +147,9 @@ class Wrappings:
 
     def mark_stayed(self, text: str, lines: list[Line]) -> None:
         """Marks the withdrawn lines whose sentences never left. Notes those that have come back."""
-        own = Sentences(text)
-        ends = list(accumulate(map(len, own.texts), initial=len(own.indent)))[1:]
-        spans = pairwise(accumulate((line.size for line in lines), initial=0))
         withdrawn, returned = self._earlier.withdrawn, self._earlier.returned
-        for at, (start, end) in enumerate(spans):
+        for at, marks in enumerate(Sentences(text).of_lines(lines)):
             if lines[at].piece.digests & withdrawn:
-                marks = set(own.marks[bisect_right(ends, start) : bisect_left(ends, end) + 1])
                 returned |= marks - self._marks
                 lines[at] = lines[at]._replace(has_stayed=returned.isdisjoint(marks))
 

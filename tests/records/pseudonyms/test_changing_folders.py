@@ -497,6 +497,26 @@ def test_a_file_that_is_saved_moved_and_replaced_in_one_tick_is_withdrawn(
     assert LOCAL[0] not in site.taught(site.open(privacy))
 
 
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("is_moved", [True, False])
+def test_a_save_is_told_from_a_quick_move_by_the_lines_that_it_keeps(
+    site, monkeypatch, has_backup, is_moved
+):
+    if not birth(str(site.data)):
+        pytest.skip("this file system keeps no times of birth")
+    for clock in "_born", "_touched":
+        monkeypatch.setattr(saves, clock, lambda _: 0)
+    site.write("SEALED/old.txt", LATER[0])
+    site.write("local/a.txt", *LATER[1:3])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    for name, marks in ("SEALED/old", LATER[1:4]), ("local/a", [LATER[4 if is_moved else 1]]):
+        site.write("local/new.txt", *marks)
+        if has_backup and name == "local/a":
+            (site.data / "local/a.txt").rename(site.data / "local/a.bak")
+        (site.data / "local/new.txt").replace(site.data / f"{name}.txt")
+    assert (LATER[2] in site.taught(site.open(privacy))) != is_moved
+
+
 HIDES_ITS_MOVE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it is just two saves"
 )

@@ -122,7 +122,7 @@ def test_an_identifier_goes_however_a_form_or_a_speaker_puts_it(marked):
         "Q. When was he born?\nMR. VENN: Form.\nQ. Withdrawn. When did he go?\nA. {June 6, 2019}.",
         "Month\tRent\nMay June July\t{810}; {835}; {1160}",
         "Name\tBorn\nIda\t06/06/1971\nLandlord\tDate of notice\nNone\t{02/05/2023}",
-        "Q. Give her date of birth. A hearing is set for {6 June 2023}.",
+        "Q. Give her date of birth. A hearing on that very question is now set for {6 June 2023}.",
         still("Hours billed, by type of work\nCase\n{1200}"),
         still("Inspected {6/17} Alder Street with the tenant."),
         still("We took her date of birth by phone. Next hearing: {June 6, 2023}."),

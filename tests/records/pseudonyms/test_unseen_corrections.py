@@ -3,6 +3,7 @@
 import pytest
 from reread_oracle import Rereads
 
+from splitlap.records.lines import lines_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 
@@ -56,3 +57,50 @@ def test_answers_that_two_long_forms_swap_are_taught_again(office, history, gap)
 def test_a_list_that_is_only_sorted_is_not_taught_again(office):
     entries = ["Rang the court.", "Paid the fee.", "Sent the bill.", "Closed the file."]
     assert not reread(office, ["\n".join(entries)], ["\n".join(sorted(entries))]).manifest.later
+
+
+RENT, KEYS = (
+    "The rent was paid over to us in the early spring",
+    "The keys came back a week after that",
+)
+
+
+def reread_after_third_release(office, before, after):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("splitlap.records.segment.spellings", lambda *_: {})
+        assert not reread(office, [before]).manifest.read_contents().spellings
+    return reread(office, [after])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{KEYS} day.\n{RENT}.\nNoted.",
+        f"{RENT}, and\n{KEYS.lower()} day.\nNoted.",
+        "Who has it?\nIt came to us.\nNoted.",
+        pytest.param(
+            "Paid to us\nNoted.",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is no sentence"),
+        ),
+    ],
+)
+def test_a_line_that_the_third_release_read_is_corrected(office, text):
+    new = reread_after_third_release(office, text, text.replace("to us", "to US"))
+    learnt = "".join(office.texts(new))
+    assert "to us" not in learnt and learnt.count("to US") == learnt.count("Noted") == 1
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (f"Rent\n{RENT}.", f"{RENT}."),
+        (f"{RENT}.", f"Rent\n{RENT}."),
+        (f"{RENT}\n{KEYS} day\nNoted", f"{RENT}\nNoted"),
+        (f"{RENT}. {KEYS}.", f"{RENT}. {KEYS}.".replace("keys ", "keys\n")),
+    ],
+)
+def test_other_edits_are_no_corrections_of_the_third_releases_lines(office, before, after):
+    manifest = reread_after_third_release(office, before, after).manifest
+    added = manifest.read_contents().sources[1:]
+    assert lines_of(RENT)[0].piece.digest not in {x.digest for y in added for x in y.pieces}
+    assert "".join(office.texts(reread(office, [after]))).count(RENT) == 1

@@ -14,7 +14,8 @@ BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
     (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify)\b[^.?!\d]{0,160}
-    |(?:\A|\bQ\W+|\b(?:can|could|may)\ (?:i|we)\ |\bwhen(?:\ is|\ was|'s)\ )(?:\S+\s){0,3})
+    |(?:\A|\bQ\W+|\b(?:can|could|may)\ (?:i|we)\ |\bwhen(?:\ is|\ was|'s)\ )
+        (?:(?!next\b|last\b)\S+\s){0,3})
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
     |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
