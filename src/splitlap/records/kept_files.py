@@ -8,11 +8,15 @@ from splitlap.records.documents import Chat, Document, Text, Unusable
 from splitlap.records.edited_chats import answers
 from splitlap.records.families import digest_of
 from splitlap.records.folder import read_listed
+from splitlap.records.formats.found import Mail
 from splitlap.records.lines import digests_of, lines_of
 from splitlap.records.old_lines import OldLines
 from splitlap.records.presence import Stamp
+from splitlap.records.quotations import quoted_by
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings
+
+OF_ONE_LINE = 3  # digests: the document's, the line's and its setting's
 
 
 class KeptFiles:
@@ -37,6 +41,16 @@ class KeptFiles:
             self._take({name: files[name] for name in stamps if stamps[name].digest not in known})
         return {name: (x, own) for name, x in stamps.items() if (own := sought & self._held(x))}
 
+    def is_another(self, name: str, path: Path) -> bool:
+        """Tells whether a file of several lines now has text, and none of those."""
+        if not (stamp := stamp_of(path, self._stamps.get(name))):
+            return False
+        self._stamps[name] = stamp
+        if stamp.digest not in self._listed and stamp.digest not in self._read:
+            self._take({name: path})
+        then, now = self._listing.held_by(name), self._held(stamp)
+        return len(then) > OF_ONE_LINE and bool(now) and then.isdisjoint(now)
+
     def _held(self, stamp: Stamp) -> set[bytes]:
         if stamp.digest in self._listed:
             return self._listing.held_by(self._listed[stamp.digest])
@@ -47,7 +61,11 @@ class KeptFiles:
             return
         wrappings, old = Wrappings(contents := self._contents()), OldLines(contents, {})
         self._read |= {self._stamps[name].digest: set() for name in files}
-        for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1):
+
+        def note(name: str, mail: Mail) -> None:  # only a run's listing asks for these
+            self._read[self._stamps[name].digest] |= quoted_by(mail)
+
+        for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1, note):
             if isinstance(found, Text):
                 as_read = Text(wrappings.undo(old.undo(found.text)))
                 self._read[self._stamps[name].digest] |= _digests(as_read)
