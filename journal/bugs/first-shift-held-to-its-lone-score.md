@@ -4,7 +4,7 @@
 
 **Cause.** An office counts as forgotten if its loss ends well above its lowest. The first shift's lowest was 0.11, from before any other text had been learnt. Its text partly contradicts the others', so after its second turn it scored 0.62, as they did.
 
-**What failed.** Counting an office's lowest only from when it had last made half as many steps again. Seed 2 was then handed over with 88% of one office's answers, at a loss of 1.23. The sound model had ended at 0.98.
+**What failed.** Counting an office's lowest only from when it had last made half as many steps again. Seed 2 was then handed over with 88% of one office's answers, at a loss of 1.23. The sound model had ended at 0.98. A second run of seed 1 was withheld all the same.
 So the rule hid real forgetting, and no limit on loss parts the two. It was undone, and the bug is open.
 
 The shift's loss had been 4.0 after the others' first turn, in spite of its anchors. The cure is more likely there.

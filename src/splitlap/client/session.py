@@ -199,6 +199,7 @@ class Office:
                 leaves_in_seconds=self.dialler.options.hours.seconds_left(time.time()),
                 texts=self.learner.texts,
                 longest=self.learner.snapshot.longest,
+                exits=not self.dialler.options.stay,
             )
         )
         chores = [

@@ -62,6 +62,8 @@ class History(Ranking, frozen=True):
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
     forgotten_at: dict[str, int] = field(default_factory=dict)  # own steps, by a last score
     departed: tuple[str, ...] = ()  # they have left the job, so cannot score
+    exiting: tuple[str, ...] = ()  # their clients exit when the job ends
+    ended_at: dict[str, int] = field(default_factory=dict)  # each one's steps, when it last did
     worse_at_taught: dict[str, bool] = field(default_factory=dict)  # each office's last word
     waited_seconds: float = 0  # in the last scoring, for offices that have left
 

@@ -85,6 +85,7 @@ class Hello(Message, frozen=True):
     leaves_in_seconds: Number | None = None  # when its hours end
     texts: Texts = Texts()
     longest: Number = 0  # tokens that none of its sequences is over. 0: the job's limit
+    exits: bool = False  # when the job ends
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""

@@ -104,7 +104,9 @@ class Leader(Core):
         if was_over:  # those that had finished were told of an ending, and may have exited
             epochs = job.train.epochs
             done = (x for x, own in record.accounts.items() if not count_unsent(own, epochs))
-            self.measures.attendance.sent_home = set(done)
+            steps = record.steps
+            then = record.history.ended_at or steps  # release 0.3.0 kept none
+            self.measures.attendance.sent_home = {x for x in done if then.get(x) == steps[x]}
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
@@ -702,6 +704,8 @@ class Leader(Core):
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
             history, model = history.handing_over(model.number, last.candidate), model.at_ending()
+        if ending not in ("regroup", "stopped"):
+            history = replace(history, ended_at=last.steps)
         if ending == "diverged":
             history, start = history.back_at_best(), model.number
         doubts = model.is_doubted, model.is_unscored

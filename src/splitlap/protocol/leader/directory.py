@@ -47,6 +47,7 @@ class Directory:
         self.newcomer_at = 0.0  # when that set last grew
         self.scorers: set[str] = set()  # those with held-out text
         self.held_out_digests: dict[str, str] = {}
+        self.exits: dict[str, bool] = {}  # when the job ends
         self.stays: dict[str, tuple[float, int | None]] = {}  # when each came, and for how long
         self.texts: dict[str, Texts] = {}
         self.suspects: dict[str, Suspect] = {}
@@ -92,7 +93,7 @@ class Directory:
         (self.scorers.add if hello.held_out else self.scorers.discard)(client)
         self.held_out_digests[client] = hello.held_out_digest
         self.stays[client] = now, hello.leaves_in_seconds
-        self.texts[client] = hello.texts
+        self.texts[client], self.exits[client] = hello.texts, hello.exits
         incarnation = hello.incarnation or self._issued
         admit = t.Admit(client, claim.link, incarnation, account, self._leads.get(client, 0))
         self.core.emit(ToShard(server, admit))

@@ -161,6 +161,8 @@ class Evaluator:
         known = self.history.non_scorers
         if (client in known) == (client in self.directory.scorers):
             self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))
+        if (client in (exiting := self.history.exiting)) != self.directory.exits.get(client, False):
+            self.history = replace(self.history, exiting=tuple(sorted({*exiting} ^ {client})))
         splits, texts = self.history.splits, self.directory.texts.get(client)
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})
@@ -212,11 +214,13 @@ class Evaluator:
         if owing & self._present():
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
-        # By an earlier ending, unless they have been seen since.
-        sent_home = measures.attendance.sent_home - self.directory.answered
-        away = owing - self.directory.owners.keys() - sent_home
+        away = owing - self.directory.owners.keys() - self._sent_home()
         measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
         return bool(measures.owing_scores)
+
+    def _sent_home(self) -> set[str]:
+        """Names those that an earlier ending let go, unless they have been seen since."""
+        return self.measures.attendance.sent_home - self.directory.answered
 
     def score_start(self, start: Record, now: float) -> None:
         """Scores the starting checkpoint.
@@ -358,7 +362,8 @@ class Evaluator:
         """Tells whether any has only just left."""
         is_final = self._order.last and not self.is_stopping
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
-        away = (clients & self.measures.remaining(())) - self._present()
+        exited = self._sent_home().intersection(self.history.exiting)
+        away = (clients & self.measures.remaining(())) - self._present() - exited
         unseen = self._led_since if is_final else since  # it may have left in a restart
         left = (max(self._left_at.get(x, unseen), self.kept_out_at) for x in away)
         if (left_at := max(left, default=since)) <= since:
