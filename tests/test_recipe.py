@@ -8,8 +8,6 @@ from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
 from splitlap.profiles import Facts, OfficeProfile, Speed
-from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.ledger import Account, Record
 from splitlap.recipe import resolve, share_for_padding
 
 PHI, PYTHIA = (2048, 24, 18432), (128, 6, 1152)
@@ -265,12 +263,3 @@ def test_a_short_time_limit_gets_no_lag_though_the_servers_were_not_timed():
     slow = "train.batch=4", "train.learning_rate=1e-3", "train.steady_boost=1"
     jobs = [resolved(*slow, f"train.max_seconds={n}", offices=24) for n in (120, 3600)]
     assert [job.train.max_lag for job in jobs] == [0, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job is sized only once")
-def test_the_batch_suits_a_large_office_that_comes_late():
-    job, whole = resolved(offices=2, trips=100), resolved(offices=2, trips=10_000)
-    record = Record(accounts={"small": Account("a", 50), "late": Account("b", 9950)})
-    leader = Leader(job, 1, record, 1, ["server"], "model", 0)
-    leader.set_roster(frozenset(record.accounts))
-    assert leader.batch >= whole.train.batch / 2

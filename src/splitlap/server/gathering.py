@@ -1,7 +1,7 @@
 """Before the first generation: waits for the offices, and resolves the job from their profiles.
 
-The cut, rank, batch and the rest depend on each other and on the offices, and must never change
-once a step is saved. So they are filled in once, and no server loads its layers until then.
+The cut, rank, batch and the rest depend on each other and on the offices, and most cannot change
+once a step is saved. So no server loads its layers until they are filled in. See also resizing.py.
 """
 
 import asyncio
@@ -31,6 +31,7 @@ from splitlap.protocol.turns import LITTLE
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
 from splitlap.server.watch import GenerationOver, Watch
+from splitlap.sizing import sizing_of
 from splitlap.storage import profiles
 from splitlap.storage.commit import STATUS_FILE
 from splitlap.storage.registry import RegistryUnavailable
@@ -174,8 +175,10 @@ class Gathering:
         )
         seen = read_sightings(self.registry)
         facts = replace(facts, in_shifts=work_in_shifts(known, seen, len(awaited)))
-        resolved = resolve(choose_cut(job, facts), facts)
-        if profiles.store_resolved(self.registry, job, resolved):
+        resolved = resolve(asked := choose_cut(job, facts), facts)
+        # Another server may have stored its choices a moment ago, which then seem to be set.
+        sizing = None if job == resolved else sizing_of(asked, resolved, facts)
+        if profiles.store_resolved(self.registry, job, resolved, sizing):
             self._log_profiles(resolved, known, servers)
         return True
 

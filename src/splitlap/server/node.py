@@ -47,6 +47,7 @@ from splitlap.server.member import Member as TierMember
 from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
 from splitlap.server.reasons import Reasons
+from splitlap.server.resizing import keep_sized
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
@@ -180,6 +181,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             keep_telling(watch),
             keep_bequeathing(node.tier.anchors, watch, node.is_member),
             keep_spares(node.tier.anchors, watch, node.is_member, node.offices_at_work),
+            keep_sized(watch, node.tier.notices),
         )
     )
     try:

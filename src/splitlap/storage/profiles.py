@@ -1,14 +1,16 @@
-"""The registry's record of a job's offices and servers, from which it is resolved once."""
+"""The registry's record of a job's offices and servers, from which it is resolved."""
 
 import msgspec
 from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.profiles import OfficeProfile, Speed
+from splitlap.sizing import Sizing
 from splitlap.storage.commit import JOB_KEY, read_commit
 from splitlap.storage.registry import Registry
 
 _OFFICES, _SERVERS, _RESOLVED = "profiles/clients/", "profiles/servers/", "resolved"
+_SIZING = "profiles/sizing"
 
 
 def note_office(registry: Registry, name: str, profile: OfficeProfile) -> None:
@@ -38,12 +40,21 @@ def is_resolved(registry: Registry) -> bool:
     return registry.get(_RESOLVED) is not None or read_commit(registry)[0].has_begun
 
 
-def store_resolved(registry: Registry, job: Job, resolved: Job) -> bool:
+def read_sizing(registry: Registry) -> Sizing | None:
+    entry = registry.get(_SIZING)
+    return msgspec.json.decode(entry.value, type=Sizing) if entry else None
+
+
+def store_resolved(
+    registry: Registry, job: Job, resolved: Job, sizing: Sizing | None = None
+) -> bool:
     """Stores the resolved job unless the job has changed, and tells whether it did."""
     entry = registry.get(JOB_KEY)
     if entry is None or msgspec.json.decode(entry.value, type=Job) != job:
         return False
     if registry.swap(JOB_KEY, entry.revision, msgspec.json.encode(resolved)) is None:
         return False
+    if sizing:
+        registry.put(_SIZING, msgspec.json.encode(sizing))
     registry.put(_RESOLVED, b"")
     return True

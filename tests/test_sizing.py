@@ -1,0 +1,35 @@
+"""A job that has outgrown its first offices gets the pace that it would have had with all."""
+
+from msgspec.structs import replace
+
+from splitlap.job import Job, Model, require_resumable, with_settings
+from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.recipe import resolve
+from splitlap.sizing import PACE, resized, sizing_of
+
+ALL = {"pilot": 50} | {f"office-{n}": 5000 for n in range(399)}
+
+
+def begun(sizes, *settings):
+    offices = tuple(OfficeProfile(size, name=name) for name, size in sizes.items())
+    facts = Facts(2048, 24, 1000, offices, (Speed(),) * 16)
+    asked = with_settings(Job(Model("unused")), settings)
+    return (job := resolve(asked, facts)), sizing_of(asked, job, facts)
+
+
+def test_the_batch_and_rate_suit_the_offices_that_come_late():
+    (pilot, sizing), (whole, _) = begun({"pilot": 50}), begun(ALL)
+    job, sizing = resized(pilot, sizing, ALL | {"empty": 0})
+    for key in "batch", "learning_rate", "max_lag":
+        assert getattr(job.train, key) == getattr(whole.train, key) != getattr(pilot.train, key)
+    before = {key: getattr(pilot.train, key) for key in PACE}
+    assert replace(job, train=replace(job.train, **before)) == pilot
+    require_resumable(pilot, with_settings(job, []))
+    assert resized(job, sizing, ALL | {"another": 5000}) is None
+
+
+def test_a_key_that_the_operator_has_set_at_any_time_stays():
+    pilot, sizing = begun({"pilot": 50}, "train.learning_rate=1e-3")
+    job, sizing = resized(with_settings(pilot, ["train.batch=3"]), sizing, ALL)
+    job, _ = resized(job, sizing, ALL | {"huge": 10**8})
+    assert (job.train.batch, job.train.learning_rate) == (3, 1e-3)
