@@ -618,3 +618,4 @@ def test_they_are_not_guarded_for_an_absent_office_that_can(versions):
     run([400] * 3, Fault("crash", 5, 60, 0))
     anchored = [each.close for each in versions() if each.close.merge_pace]
     assert anchored and not any(each.guards_offices for each in anchored if each.progress < 0.7)
+    assert all(each.calls_roll for each in anchored if each.trips)

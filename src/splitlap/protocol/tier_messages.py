@@ -233,6 +233,7 @@ class Close(Message, frozen=True):
     merge_pace: Pace | None = None  # while anchors stand for much of the text
     pools_anchors: bool = False  # the servers share the anchors' weight by their drift
     guards_offices: bool = False  # their layers hold what no office could teach again
+    calls_roll: bool = False  # some server runs anchors, and all can wait for it: see `RollCall`
 
 
 class Merged(Message, frozen=True):

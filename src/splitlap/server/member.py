@@ -479,7 +479,7 @@ class Member:
     ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
         before, trips = self.replica.weights, len(terms)
-        if idle or close.pools_anchors:
+        if idle or close.pools_anchors or close.calls_roll:
             weights = self._for_passes(shared.result(), before)
             for gradient in self._stand_ins.gradients(idle, weights, close):
                 own = gradient[len(gradient) - len(before) :]

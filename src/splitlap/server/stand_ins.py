@@ -16,6 +16,7 @@ from torch import Tensor
 from splitlap.protocol.shard.effects import Anchor, StandIn
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.lanes import Lanes
+from splitlap.server.roll_call import RollCall
 from splitlap.server.worker import Done, Item, Task
 
 EXPLORING = 0.1  # of the draws, shared equally
@@ -38,9 +39,11 @@ class StandIns:
         self._drifts: dict[str, float] = {}  # by office: its anchors' squared gradient
         self._offices: set[str] = set()
         self._age = 0  # versions since another office fell idle
+        self._roll = RollCall(list)
 
     def gradients(self, idle: Sequence[StandIn], weights: Tensor, close: Close) -> Iterator[Tensor]:
         """Yields the weighted gradients that join this version."""
+        self._roll = RollCall(self._sum_over_tier if close.calls_roll else list)
         offices = {each.office for each in idle}
         self._age, self._offices = self._age + 1 if offices <= self._offices else 0, offices
         self._fix_targets(idle, weights)
@@ -50,14 +53,15 @@ class StandIns:
         total, unknown = sum(each.weight for each in idle), max(self._drifts.values(), default=1)
         odds = [x.weight * (self._drifts.get(x.office, unknown) + LEAST_DRIFT) for x in idle]
         if close.pools_anchors:  # or an office would get at most its own server's share
+            self._roll.wait_for_all()
             total, all_odds, everyone = self._sum_over_tier([total, sum(odds), len(idle)])
             if idle:
                 total *= (1 - EXPLORING) * sum(odds) / all_odds + EXPLORING * len(idle) / everyone
-        if not idle:
-            return
-        count = min(ceil(FEWEST * total), max(FEWEST, close.anchors))
-        for gradient in self._pull(list(self._draw(idle, odds, count)), weights):
-            yield gradient * (total / count)
+        if idle:
+            count = min(ceil(FEWEST * total), max(FEWEST, close.anchors))
+            for gradient in self._pull(list(self._draw(idle, odds, count)), weights):
+                yield gradient * (total / count)
+        self._roll.wait_for_all()
 
     def _fix_targets(self, idle: Sequence[StandIn], weights: Tensor) -> None:
         new = [(each.office, x) for each in idle for x in each.anchors if not x.target]
@@ -91,6 +95,6 @@ class StandIns:
             task = Task("anchor" if anchor.target else "target", [item])
             running.append(self._lanes.submit(task, weights))
             if len(running) >= self._lanes.count:
-                yield running.pop(0).result()
+                yield self._roll.result(running.pop(0))
         while running:
-            yield running.pop(0).result()
+            yield self._roll.result(running.pop(0))

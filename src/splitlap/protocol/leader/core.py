@@ -632,7 +632,7 @@ class Leader(Core):
         if trips:
             self.anchoring.note_step()
         by_limit = 1 - self.measures.limit_left(self.tokens)
-        tallies = self.batching.tallies.values()
+        all_follow = all(each.can_hold for each in self.batching.tallies.values())
         batch = self.batch
         progress = self.progress if crew.progress is None else max(crew.progress, by_limit)
         earlier, self._pace = self._pace, t.Pace(batch, progress)
@@ -649,7 +649,8 @@ class Leader(Core):
             guards_offices=crew.is_past_mending,
             probes=crew.batch_share < 1,
             merge_pace=t.Pace(self._whole_batch, self.progress) if crew.is_much_idle else None,
-            pools_anchors=crew.is_much_idle and all(x.can_hold for x in tallies),
+            pools_anchors=crew.is_much_idle and all_follow,
+            calls_roll=bool(trips and crew.anchored) and all_follow,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
