@@ -18,3 +18,14 @@ At 5cdf82f5 it is 8% lower, below the release's range, and the worst pair is 25%
 At 4c3124a4, versions no longer wait for a quick office after one late gradient, and the median is still 7% lower. So that guess is unproven. The pairs are 7% higher, 10% lower and 8% lower, with no run to warm up.
 
 No office is away in this job, and A does not learn, so it shows neither rule's cost.
+
+## `links`
+
+`python -m benchmarks links --only async --set train.max_tokens=400000`, in turn on one such machine. The figures are seed 1's, and its audits were clean.
+
+| commit | tokens a second | held-out loss at the end | dropped as stale, of 3,126 |
+|---|---|---|---|
+| 831fdddf | 10,428; 10,667; 10,782 | 4.086; 4.084; 4.086 | 0; 0; 0 |
+| 4c578de8 | 10,445; 10,433; 11,206 | 4.085; 4.090; 4.084 | 0; 9; 3 |
+
+The median is 2% lower, within the release's range. All three seeds together took 220 s against 221.
