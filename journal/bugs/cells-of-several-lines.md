@@ -12,6 +12,7 @@
 | A birth stayed after "And your date of birth?", a title's full stop, or a time in the margin. | The question needed one of nine verbs, and no stop or digit. | A short or polite question counts, and those marks are passed over. |
 | "3 rd March 1969" stayed. | PDFium takes a raised ending for a new line. | A small letter close behind another stays in its word. |
 | A bullet in a PDF's cell lost its whole line. | A symbol was a bullet only at a line's start. | It is at a ruled cell's start too. |
+| Its leads: "And your wife's?", "Apt.5J", "Apt. PH2", "Apt. C", a birth in three columns or above its label, and dates that wrap in their cells. | No rule had them. | Each has one. "Apartment" before a date no longer makes a flat's number. |
 
 **Not chosen.** A semicolon after every paragraph, which would part a label from its value and break headings such as "Date of / birth".
 

@@ -24,6 +24,7 @@ With a record, the learnt part of a line that was begun is learnt twice, and a l
 
 **Left: with no record, text is either lost or repeated.** Take an office whose folder now has A and B. It may have taught A and a file that is gone, or B and one that is gone.
 Its disk is the same in both cases. The servers have only numbers and a digest of the whole snapshot, which cannot be made again without the missing file. So it must act alike in both: to add A repeats it in the first, and to leave A out loses it in the second.
+Making the lost snapshot again without the newest files was tried, with the servers' digest as the check. It matched if files had only been added, and not once one was edited. Each guess costs a whole preparation, so it was not built.
 Only a record off the box can help. Digests at the servers would let the operator test guesses, and an encrypted copy needs a key that outlives the disk and that the operator lacks.
 `test_an_office_that_lost_its_whole_disk_teaches_nothing_twice` is the expected failure.
 

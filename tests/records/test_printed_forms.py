@@ -38,6 +38,7 @@ def add_table(document, rows, style="Table Grid"):
         ["A|B|C|D|E|F|G|H", "1|2|3|4|5|Beneficiary|$73,250.00|03/11/1971"],
         ["A|B|C|D|E|F|G|H", "1|2|3|4|Okonkw said|Orla Krzyzanowski|Papadopoulos, Ida|Vandenberghe"],
         ["A|B|C|D|E|F|G|H", "1|2|3|4|5|6|a@bc.com b@cd.org|tom.marsh@mail.example.co.uk today"],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|5|6|4/17/2013|11/1/2013"],
         ["Child|School|Home", "Ida\nTom|North\nSouth|Mother\nFather"],
     ],
     ids=[
@@ -49,6 +50,7 @@ def add_table(document, rows, style="Table Grid"):
         "cut",
         "names",
         "addresses",
+        "dates",
         "lists",
     ],
 )
@@ -82,6 +84,12 @@ def test_figures_and_names_in_one_cell_stay_apart(kind):
     content = page.encode() if kind == "html" else saved(document.save)
     text = printed(document) if kind == "pdf" else read_back(f"a.{kind}", content)[0]
     assert text == "Rent due\t810; 835; 1160\nHeirs\tOrla Okafor; Thomas Marsh\nDue\tEach Month"
+
+
+@needs_libreoffice
+def test_a_date_that_wraps_before_a_slash_stays_whole():
+    add_table(document := docx.Document(), ["Child|Born", "Ida|04/19\n/14"])
+    assert printed(document).endswith("Ida\t04/19/14")
 
 
 @needs_libreoffice

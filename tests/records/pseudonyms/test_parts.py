@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from splitlap.job import Taught
 from splitlap.records import reading
 from splitlap.records.pseudonyms import detector
+from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import SNAPSHOT, Rest, Snapshot, open_snapshot
 from splitlap.storage.jobs import job_folder
 
@@ -141,6 +142,13 @@ def test_a_reread_in_mid_preparation_holds_out_no_second_share(office):
     whole = start(office, map(document, MATTERS), reread="changes")
     assert taught(office, whole) == Counter(MATTERS)
     assert whole.held_out_digest == first.held_out_digest
+
+
+def test_a_restart_with_real_names_finishes_the_parts_with_pseudonyms(office):
+    with closing(rest := Rest()):
+        assert start(office, map(document, MATTERS), rest=rest).manifest.pending
+    whole = start(office, map(document, MATTERS), privacy=KEEP_NAMES)
+    assert taught(office, whole) == Counter(MATTERS)
 
 
 def test_a_label_is_replaced_in_the_first_part_if_any_part_has_it_as_a_name(office, monkeypatch):

@@ -373,7 +373,8 @@ def _are_one(pieces: list[str]) -> bool:
 def _followed(word: Word, following: Word) -> str:
     if not word.ends_line:
         return f"{word.text} "
-    if word.fills_line and _is_cut(word.text, following.text):
+    is_at_slash = re.match(r"\d/\d", word.text[-1:] + following.text)
+    if is_at_slash or (word.fills_line and _is_cut(word.text, following.text)):
         return word.text
     return _joined(word.text, f"{following.text} ")
 

@@ -36,6 +36,7 @@ NEAR = 6  # lines
 PADDING = 2  # of a cell, with the space before a word, in letters' sizes
 JOINT = 3  # points between two rules that meet
 BROKEN = re.compile(r"\w[-\u2010\u2013/]$")
+DATE = re.compile(r"(?:\d\d?[/-]){2}(?:\d\d){1,2}")
 LABEL = re.compile(r"^\d\d?[a-z]?[.)] |:$")
 WORD = re.compile(r"[^\W\d_]{2}")
 NO_HEADING = re.compile(r"(?:[,;]|\w-)$|(?:\. ?){4}")  # a line that goes on, or a list of contents
@@ -106,9 +107,7 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             placed += _on_one_line(parts)
             continue
         has_entries = are_lists or any(_lists_entries(x, rows(box)) for x in parts)
-        is_broken = any(
-            all(BROKEN.search(x[-1].text) for x in part[:-1]) for part in _tallest(parts)
-        )
+        is_broken = any(map(_is_broken, _tallest(parts)))
         if (has_entries and not is_broken) or len(parts) > len(own):
             placed += box
             continue
@@ -117,6 +116,11 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         for entry in zip(*entries, strict=True) if are_paired else [tuple(parts)]:
             placed += _on_one_line(entry)
     return rows(placed) if boxes else lines
+
+
+def _is_broken(cell: list[Row]) -> bool:
+    is_date = bool(DATE.fullmatch("".join(map(_said, cell))))
+    return is_date or all(BROKEN.search(line[-1].text) for line in cell[:-1])
 
 
 def _is_field(cell: list[Row]) -> bool:

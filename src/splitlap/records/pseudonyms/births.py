@@ -13,8 +13,9 @@ ONLY_YEAR = compiled(rf"\W*(?:in\ )?({YEAR})(?![-/.]?\d)")
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
-    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify)\b[^.?!\d]{0,160}
-    |(?:\A|\bQ\W+|\b(?:can|could|may)\ (?:i|we)\ |\bwhen(?:\ is|\ was|'s)\ )
+    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify
+        |(?:can|could|may)\ (?:i|we)\ (?:\w+\ )?(?:have|get|take|ask))\b[^.?!\d]{0,160}
+    |(?:\A|\bQ\W+|\bwhen(?:\ is|\ was|'s)\ )
         (?:(?!next\b|last\b)\S+\s){0,3})
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
@@ -34,6 +35,8 @@ LONGEST_QUESTION, LONGEST_COLLOQUY = 400, 2000  # characters
 SPEAKER = r"(?:(?:BY )?(?:M[RSX]|MRS|MISS|DR|ATTORNEY|JUDGE)\.?|THE)(?: [A-Z][\w'\u2019-]*){1,3}:"
 TURN = re.compile(rf"(?<!\S){SPEAKER}|^[ \t]*[QA][.:\s]", re.M)
 ASIDE = re.compile(rf"{SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S)
+FOLLOW_UP = compiled(r"""\s*Q\W+(?:and|(?:what|how)\ about)\ (?:\w+\ ){0,2}
+    (?:\w+['\u2019]s|yours|his|hers)\?[\W\d]*""")
 LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\)?\t)")
 NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[.)]\s+)?
     (?P<name>(?:(?-i:[A-Z])[^\W\d]{{0,30}}+[.'\u2019-]?\ ?){{1,6}}?)(?<!\ )
@@ -60,6 +63,8 @@ LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
     (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
 OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born|unknown|not?|to|same|withheld)\b)\D*
     \b(?:dated?|deadline|expir\w+|signed|filed|issued|received|served)\b\D*""")
+IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
+FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 
 
@@ -97,12 +102,14 @@ def birth_answers(text: str) -> Iterator[Span]:
 
 
 def _questions(text: str, end: int) -> Iterator[str]:
-    """What stands before an answer, and before each objection or ruling that leads up to it."""
+    """What stands before an answer, and before each objection, ruling or "And hers?" above it."""
+    is_follow_up = False
     yield text[max(0, end - LONGEST_QUESTION) : end]
     for turn in reversed([*TURN.finditer(text, max(0, end - LONGEST_COLLOQUY), end)]):
-        if turn[0] == "THE WITNESS:" or not ASIDE.match(text, turn.start(), end):
+        is_aside = turn[0] != "THE WITNESS:" and ASIDE.match(text, turn.start(), end)
+        if not (is_aside or is_follow_up or FOLLOW_UP.fullmatch(text, turn.start(), end)):
             return
-        end = turn.start()
+        is_follow_up, end = bool(FOLLOW_UP.fullmatch(text, turn.start(), end)), turn.start()
         yield text[max(0, end - LONGEST_QUESTION) : end]
 
 
@@ -110,11 +117,13 @@ def listed_births(text: str) -> Iterator[Span]:
     """Each date after a name, in a list that words such as "were born:" lead up to."""
     for lead in LEADS_TO_LIST.finditer(text):
         end = lead.end()
-        while (entry := NAMED_DATE.match(text, end)) and any(
-            is_known_name(key) or not is_common(key) for key in keys_of(entry["name"])
-        ):
+        while (entry := NAMED_DATE.match(text, end)) and _is_name(entry["name"]):
             yield Span(*entry.span("BIRTH"), Kind.BIRTH)
             end = entry.end()
+
+
+def _is_name(words: str) -> bool:
+    return any(is_known_name(key) or not is_common(key) for key in keys_of(words))
 
 
 def further_births(text: str, found: list[Span]) -> Iterator[Span]:
@@ -149,6 +158,17 @@ def spaced_birth_columns(text: str) -> Iterator[Span]:
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
 
 
+def _above_labels(text: str) -> Iterator[Span]:
+    """A form may print "Name" and "Date of birth" under the line that is filled in."""
+    for line, labels in pairwise(LINE.finditer(text)):
+        heading = SPACED_HEADING.fullmatch(labels[0])
+        is_named = heading and (heading["before"] or "").lower().endswith("name ")
+        if is_named and (date := ANY_DATE.search(text, *line.span())):
+            name = FULL_NAME.fullmatch(text, line.start(), date.start())
+            if name and _is_name(name[0]):
+                yield Span(*date.span(), Kind.BIRTH)
+
+
 def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
     """With every date whose year has two digits, since its century is a guess."""
     years = [int(max(re.findall(r"\d+", date[0])[::-1], key=len)) for date in dates]
@@ -161,6 +181,7 @@ def in_tables(text: str) -> Iterator[Span]:
     yield from _birth_columns(text)
     yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
+    yield from _above_labels(text)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
         spaced = Reading(along_rows(text))
         # A line with no borders has no columns, even below headings that have them.
@@ -183,6 +204,8 @@ def _birth_columns(text: str) -> Iterator[Span]:
             is_birth = others is not None and at not in others and len(cells) > 1
             for date in ANY_DATE.finditer(line[0], *cell.span()) if is_birth else ():
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+            if is_birth and (parts := IN_THREE_CELLS.match(line[0], cell.start())):
+                yield Span(line.start() + parts.start(1), line.start() + parts.end(), Kind.BIRTH)
         if not line[0].strip():
             others = None
         elif len(cells) > 1 and not ANY_DATE.search(line[0]):

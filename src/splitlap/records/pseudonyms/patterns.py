@@ -177,9 +177,10 @@ CERTAIN = [
             \ (?={CAPITALISED})(?:{STREET})\b(?!\.?\ {CAPITALISED})""",
         rf"""\b(?=\w+\.?,)(?:{SUFFIX})\.?,\s(?P<TOWN>{CAPITALISED}(?:\ {CAPITALISED})?)
             (?=,?\s(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}))""",
-        rf"""\b(?:(?:{PART_OF_HOUSE}|p\.?\ ?o\.?\ drawer)\.?\ (?:\#\ ?|no\.\ )?
+        rf"""\b(?:(?:{PART_OF_HOUSE}|p\.?\ ?o\.?\ drawer)\.?\ (?:\#\ ?|no\.\ )?|(?:apt|ste)\.
             |(?=\w+\.?,?\ \#)(?:{STREET}|{MAYBE_STREET})\.?,?\ \#\ ?)
-            (?P<NUMBER>(?:[a-z]-?)?\d{{1,5}}[a-z]?)\b""",
+            (?!{DATE})(?P<NUMBER>(?:(?:ph|[a-z])-?)?\d{{1,5}}(?:-?[a-z]|/\d\d?)?)\b""",
+        r"\bapt\.?\ \#?(?P<NUMBER>(?-i:[A-HJ-Z]))(?![\w-])",
         # An Irish postcode.
         r"\b(?P<NUMBER>(?-i:[AC-FHKNPRTV-Y]\d[\dW]\ (?=\d*[A-Z])[\dAC-FHKNPRTV-Y]{4}))\b",
         rf"\b(?P<NUMBER>{POSTCODE}|(?-i:[A-Z]\d[A-Z]\ \d[A-Z]\d)\b)",
