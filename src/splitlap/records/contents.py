@@ -201,6 +201,7 @@ class Contents(msgspec.Struct):
 
     def withdraw(self, change: Withdrawal) -> None:
         """Notes the new homes of the text that stays. Those count as changed until a reread."""
+        staying = self.present - change.lost if change.kept else set()
         for name in change.files:
             self.held.pop(name, None)
             if stamp := self.files.pop(name, None):
@@ -210,7 +211,7 @@ class Contents(msgspec.Struct):
                 own -= change.lost
                 self._unstamp(name)
         for name, (stamp, own) in change.kept.items():
-            self._add_home(name, stamp, own)
+            self._add_home(name, stamp, own & staying)
         if self.marks is not None:
             self.marks |= change.settled
         self.strayed = self.strayed - change.lost | change.unsure - self.present
@@ -284,13 +285,15 @@ class Contents(msgspec.Struct):
         self, listed: Listed, found: dict[str, set[bytes]], lacking: set[bytes]
     ) -> None:
         """Notes the files in which such text has turned up, and what more has lost its file."""
+        present = self.present if self.strayed else set()
         for name in found.keys() & listed.files.keys():
-            if own := found[name] & self.strayed:
-                self._add_home(name, listed.files[name], own)
+            if found[name] & self.strayed:
+                self._add_home(name, listed.files[name], found[name] & present)
         for name in self.held.keys() - listed.files.keys():
             self.strayed |= self.held[name] & lacking
 
     def _add_home(self, name: str, stamp: Stamp, pieces: set[bytes]) -> None:
+        """Takes all that it has of the job's text, since no later search reads it again."""
         self.held.setdefault(name, set()).update(pieces)
         self.files.setdefault(name, stamp._replace(digest=b""))
 

@@ -31,7 +31,7 @@ class KeptFiles:
     def holders(
         self, sought: set[bytes], files: Mapping[str, Path]
     ) -> dict[str, tuple[Stamp, set[bytes]]]:
-        """Returns each with what it has of those digests. It may stop once all are found."""
+        """Returns each that has any of those digests, with all its own. It may stop at enough."""
         if not sought:
             return {}
         now = ((name, stamp_of(path, self._stamps.get(name))) for name, path in files.items())
@@ -39,7 +39,7 @@ class KeptFiles:
         if sought.difference(*map(self._held, stamps.values())):
             known = self._listed.keys() | self._read.keys()
             self._take({name: files[name] for name in stamps if stamps[name].digest not in known})
-        return {name: (x, own) for name, x in stamps.items() if (own := sought & self._held(x))}
+        return {name: (x, own) for name, x in stamps.items() if sought & (own := self._held(x))}
 
     def is_another(self, name: str, path: Path) -> bool:
         """Tells whether a file of several lines now has text, and none of those."""

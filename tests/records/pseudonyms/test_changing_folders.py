@@ -517,6 +517,18 @@ def test_a_save_is_told_from_a_quick_move_by_the_lines_that_it_keeps(
     assert (LATER[2] in site.taught(site.open(privacy))) != is_moved
 
 
+def test_a_renamed_file_keeps_all_its_lines_through_two_exclusions(site):
+    site.write("SEALED/old.txt", LATER[0])
+    site.write("draft.txt", LATER[1])
+    site.write("final.txt", *LATER[1:3])
+    site.open(Privacy(True, exclude=("SEALED",)))
+    (site.data / "final.txt").rename(site.data / "signed.txt")
+    site.write("SEALED/new.txt", LATER[3])
+    for patterns in ("local",), ("local", "draft.txt"):
+        snapshot = site.open(Privacy(True, exclude=("SEALED", *patterns)))
+        assert site.taught(snapshot) == Counter([*SHARED, *LATER[1:3]])
+
+
 HIDES_ITS_MOVE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="it is just two saves"
 )
