@@ -8,6 +8,6 @@
 
 **Fix.** A file in which text is found is recorded with all that it has of the job's text. So is one that turns up on a share.
 
-**Test.** `test_a_renamed_file_keeps_all_its_lines_through_two_exclusions`.
+**Test.** `test_a_renamed_file_keeps_all_its_lines_through_two_exclusions`. The random histories had too few withdrawals to show it. `test_many_withdrawals_in_a_row_spare_what_has_moved` now does, in 6 of its 8.
 
 **Cost.** The manifest lists that file's lines twice until a reread.

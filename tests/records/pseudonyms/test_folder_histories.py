@@ -322,3 +322,16 @@ def test_a_history_of_every_step_replays_only_what_is_kept(office, seed):
     for step in world.draw.sample(steps, len(steps)):
         step(world)
     world.finish()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_many_withdrawals_in_a_row_spare_what_has_moved(office, seed):
+    world = World(office, seed)
+    world.prepare(None)
+    steps = [*[World.move] * 3, World.seal, World.copy, World.edit] * 6 + [World.exclude] * 2
+    for step in world.draw.sample(steps, len(steps)):
+        step(world)
+        for name in [x for x in world.steady if not world.is_kept(x)]:  # moved among the excluded
+            world.sealed |= world.steady.pop(name) - world.kept()
+        world.look()
+    world.finish()
