@@ -191,3 +191,10 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_a_slight_rise_from_before_a_laggards_first_step...` | Its fix left a late office out of a complete model, and was undone. | **Looser:** an expected failure again |
 | The expected failure `test_a_late_offices_long_chats_fit` | It passes for an invited office. | A unit test, a whole job, and an expected failure with many offices |
 | `test_the_caller_gets_its_own_network_back_unchanged` | It failed a full run, as `contention.py` listed the process's threads at that moment. | The same assertions, without the two paths that only that file opens |
+| `altered_nodes.py`'s known gradients | The step has new keywords. | As strict: it passes them on. |
+| `test_handover.py`'s comparison of verdicts | A verdict has a further field. | As strict: it compares the same four. |
+| Two tests of the undone rule for plain SGD | The rule broke the recorded weights. | Deleted with it. Its expected failure is back. |
+| `test_trip_lengths.py`, `test_system_long_chats.py` | The offices no longer set the longest trip. | **Reversed by design:** an outlier is learnt, where it was skipped. The same length needs 650 MiB for 600. |
+| `test_cut.py`'s facts | They name phi's 2,048 positions. | The same assertions on an easier input. A new test has the shallower cut of a longer model. |
+| `test_a_pilots_doubt_stands...` | A doubt now needs a score behind it, or it withheld sound models. | **Looser by design** |
+| The expected failure of the bound on held checkpoints | Its assertion passes. | A stricter test, and an expected failure that asks for more |
