@@ -56,7 +56,7 @@ def with_lengths(job: Job, facts: Facts) -> Job:
 def _most_affordable(job: Job, facts: Facts) -> int:
     """An office holds one layer's graph of one long trip, and its window takes the other half."""
     values = min(
-        job.clients.memory_mib * 2**20 / 2 / (GRAPH_BYTES + job.model.cut * INPUT_BYTES),
+        job.clients.memory_mib * 2**20 / 2 / (GRAPH_BYTES + (job.model.cut - 1) * INPUT_BYTES),
         PASS_BYTES / (max(1, facts.layers - job.model.cut) * GRAPH_BYTES),
         job.server.memory_mib * 2**20 / FEWEST_IN_BUDGET / TRIP_BYTES[job.wire.codec],
     )

@@ -100,7 +100,7 @@ def resolved(*settings, offices=400, longest_input=0):
 def test_the_derived_length_is_bound_by_the_model_and_the_memory():
     assert resolved().train.sequence_length == 4352
     assert resolved(longest_input=3000).train.sequence_length == 3000
-    assert resolved("clients.memory_mib=650").train.sequence_length == 3072
+    assert resolved("clients.memory_mib=600").train.sequence_length == 3072
     assert resolved("train.sequence_length=256").train.longest == 256
 
 
