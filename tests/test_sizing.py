@@ -1,5 +1,6 @@
 """A job that has outgrown its first offices gets the pace that it would have had with all."""
 
+import pytest
 from msgspec.structs import replace
 
 from splitlap.job import Job, Model, require_resumable, with_settings
@@ -10,9 +11,9 @@ from splitlap.sizing import PACE, resized, sizing_of
 ALL = {"pilot": 50} | {f"office-{n}": 5000 for n in range(399)}
 
 
-def begun(sizes, *settings):
+def begun(sizes, *settings, width=2048):
     offices = tuple(OfficeProfile(size, name=name) for name, size in sizes.items())
-    facts = Facts(2048, 24, 1000, offices, (Speed(),) * 16)
+    facts = Facts(width, 24, 1000, offices, (Speed(),) * 16)
     asked = with_settings(Job(Model("unused")), settings)
     return (job := resolve(asked, facts)), sizing_of(asked, job, facts)
 
@@ -33,3 +34,9 @@ def test_a_key_that_the_operator_has_set_at_any_time_stays():
     job, sizing = resized(with_settings(pilot, ["train.batch=3"]), sizing, ALL)
     job, _ = resized(job, sizing, ALL | {"huge": 10**8})
     assert (job.train.batch, job.train.learning_rate) == (3, 1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved weights have their rank")
+def test_a_narrow_models_rank_suits_them_too():
+    (pilot, sizing), (whole, _) = begun({"pilot": 50}, width=128), begun(ALL, width=128)
+    assert resized(pilot, sizing, ALL)[0].model.rank == whole.model.rank

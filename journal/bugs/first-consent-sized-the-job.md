@@ -13,7 +13,11 @@ A gathering with declines and no office ends the job as incomplete: after `gathe
 
 **Cost.** An office that never consents delays the ending by its grace, unless it is dismissed. If most never do, they delay the start by a grace too. A server's restart renews its own count of the gathering's wait.
 
-**Left.** An office that has not come is still taken to be like those that have, so a late one that is far larger leaves the job sized too small.
+**Tests.** `tests/operator/test_declines.py`.
+
+## A late office that is far larger
+
+An office that has not come is taken to be like those that have, so a late one that is far larger left the job sized too small.
 To see what sizing it again could gain, an office with 95% of the text came late, on real nodes with pythia-14m. Each row is one run, and each gave all 72 of its answers.
 
 | | rank | batch | rate | gain on prose |
@@ -22,6 +26,14 @@ To see what sizing it again could gain, an office with 95% of the text came late
 | Late | 16 | 1 | 0.0018 | 0.192 |
 | Late, with the right batch from the start, and the keys that follow from it | 16 | 6 | 0.003 | 0.208 |
 
-So it would win back under half. The rank cannot change once a step is saved, and the job file promises that derived keys stay. It was not built.
+So it wins back under half there. But a pilot that is widened to hundreds of offices would keep a batch of 1 for the whole job.
 
-**Tests.** `tests/operator/test_declines.py`.
+**Fix.** The registry keeps what a job was sized for. Once its offices have over twice that, the leader derives the batch, rate, lag, merges and window again, and stores them as `resume --set` would. A key that the operator has set at any time stays.
+
+In one run each, a pilot's 110 steps were followed by 964 of prose. The batch went from 1 to 9. The prose's loss was the same, 3.71. The pilot's ended at 0.28 where it had at 0.62, and the model, which had been withheld, gave 35 of its 36 answers.
+
+**Cost.** A regrouping, and offices load their layers again. An office that overstates its text can now raise the batch after the start too, as it could before it.
+
+**Left.** The cut, the bits and K stay, and so does the rank, which varies only in models narrower than 512. A job of release 0.3.0, or one whose registry was lost, is not sized again, since nothing shows which of its keys were set.
+
+**Tests.** `tests/test_sizing.py` and `tests/system/test_system_resizing.py`.
