@@ -7,6 +7,7 @@
 **Fix.** It is the time on the registry's, which etcd gives in each answer's `Date` header. SQLite is on the operator's machine anyway.
 
 **Still open,** with an expected failure: etcd's own machines, if their clocks differ by more than the time between two commands that have a loss of the registry between them. No record is left that could order those.
+A rule with no clock was built: each record listed its commands, and one that only the live registry had outranked those that it had lost. But a second restore can bring back an older command in just that way. Of 1,500 simulated seeds it broke 3 with clocks that agree, where today's rule breaks none, and 1 with clocks an hour apart.
 
 **Cost.** Two more requests to etcd for each command.
 

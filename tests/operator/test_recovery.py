@@ -666,20 +666,8 @@ def test_an_old_folder_brings_back_no_upgrade_that_was_called_off(cluster):
     assert read_rollout(cluster.shared).to == "8.0.0"
 
 
-NOBODY_VOUCHES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be lifted")
-
-
-@pytest.mark.parametrize(
-    ("running", "office", "declines"),
-    [
-        (2, "firm", True),
-        (2, "won over", False),
-        (1, "won over", False),
-        (0, "won over", False),
-        pytest.param(0, "firm", True, marks=NOBODY_VOUCHES),
-    ],
-)
-def test_a_recovery_restores_a_decline_unless_it_was_lifted(cluster, running, office, declines):
+def with_declines(cluster):
+    """Both servers have seen two offices decline, and only S1 that one has been won over."""
     commit(cluster, write(S0, 1))
     for name in "firm", "won over":
         add_decline(cluster.registry, name, Decline("consent", 1))
@@ -688,12 +676,58 @@ def test_a_recovery_restores_a_decline_unless_it_was_lifted(cluster, running, of
         look(server)
         watches.append(Watch(open_server(server.with_suffix(".invite")), server.resolve()))
         remove_decline(cluster.registry, "won over")
+    return watches
+
+
+def start_and_wait(*servers):
+    for server in servers:
+        with pytest.raises(RegistryUnavailable):
+            look(server)
+
+
+@pytest.mark.parametrize("running", [2, 1, 0])
+def test_a_recovery_restores_a_decline_unless_it_was_lifted(cluster, running):
+    watches = with_declines(cluster)
     lose(cluster)
     for watch in watches[:running]:
         with suppress(RegistryUnavailable):
             asyncio.run(watch.look())
     recovered(S0)
-    assert (office in read_declines(cluster.registry, JOB)) == declines
+    declines = read_declines(cluster.registry, JOB)
+    assert "won over" not in declines and ("firm" in declines or running < 2)
+
+
+@pytest.mark.parametrize("are_copied_back", [False, True])
+def test_restarted_servers_vouch_for_declines_only_from_their_own_folders(cluster, are_copied_back):
+    for watch in with_declines(cluster):
+        watch._disk.shutdown()
+    lose(cluster)
+    for server in (S0, S1) * are_copied_back:
+        shutil.copytree(server.rename(server.with_suffix(".old")), server)
+    start_and_wait(S0, S1)
+    recovered(S0)
+    assert [*read_declines(cluster.registry, JOB)] == ([] if are_copied_back else ["firm"])
+
+
+def test_a_recovery_drops_a_lifted_decline_that_a_snapshot_has_brought_back(cluster):
+    for watch in with_declines(cluster):
+        watch._disk.shutdown()
+    old = cluster.registry.get(HEAD_KEY).value
+    commit(cluster, write(S0, 1), write(S0, 2))
+    look(S0)
+    cluster.registry.put(HEAD_KEY, old)
+    add_decline(cluster.registry, "won over", Decline("model", 1))
+    start_and_wait(S0)
+    recovered(S0)
+    assert [*read_declines(cluster.registry, JOB)] == ["firm"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be lifted")
+def test_a_recovery_restores_a_decline_while_the_servers_are_down(cluster):
+    with_declines(cluster)
+    lose(cluster)
+    recovered(S0)
+    assert "firm" in read_declines(cluster.registry, JOB)
 
 
 def test_a_running_server_learns_what_a_recovery_gives_back_to_an_earlier_job(cluster):

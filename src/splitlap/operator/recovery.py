@@ -201,8 +201,7 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
         cluster.require_own_registry(claim=True)  # the first write
         cluster.refresh()
         restore_rollout(shared, evidence, folders.copies.values())
-        if not evidence.stored:
-            restore_declines(shared, plan.current.commit.job, evidence)
+        restore_declines(shared, plan.current.commit.job, evidence)
         rebuild(shared, evidence, revision, plan)
     commit = plan.current.commit
     _name_forgotten_offices(

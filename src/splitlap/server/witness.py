@@ -29,7 +29,7 @@ from splitlap.storage.commit import (
     RegistryLost,
     read_job,
 )
-from splitlap.storage.declines import stored_declines
+from splitlap.storage.declines import keep_declines, kept_declines, stored_declines
 from splitlap.storage.jobs import (
     JobRegistry,
     KeptJob,
@@ -102,10 +102,14 @@ class Witness:
             told = asyncio.run(server.ask_endpoints())
             self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
         require_level(server.registry)
-        self._rollout, self._declines = copy.rollout if copy else Rollout(), dict[str, Decline]()
+        self._rollout = copy.rollout if copy else Rollout()
+        self._declines = self._kept_declines = kept_declines(folder, copy)
+        self._declines_stamp = copy.declines_stamp if copy else 0
         commit = self._read_any_commit(copy.jobs if copy else ())[0]
         if copy is None:
             require_known(folder, commit)
+        elif copy.commit.job != commit.job:
+            self._declines = {}
         self.registry = JobRegistry(server.registry, commit.job)
         self._began, self._resumed_at = commit, commit.resumed_at
         self._was_resolved, self._ended_revision = False, 0
@@ -214,10 +218,14 @@ class Witness:
         assert new is not None
         kept_at = self._kept_at
         was_away = kept_at > self._recorded_at + AWAY_SECONDS
+        with suppress(OSError):
+            if (declines := self._declines) != self._kept_declines:
+                self._declines_stamp = keep_declines(self._folder, declines)
+                self._kept_declines = declines
         with suppress(OSError):  # the next look tries again
             strays = server_strays(self._folder, old, new, was_away)
             self._recorded_at = kept_at
-            self.record = new = replace(new, strays=strays)
+            self.record = new = replace(new, strays=strays, declines_stamp=self._declines_stamp)
             if new != self._written:
                 write_copy(self._folder, new)
                 self._written = new

@@ -11,7 +11,7 @@ from splitlap.protocol.lifecycle.sources import Sources
 from splitlap.protocol.lifecycle.state import Commit, KeptJob
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_commit, read_job, swap_commit
-from splitlap.storage.declines import add_decline
+from splitlap.storage.declines import add_decline, remove_decline, stored_declines
 from splitlap.storage.jobs import JobRegistry, keep_ended, other_jobs
 from splitlap.storage.registry import Registry
 from splitlap.storage.registry_copy import RegistryCopy
@@ -64,15 +64,19 @@ def restore_rollout(shared: Registry, evidence: Evidence, copies: Collection[Reg
 
 
 def restore_declines(shared: Registry, job: str, evidence: Evidence) -> None:
-    """Stores the declines for which every server vouches, having run since it read them.
+    """Stores the declines for which every server vouches, and drops any that one does not know.
 
     An office may have consented through any other, or since a folder was copied.
     """
     reports = [evidence.reports.get(name) for name in evidence.servers]
     known = [each.declines if each and each.job == job else {} for each in reports]
+    registry = JobRegistry(shared, job)
+    for office in stored_declines(registry):
+        if any(each and each.job == job and office not in each.declines for each in reports):
+            remove_decline(registry, office)
     for office, decline in known[0].items() if known else ():
         if all(each.get(office) == decline for each in known):
-            add_decline(JobRegistry(shared, job), office, decline)
+            add_decline(registry, office, decline)
 
 
 def _undo(shared: Registry, evidence: Evidence, plan: Plan) -> None:

@@ -33,6 +33,7 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     invite: str = ""  # the serial of the invite from which they were learnt
     all_kept: dict[str, tuple[int, ...]] = {}  # by job, since a backup's commits list only some
     rollout: Rollout = Rollout()
+    declines_stamp: int = 0  # see declines.py
 
     @property
     def jobs(self) -> tuple[KeptJob, ...]:
