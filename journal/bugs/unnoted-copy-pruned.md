@@ -11,3 +11,10 @@
 - **Cost.** A server that dies between storing a copy and its commit keeps that copy, and `status` names it until the operator removes it.
 
 A server that stays up does not do this, or every outage of etcd would leave strays. Its leader, which notes a commit at once, then makes the job wait.
+
+## A later fix of that cost
+
+The independent record of trips saw `status` name such copies after a run with no restore. A third server can tell the two cases apart, if it had the registry in sight from before that generation until it opens the next.
+It now says so in the record (`watched`), and the returning server prunes its copy. `tests/server/test_uncommitted_copies.py` shows it. That adds up to 400 bytes to the record.
+
+**Still open,** with an expected failure: the copy stays if that leader too was away for 4 s during that generation, or began after it.

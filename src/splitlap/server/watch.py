@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from splitlap.errors import RunError, UserError
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
+from splitlap.protocol.lifecycle.state import Reign
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
 from splitlap.protocol.terms import undecided
@@ -113,6 +114,10 @@ class Watch:
     @property
     def other_jobs(self) -> tuple[KeptJob, ...]:
         return self._witness.other_jobs
+
+    @property
+    def watched(self) -> Reign:
+        return self._witness.watched
 
     @property
     def record(self) -> RegistryCopy | None:
