@@ -100,12 +100,52 @@ def test_an_offices_rise_within_its_own_turn_is_not_forgetting(after_their_turn,
     assert history.forgotten(3) == set(names)
 
 
-@pytest.mark.parametrize(("scorers", "doubted"), [("ab", ()), ("b", (("a",), ("b",)))])
-def test_a_pilots_doubt_stands_until_it_scores_again(scorers, doubted):
-    history = scored(History(), 0, 2, **at(4, "ab"))
+@pytest.mark.parametrize(
+    ("scorers", "found", "doubted"),
+    [
+        ("ab", {"a": 140}, ()),
+        ("b", {"a": 140}, (("a",), ("b",))),
+        ("b", {"a": 70}, ()),  # it has taught again
+        ("b", {}, ()),  # the doubt was only of a job that would be cut off there
+    ],
+)
+def test_a_pilots_doubt_stands_until_it_scores_again(scorers, found, doubted):
+    history = scored(History(forgotten_at=found), 0, 2, **at(4, "ab"))
     leader = leader_with(replace(history, unbalanced=(("a",), ("b",))), 1, "ab")
     train_up_to(leader, a=140, b=140)
     leader.measures.attendance.sent_home = {"a"}
     evaluate(leader, 1, **at(3, scorers))
     leader._finish("complete")
     assert leader.take_effects()[-1].history.unbalanced == doubted
+
+
+def test_a_score_that_shows_a_pilot_forgotten_outlasts_the_next_ending():
+    history = scored(History(), 0, 2, **at(4, "ab"))
+    for number, losses in enumerate([{"a": 1}, {"a": 1.4, "b": 3}, {"b": 2}], 1):
+        leader = leader_with(history, number, "ab")
+        train_up_to(leader, a=140, b=140 * (number - 1))
+        leader.measures.attendance.sent_home = {"a"}
+        evaluate(leader, number, **losses)
+        leader._finish("complete")
+        history = leader.take_effects()[-1].history
+        assert bool(history.unbalanced) == (number > 1)
+
+
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged one scores alike")
+
+
+@pytest.mark.parametrize(
+    ("steps", "last", "names"),
+    [pytest.param(124, 0.7, "", marks=ALIKE), (124, 2, "a"), (80, 0.7, "a")],
+)
+def test_a_shift_is_not_held_to_a_score_from_before_the_others_had_taught(steps, last, names):
+    history = scored(History(), 0, 2, **at(8, "ab"))
+    turns = [(72, 0, 0, 0.1), (steps, 400, 72, 0.6), (steps, 560, steps, last)]
+    for number, (own, others, missed_at, loss) in enumerate(turns, 1):
+        leader = leader_with(history, number, "ab")
+        train_up_to(leader, a=own, b=others)
+        missed = {"a": Turns(own).missing_one(missed_at, True)}
+        leader.measures.record = replace(leader.measures.record, turns=missed)
+        evaluate(leader, number, a=loss, b=1)
+        history = leader.history
+    assert history.forgotten(3) == set(names)

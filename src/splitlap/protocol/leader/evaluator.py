@@ -55,7 +55,8 @@ class Evaluator:
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
         self._left_at: dict[str, float] = {}
-        self._led_since = measures.now
+        waited = min(self.history.waited_seconds, LAST_RETURN_SECONDS - RETURN_SECONDS)
+        self._led_since = measures.now - waited  # or leaders that keep dying would wait for ever
         self.kept_out_at = -inf  # when the servers last let no office in
         self.is_stopping = False
         self.moved: set[str] = set()  # to other servers for a stop, which must not cost their votes
@@ -160,6 +161,8 @@ class Evaluator:
         known = self.history.non_scorers
         if (client in known) == (client in self.directory.scorers):
             self.history = replace(self.history, non_scorers=tuple(sorted({*known} ^ {client})))
+        if (client in (exiting := self.history.exiting)) != self.directory.exits.get(client, False):
+            self.history = replace(self.history, exiting=tuple(sorted({*exiting} ^ {client})))
         splits, texts = self.history.splits, self.directory.texts.get(client)
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})
@@ -211,11 +214,13 @@ class Evaluator:
         if owing & self._present():
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
-        # By an earlier ending, unless they have been seen since.
-        sent_home = measures.attendance.sent_home - self.directory.answered
-        away = owing - self.directory.owners.keys() - sent_home
+        away = owing - self.directory.owners.keys() - self._sent_home()
         measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
         return bool(measures.owing_scores)
+
+    def _sent_home(self) -> set[str]:
+        """Names those that an earlier ending let go, unless they have been seen since."""
+        return self.measures.attendance.sent_home - self.directory.answered
 
     def score_start(self, start: Record, now: float) -> None:
         """Scores the starting checkpoint.
@@ -357,9 +362,16 @@ class Evaluator:
         """Tells whether any has only just left."""
         is_final = self._order.last and not self.is_stopping
         since = now - (LAST_RETURN_SECONDS if is_final else RETURN_SECONDS)
-        away = (clients & self.measures.remaining(())) - self._present()
+        exited = self._sent_home().intersection(self.history.exiting)
+        away = (clients & self.measures.remaining(())) - self._present() - exited
         unseen = self._led_since if is_final else since  # it may have left in a restart
-        return any(max(self._left_at.get(x, unseen), self.kept_out_at) > since for x in away)
+        left = (max(self._left_at.get(x, unseen), self.kept_out_at) for x in away)
+        if (left_at := max(left, default=since)) <= since:
+            return False
+        if is_final and abs(now - left_at - self.history.waited_seconds) > ARRIVAL_SECONDS:
+            self.history = replace(self.history, waited_seconds=now - left_at)
+            self.core.emit(KeepScores())
+        return True
 
     def _scores_kept(self, record: Record, now: float) -> bool:
         """Tells whether the verdict waits for scores of a kept checkpoint. It asks for them."""
@@ -391,6 +403,7 @@ class Evaluator:
         if self._order.last:
             self.scored_last = record.trained
         self._kept_tries.clear()
+        self.history = replace(self.history, waited_seconds=0)
         voters, epochs = self._voters(), self.measures.job.train.epochs
         scorers = scores.keys() | self.history.row(record.trained).scores.keys()
         is_open = not self._order.last or 2 * len(scorers) <= voters

@@ -17,13 +17,14 @@ from math import ceil
 from msgspec.structs import replace
 
 from splitlap.job import Job
+from splitlap.lengths import trip_scale
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.loans import Answer
 from splitlap.protocol.shard.admission import Budget, Costs
-from splitlap.protocol.shard.anchors import Anchors, Kept
+from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.shard.borrowing import Borrowing
 from splitlap.protocol.shard.collection import Collection
 from splitlap.protocol.shard.conduct import Conduct
@@ -36,6 +37,7 @@ from splitlap.protocol.shard.effects import (
 )
 from splitlap.protocol.shard.feed import Feed
 from splitlap.protocol.shard.idle import Idle
+from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.lane_waits import lane_waits
 from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
@@ -73,6 +75,7 @@ class Shard(Core):
         self.sessions: dict[int, Session] = {}
         self.budget = Budget.of(job, costs)
         self.pipeline = Pipeline(job.train, costs, record.version)
+        self.pipeline.most_old_weights = self.budget.old_weights or job.train.bound
         sessions, budget = self.sessions.values(), self.budget
         self.idle = Idle()
         self.desk = CreditDesk(self, budget, costs, sessions, self.idle.awake, job.train, self.feed)
@@ -159,7 +162,7 @@ class Shard(Core):
     def flushed(self, link: int) -> None:
         if session := self.sessions.get(link):
             session.unflushed -= 1
-            self.budget.release(self.costs.trip_bytes)
+            self.budget.release(self.desk.bytes_of(session))
             self.desk.review(session)
 
     def _take_activation(self, session: Session, seq: int, payload: bytes) -> None:
@@ -256,6 +259,7 @@ class Shard(Core):
             ),
             admit.lead,
             starting=bool(self.pipeline.bound),
+            scale=trip_scale(self.job.train, hello.longest),
             stops=hello.stops,
             may_be_known=bool(self.job.model.start_is_export),
             lacks_history=hello.lacks_history,
@@ -307,11 +311,11 @@ class Shard(Core):
     def versions_in_use(self) -> set[int]:
         """Returns the versions whose weights a later pass may need."""
         pipeline = self.pipeline
-        of_graphs = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
-        recent = range(pipeline.oldest_weights, pipeline.weights_version + 1)
-        of_passes = (each.version for each in self.running if isinstance(each, Pass))
-        corrected = () if pipeline.on_current_weights else of_passes  # even if its office has gone
-        return of_graphs.union(recent, corrected, self.lending.versions)
+        if pipeline.on_current_weights:
+            used = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
+        else:  # a pass is corrected at its end, even if its office has gone
+            used = {each.version for each in self.running if isinstance(each, Pass)}
+        return used.union([pipeline.weights_version], pipeline.old_weights(), self.lending.versions)
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())
@@ -386,7 +390,7 @@ class Shard(Core):
 
     def _sweep(self) -> None:
         now = self._swept_at = self.now
-        bulk = 2 * self.costs.contribution_bytes + self.costs.trip_bytes
+        bulk = 2 * self.costs.contribution_bytes + self.desk.largest_trip
         allowed, on_link = self.job.clients.patience_seconds, bulk / SLOW_LINK_BYTES_A_SECOND
         if self.trips.results != self._trained[0]:
             self._trained = self.trips.results, now
@@ -504,7 +508,7 @@ class Shard(Core):
         """Returns the bytes of the budget that more graphs may take."""
         # No more offices than the server has trips open for can hold a window at once.
         offices = min(len(self.sessions), max(FEWEST_PROVIDED_FOR, self.desk.workload.most_open))
-        for_trips = offices * (self._window + 1) * self.costs.trip_bytes
+        for_trips = offices * (self._window + 1) * self.desk.largest_trip
         spoken_for = for_trips + self.trips.graphs.held_bytes + self.lending.held_bytes
         return self.budget.total - max(spoken_for, self.budget.held)
 
@@ -547,7 +551,7 @@ class Shard(Core):
         for trip in list(session.trips.values()):
             self.trips.drop(trip, "abandoned")
         unused = session.granted - session.used + session.unflushed
-        self.budget.release(unused * self.costs.trip_bytes)
+        self.budget.release(unused * self.desk.bytes_of(session))
         self.scoring.stop(session)
         self.anchors.stop(session)
         session.ended = True
