@@ -374,6 +374,9 @@ WRONGS = {
     "accepted: budget": lambda story: story.find("server-0", "load", 2).update(
         peak_held_bytes=2**30
     ),
+    "accepted: server-1 held": lambda story: story.find("server-1", "shut_down", 1).update(
+        peak_held_bytes=2**30
+    ),
     "complete: without micro-batches 4-5": lambda story: setattr(
         story, "job", replace(JOB, train=replace(JOB.train, epochs=3))
     ),

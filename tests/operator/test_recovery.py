@@ -623,6 +623,26 @@ def test_a_stopped_job_that_is_taken_back_keeps_its_verdict(
     assert job.is_doubted == job.final.is_doubted == is_doubted
 
 
+@pytest.mark.parametrize("is_earlier", [False, True])
+@pytest.mark.parametrize(("number", "is_doubted"), [(19, True), (7, True), (8, False)])
+def test_a_step_back_hands_over_no_checkpoint_that_is_not_known_to_have_been_scored(
+    cluster, monkeypatch, is_earlier, number, is_doubted
+):
+    *before, last = (write(S0, number) for number in (7, 8, 19, 20))
+    commit(cluster, *before, verdict=Verdict(before[-1].reference, 8, 19, 19, is_unscored=True))
+    back_up(monkeypatch, S0)
+    verdict, stopped = Verdict(last.reference, 20, 20, 20), replace(ENDED, ending="stopped")
+    commit(cluster, *before, last, verdict=verdict, final=stopped)
+    if is_earlier:
+        next_job(cluster, 2)
+        for kept in (each for each in before if each.number > number):
+            shutil.rmtree(CheckpointStore(BACKUP / "checkpoints").path(kept.reference))
+    recovered(BACKUP, number=number)
+    job = control.list_jobs(Path("cluster"))[0].commit
+    assert (job.is_stopped, job.preferred.number) == (True, number)
+    assert job.is_doubted == job.final.is_doubted == is_doubted
+
+
 def test_a_running_server_keeps_the_approval_of_an_earlier_job_for_a_recovery(cluster):
     commit(cluster, write(S0, 2), final=ENDED)
     next_job(cluster, 2)

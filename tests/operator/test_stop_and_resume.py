@@ -22,7 +22,7 @@ from splitlap.operator import control, delivery
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.operator.serials import last_serial
-from splitlap.operator.status import read_status
+from splitlap.operator.status import _record_once, read_status
 from splitlap.profiles import Box, Layer, OfficeProfile, Speed
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Account, Record
@@ -208,11 +208,14 @@ def test_a_gathering_outlasts_the_loss_of_its_profiles(leader, tmp_path):
     assert read_job(leader.registry).train.batch
 
 
-def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, monkeypatch):
+@pytest.mark.parametrize("doubt", ["", "It is in doubt."])
+def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, monkeypatch, doubt):
     saved = Account("digest", 9, Ranges.below(4), Ranges.below(4))
     record = msgspec.json.encode(Record(number=5, accounts={"office": saved}))
     reference, files = seal(5, 1, {RECORD_FILE: record})
     final = Status(mode="async", ending="stopped", checkpoint=5)
+    final = replace(final, is_doubted=bool(doubt), notice=doubt)
+    _record_once.cache_clear()
     save(leader, reference), control.request_stop(CLUSTER)
     asyncio.run(leader.apply(End(final, JOB)))
     assert "out of reach" in read_status(CLUSTER).notice
@@ -220,6 +223,7 @@ def test_a_job_that_ended_with_no_leader_shows_its_checkpoints_figures(leader, m
     status = read_status(CLUSTER)
     assert (status.ending, status.saved, status.micro_batches) == ("stopped", 4, 9)
     assert [(each.name, each.saved) for each in status.clients] == [("office", 4)]
+    assert (status.is_doubted, status.notice) == (bool(doubt), doubt)
 
 
 @pytest.fixture

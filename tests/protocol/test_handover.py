@@ -32,7 +32,7 @@ def with_a_newcomer(others_loss, own_loss, others_steps=3):
     return finish.ending, finish.preferred, "steps of d" in overview(leader, 0, 0).notice
 
 
-@pytest.mark.parametrize("own_loss", [2, None])
+@pytest.mark.parametrize("own_loss", [2, None, 8.05])
 @pytest.mark.parametrize("others_loss", [3.1, 3.4])
 def test_a_complete_model_has_the_office_that_came_last(others_loss, own_loss):
     assert with_a_newcomer(others_loss, own_loss) == ("complete", 2, True)

@@ -9,10 +9,18 @@
 """
 
 from collections.abc import Collection
+from math import sqrt
 from typing import NamedTuple
 
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.scores import CLEAR_NATS, DIVERGED_NATS, FINAL_NATS, Candidate
+from splitlap.protocol.scores import (
+    CHANCE_NATS,
+    CLEAR_NATS,
+    DIVERGED_NATS,
+    FINAL_NATS,
+    Candidate,
+    Scores,
+)
 from splitlap.protocol.turns import did_much
 
 
@@ -36,7 +44,7 @@ def hand_over(
     or of the training since the best.
     """
     best, weights = history.row(history.best_checkpoint), last.same_as or last.number
-    unwilling = Candidate(0, scores=history.latest).worse_for(best, CLEAR_NATS)
+    unwilling = _preferring(best, history.latest, last)
     late = tuple(sorted(last.late_for(best, unwilling)))
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
     in_turns = any(did_much(apart, start, last) for start in (Candidate(0), best))
@@ -53,6 +61,17 @@ def hand_over(
     is_worse = bool(number) and number == last.number != best.number and better == 0
     is_unscored = bool(number) and number == last.number and history.lacks_scores(last)
     return Handover(number, is_worse or history.is_in_doubt(number), is_ruin, late, is_unscored)
+
+
+def _preferring(best: Candidate, latest: Scores, last: Candidate) -> set[str]:
+    """Names the offices that prefer the best. None gives up all its text on a chance rise."""
+    return {
+        name
+        for name in Candidate(0, scores=latest).worse_for(best, CLEAR_NATS)
+        if best.steps.get(name)
+        or not last.steps.get(name)
+        or latest[name].mean - best.scores[name].mean > CHANCE_NATS / sqrt(latest[name].tokens)
+    }
 
 
 def _is_their_price(

@@ -214,6 +214,7 @@ class LogReader:
                 self._end_life(generation, event["checkpoint"])
                 self._merges = event.get("merges", self._merges)
             case "shut_down":
+                self._note_peak(event)
                 for trip in sorted(self._open):
                     self._unended(f"accepted {_trip(*trip)}, and never ended it")
                 self._open.clear()
@@ -222,8 +223,7 @@ class LogReader:
             case "evaluate":
                 evidence.losses[event["checkpoint"]] = event["loss"]
             case "load":
-                peak = evidence.peak_held.get(self.node, 0)
-                evidence.peak_held[self.node] = max(peak, event["peak_held_bytes"])
+                self._note_peak(event)
             case "lost":
                 evidence.note_hole(self.node)
                 self._cut = None
@@ -339,6 +339,10 @@ class LogReader:
     def _note_merge_age(self, event: Event) -> None:
         what = f"put a contribution into merge {event['merge']}"
         self._note_oldest(event, event["merge"] - 1 - event["base"], what)
+
+    def _note_peak(self, event: Event) -> None:
+        peaks = self.evidence.peak_held
+        peaks[self.node] = max(peaks.get(self.node, 0), event.get("peak_held_bytes", 0))
 
     def _note_oldest(self, event: Event, age: int, what: str) -> None:
         generation = self.evidence.generations[event["generation"]]

@@ -181,7 +181,8 @@ class Progress:
         if now.newest != before.newest:
             mode, last = earlier.job.train.mode, now.gone_back_to[-1]
             final = Status(mode=mode, ending="stopped", checkpoint=last, notice=TAKEN_BACK)
-            now = replace(now, final=final)
+            now = now.stopped(earlier.job)
+            now = now if now.is_doubted else replace(now, final=final)
         else:
             now = replace(now, final=final_after(before, now))
         return replace(earlier, commit=now)

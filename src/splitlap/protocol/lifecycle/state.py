@@ -67,6 +67,16 @@ class Verdict(Struct, frozen=True):
     is_inherited: bool = False  # through a recovery, which tells only the model and its doubt
     is_unscored: bool = False  # `preferred`, so an ending puts it in doubt
 
+    @property
+    def has_scorers(self) -> bool:
+        return self.is_unscored or bool(self.history.points if self.history else self.best)
+
+    def vouches_for(self, number: int) -> bool:
+        """Tells whether it would hand over that checkpoint, or has done so, with no more scores."""
+        if number == self.preferred:
+            return not self.is_unscored
+        return number in (self.best, *(self.history or History()).held)
+
 
 class Timeline(Struct, frozen=True):
     """Where a checkpoint comes from. Numbers cannot say, since a restore uses them again."""
@@ -318,8 +328,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         else:
             spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
             verdict = Verdict(self.newest, best, start, preferred, history, spared)
-        is_unscored = next((v.is_unscored for x, v in judged if x.newest == self.newest), False)
-        is_unscored &= preferred == last and all(x.newest == self.newest for x, _ in knowing)
+        # Scores of a later checkpoint say nothing of this one.
+        is_scored = any(is_left(x, last) and v.vouches_for(last) for x, v in judged)
+        is_unscored = preferred == last and not is_scored and any(v.has_scorers for _, v in judged)
         return replace(self, verdict=replace(verdict, is_doubted=doubt, is_unscored=is_unscored))
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:
