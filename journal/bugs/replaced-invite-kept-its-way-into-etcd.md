@@ -20,3 +20,6 @@ the folder, and is listed when the server is revoked. A member whose certificate
 **Out of reach.** Only the operator can list a certificate of their own authority. Nothing records the number of one that 0.3.0 made, if the folder is older than that invite. The command says so in both cases.
 
 **The next test found a hole.** A restored folder renewed a member whose old certificate had long been listed, and no later revocation covered the new one. Now only the command that first lists a certificate renews it.
+
+**Tried for an authority of the operator's own:** etcd's users, which can be removed through its API with no list. With `auth enable` on a real etcd, a certificate that had worked got "permission denied" for a read.
+So turning it on would shut out every server that has an invite, and whatever else uses that etcd.

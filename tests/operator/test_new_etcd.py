@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -21,8 +22,11 @@ from splitlap.errors import UserError
 from splitlap.job import load_job
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.network.base import loopback_hosts
+from splitlap.operator import etcd_keys
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.etcd_authority import MEMBER_FILES, EtcdAuthority
+from splitlap.server.enrol import open_server
+from splitlap.server.witness import Witness
 from splitlap.storage.registry import RegistryUnavailable, open_registry
 from splitlap.storage.roster import Member
 from splitlap.wire.invite import read_invite
@@ -164,6 +168,46 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         for host in hosts:
             shutil.copy("older/etcd/crl.pem", authority.member_folder(host))
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
+
+
+NO_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its invite is older")
+
+
+@pytest.mark.parametrize("who", ["operator", "server", pytest.param("empty disk", marks=NO_LIST)])
+def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(site, who):
+    def start_server():
+        server, disk = open_server(Path("s.invite")), ThreadPoolExecutor(1)
+        with disk:
+            witness = Witness(server, Path("s"), disk)
+            witness.keep(witness.read_commit()[0], witness.read_job(), server.roster.read())
+
+    hosts = loopback_hosts("ab")
+    stolen, real = (LocalEtcd(Path(name), [host]) for name, host in hosts.items())
+    certificate, key = etcd_keys.issue(real.settings, "etcd member", [hosts["a"]])
+    Path("a/certificate.pem").write_text(certificate)
+    Path("a/key.pem").write_text(key)
+    stolen.settings = replace(real.settings, endpoints=stolen.settings.endpoints)
+    endpoints = stolen.settings.endpoints + real.settings.endpoints
+    with real:
+        settings = replace(real.settings, endpoints=endpoints)
+        cluster = init_cluster(site.cluster, load_job(Path("job.toml")), settings)
+        cluster.invite_server("s", reserved_address(), Path("s.invite"))
+        old_data = cluster.shared.scan("")
+        cluster.shared.put(f"etcd/revoked/{serial(certificate)}", b"revoked")
+        cluster.refresh()
+        start_server()
+    with stolen:
+        for key, entry in old_data.items():
+            open_registry(stolen.settings).put(key, entry.value)
+        if who == "empty disk":
+            shutil.rmtree("s")
+        refusal = ""
+        try:
+            Cluster.open(site.cluster).refresh() if who == "operator" else start_server()
+        except RegistryUnavailable as error:
+            if "certificate is revoked" not in (refusal := str(error)):
+                raise
+        assert refusal
 
 
 def test_the_operator_is_told_to_list_a_replaced_certificate_of_their_own_authority(site, capsys):

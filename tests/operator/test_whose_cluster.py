@@ -188,6 +188,14 @@ def test_at_the_same_path_on_another_machine_it_takes_none_until_a_server_runs_t
     assert main(["stop", "first"]) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its servers may only be down")
+def test_a_copy_with_the_first_ones_path_and_host_name_takes_no_command():
+    copied_cluster()
+    Path("first").rename("on-the-real-machine")
+    Path("copy").rename("first")
+    assert main(["stop", "first"]) == 2
+
+
 def copy_a_lease():
     Cluster.open(Path("first")).shared.hold("alive/server", "it", ALIVE_SECONDS)
 

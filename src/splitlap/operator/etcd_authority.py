@@ -20,13 +20,13 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.operator import etcd_keys
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
+from splitlap.storage.etcd import REVOKED_KEYS
 from splitlap.storage.files import encode_sealed, locked, read_sealed, write_file
 from splitlap.storage.registry import RegistrySettings
 from splitlap.storage.roster import Member
 
 FOLDER, AUTHORITY_FILE, REVOKED_FILE = "etcd", "authority.json", "crl.pem"
 MEMBER_FILES = "member.pem", "member-key.pem"
-REVOKED_KEYS = "etcd/revoked/"  # in the registry, one for each certificate's serial number
 # Each is INVITE/NUMBER: an invite that it has signed for, and its member's certificate or 0.
 INVITE_KEYS, INVITES_FILE = "etcd/invites/", "invites.json"
 

@@ -133,7 +133,6 @@ class TellKnown(Message, frozen=True):
     job: str = ""
     generation: int = 0  # that job's newest, as the registry has it
     sees_mark: bool | None = None  # if it can tell
-    is_unwritten: bool = False  # the registry has refused these members' revocations
 
 
 class Leave(Message, frozen=True):

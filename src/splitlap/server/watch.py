@@ -146,20 +146,9 @@ class Watch:
 
     def hear(self, serial: str, news: TellKnown) -> None:
         """Takes revocations and etcd's members from another server, or from the operator."""
-        name, credentials = self.server.name, self.server.credentials
-        # Its own registry may be a copy that the operator cannot write to.
-        signed = tuple(
-            each
-            for member in news.members
-            for each in member.revocations
-            if each.serial == credentials.identity.serial and each.is_signed_by(credentials.root)
-        )
-        if signed:
-            self.server.roster.remember([replace(self.roster.members[name], revocations=signed)])
-        if news.is_unwritten:  # no look succeeds until it has stored them
-            self.server.roster.take_revocations(
-                (each for member in news.members for each in member.revocations), credentials.root
-            )
+        # Its registry may have refused them, or be a copy. No look succeeds until they are stored.
+        told = (each for member in news.members for each in member.revocations)
+        self.server.roster.take_revocations(told, self.server.credentials.root)
         if self.obstacle:  # all of etcd's members may have changed while this one was paused
             self.server.overheard[serial] = news
             self._witness.told_endpoints = self.server.heard_endpoints()

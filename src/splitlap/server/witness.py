@@ -94,6 +94,7 @@ class Witness:
             self.newest = copy.commit
             self._endpoints = copy.endpoints if copy.invite == self._invite else ()
             server.roster.remember(copy.members.values())
+            server.registry.barred(copy.barred)
         self._learnt_at = -LEARN_SECONDS
         self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
         self._noting = threading.Lock()
@@ -200,6 +201,7 @@ class Witness:
             other_jobs=self.other_jobs,
             endpoints=self._endpoints,
             invite=self._invite,
+            barred=self._server.registry.barred(),
             rollout=self._rollout,
         )
         self._disk.submit(self._write)

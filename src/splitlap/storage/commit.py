@@ -80,6 +80,9 @@ class JobRegistry:
     def now(self) -> float:
         return self.shared.now()
 
+    def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        return self.shared.barred(known)
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         return self.shared.learn_endpoints(known)
 

@@ -27,6 +27,7 @@ Op = dict[str, Any]  # of a transaction
 RECEIPT_SECONDS = 60
 LEASE_TRIES = 5
 LARGEST_PLAIN_BYTES, PAGE_KEYS = 8 << 10, 400
+REVOKED_KEYS = "etcd/revoked/"  # one for each certificate's serial number
 PART_BYTES, PAGE_PARTS = 256 << 10, 8
 IN_PARTS = b"\0parts:"
 
@@ -153,7 +154,12 @@ class EtcdRegistry:
             if self._gateway.has_met_empty:  # the real members may only be out of reach
                 urls += self._gateway.endpoints
             self._gateway.use(urls)
+            self._gateway.bar([key.removeprefix(REVOKED_KEYS) for key in self.scan(REVOKED_KEYS)])
         return self._gateway.endpoints
+
+    def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        self._gateway.barred |= {*known}
+        return tuple(sorted(self._gateway.barred))
 
     def members(self) -> list[EtcdMember]:
         return self._gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members

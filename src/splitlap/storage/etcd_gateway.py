@@ -7,7 +7,7 @@ import select
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from ipaddress import ip_address
@@ -75,6 +75,8 @@ class Gateway:
         self._tls = _tls_context(settings)
         self._idle: dict[tuple[int, str], Idle] = defaultdict(list)
         self._first = ""  # the member that answered last
+        self.barred: frozenset[str] = frozenset()  # certificates, by their serial numbers
+        self._serials: dict[str, str] = {}  # of each member's
         self.last_date = ""  # the `Date` header of the last answer
         self._slow: dict[str, tuple[float, float]] = {}  # its last call's seconds, and when
         for endpoint in self.endpoints:
@@ -91,6 +93,10 @@ class Gateway:
         if known.keys() - self.endpoints:  # an empty etcd may have a rival now
             self._unrivalled = "", self._unrivalled[1]
         self.endpoints = tuple(sorted(known, key=lambda endpoint: endpoint != self._first))
+
+    def bar(self, revoked: Iterable[str]) -> None:
+        """Refuses those from now on, but for the member in use, which may be the only one."""
+        self.barred |= {*revoked} - {self._serials.get(self._first, "")}
 
     def call(
         self, method: str, request: dict[str, Any], answer: type[Answer], check_quorum: bool = False
@@ -176,6 +182,7 @@ class Gateway:
         connection = _still_open(idle) or self._connect(endpoint)
         with ExitStack() as on_failure:
             on_failure.callback(connection.close)
+            self._require_unbarred(endpoint, connection)
             connection.request("POST", f"/v3/{method}", body)
             with connection.getresponse() as response:
                 if response.status != http.client.OK:
@@ -184,6 +191,15 @@ class Gateway:
             on_failure.pop_all()
         idle.append((connection, time.monotonic()))
         return reply
+
+    def _require_unbarred(self, endpoint: str, connection: http.client.HTTPConnection) -> None:
+        if not connection.sock:
+            connection.connect()
+            if isinstance(connection.sock, ssl.SSLSocket):
+                shown = connection.sock.getpeercert() or {}
+                self._serials[endpoint] = str(int(str(shown["serialNumber"]), 16))
+        if self._serials.get(endpoint) in self.barred:
+            raise http.client.HTTPException("its certificate is revoked, so give it its new files")
 
     def _connect(self, endpoint: str) -> http.client.HTTPConnection:
         url = urlsplit(endpoint)

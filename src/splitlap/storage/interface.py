@@ -63,5 +63,11 @@ class Registry(Protocol):
     def now(self) -> float:
         """Reads the Unix time on the registry's machine, which all its users have in common."""
 
+    def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        """Lists the revoked certificates of etcd's members, and refuses those in `known` too.
+
+        `learn_endpoints` learns of them. Such a machine could run its old data as an etcd.
+        """
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         """Asks etcd for its members, at `known` too, and uses them from now on. Never raises."""

@@ -31,6 +31,7 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     strays: tuple[Reference, ...] = ()
     endpoints: tuple[str, ...] = ()  # etcd's members
     invite: str = ""  # the serial of the invite from which they were learnt
+    barred: tuple[str, ...] = ()  # see `Registry.barred`
     all_kept: dict[str, tuple[int, ...]] = {}  # by job, since a backup's commits list only some
     rollout: Rollout = Rollout()
 

@@ -104,6 +104,9 @@ class SqliteRegistry:
     def now(self) -> float:
         return time.time()
 
+    def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        return ()
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         return ()
 

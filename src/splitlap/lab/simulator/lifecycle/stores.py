@@ -56,6 +56,9 @@ class MemoryRegistry:
     def now(self) -> float:
         return self.clock()
 
+    def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
+        return ()
+
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
         return ()
 
