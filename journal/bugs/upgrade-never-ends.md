@@ -9,3 +9,5 @@
 **Test.** `test_an_office_that_goes_silent_on_trial_frees_its_place_but_two_halt`, `test_a_short_number_names_the_release_that_the_servers_have`, `test_the_timers_script_has_no_syntax_that_an_older_system_python_lacks`.
 
 **Cost.** Two silent offices halt an early wave until one returns.
+
+**Second fix.** The first run on a real Python 3.9 still failed, at an annotation that it parses but cannot evaluate. None is evaluated now, and any error of the script's counts as a failure, not a skip.

@@ -266,6 +266,7 @@ def test_an_office_that_goes_silent_on_trial_frees_its_place_but_two_halt(silent
 
 def test_the_timers_script_has_no_syntax_that_an_older_system_python_lacks():
     assert ast.parse(Path(upgrader.__file__).read_text(), feature_version=(3, 9)).body
+    assert upgrader.main.__annotations__ == {"return": "int"}  # so no `str | Path` is evaluated
 
 
 def test_a_boxs_second_office_is_restarted_for_a_release_that_the_first_installed(tmp_path):

@@ -10,6 +10,8 @@ Each release gets an environment under `releases`, which shares the unchanged pa
 A box may have several offices, so `offices` links each to the one that it was last restarted on.
 """
 
+from __future__ import annotations
+
 import contextlib
 import fcntl
 import hashlib
@@ -192,7 +194,7 @@ def main() -> int:
     try:
         fcntl.flock(turn, fcntl.LOCK_EX)  # each office of a box has a timer
         return step(box, Path(os.environ["STATE"]), os.environ["SOURCE"], os.getenv("UNIT", ""))
-    except (OSError, subprocess.CalledProcessError) as error:
+    except Exception as error:  # or Python would exit 1, which passes for a skip
         print(f"The release in use stays: {error}", file=sys.stderr)
         return FAILURE
     finally:
