@@ -3,7 +3,7 @@
 1. A file is in doubt if a pattern names its place, or if a closed file may be it. For one that has
    gone, that is any that has come or changed. For one whose place another has taken, as in an
    editor's save, it is any of its format that has come. One that was written over has not moved,
-   and one that is out of sight has not gone.
+   and one that is out of sight has not gone. What leaves none of a file's lines is no save.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
    out of sight may hold goes too, and is prepared again once that is back. So is a message
    that kept mail quotes, which only a reading of all the mail can tell.
@@ -35,6 +35,8 @@ from splitlap.text import printable
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
+HOLD_FILE = ".splitlap-dealing"  # in the folder of a run's client, while the run may rewrite it
+HOLD_SECONDS = 0.05
 UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
 
 MAIL = {reader(f"a.{suffix}") for suffix in ("eml", "mbox", "msg")}
@@ -60,14 +62,25 @@ def withdrawal(
     return search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
 
 
-def follower(listing: Listing, data: Path) -> Callable[[], Withdrawal | None]:
-    """Returns a function that looks at the whole folder, and names no file that is only deleted."""
+def follower(
+    listing: Listing, data: Path, on_doubt: Callable[[], object]
+) -> Callable[[], Withdrawal | None]:
+    """Returns a function that looks at the whole folder, and names no file that is only deleted.
+
+    It calls `on_doubt` before it settles a new one, and before it returns a withdrawal.
+    """
     search = _Search({x: listing.files.get(x) for x in listing.held}, listing, data, ())
-    search.told = set(listing.held)
+    search.told, settled = set(listing.held), set[str]()
 
     def look() -> Withdrawal | None:
+        nonlocal settled
         search.follow(dict(search.seen))
-        return search.settle()
+        if (doubted := search.doubted()) - settled:
+            on_doubt()
+        if found := search.settle():
+            on_doubt()
+        settled = doubted
+        return found
 
     return look
 
@@ -86,6 +99,8 @@ class ExclusionWatch:
         self.is_settling = False  # some text is in doubt, and must not be sent meanwhile
 
     def finds_any(self) -> bool:
+        while os.path.exists(self._search.top / HOLD_FILE):
+            time.sleep(HOLD_SECONDS)
         began, search = time.monotonic(), self._search
         is_whole = began >= self._rests_until
         paths = search.seen if is_whole else self._likely
@@ -259,19 +274,19 @@ class _Search:
         stamps = {(reader(path.name), stamp) for path, stamp in new.items()}
         edited = [path for path, stamp in new.items() if stamp not in self._known]
         edited = [path for path in edited if tree.identity(path) not in (marks or ())]
-        names = {path.name for path in edited}
+        names, kinds = {x.name for x in edited}, {reader(x.name) for x in edited}
         births = [(reader(path.name), birth(str(path))) for path in edited]
         come = {reader(x.name) for x in edited if marks is not None and self._has_come(x, marks)}
         for name in self.altered:
             path, stamp = self._paths[name], self._stamps[name]
             kind, backup = reader(path.name), path.with_suffix(".bak")
             rivals = (x for x in edited if reader(x.name) == kind)
-            if size_and_time(backup) == stamp and was_saved_with(path, backup, rivals):
-                continue
+            is_vouched = size_and_time(backup) == stamp and was_saved_with(path, backup, rivals)
             was_here = (tree.mark(path, born) in (marks or ()) for x, born in births if x == kind)
             may_be_edited = path.name in names or kind in come or any(was_here)
-            if (kind, stamp) in stamps or (
-                may_be_edited and tree.identity(path) not in (marks or ())
+            is_new = kind in kinds and tree.identity(path) not in (marks or ())
+            if (not is_vouched and ((kind, stamp) in stamps or (may_be_edited and is_new))) or (
+                is_new and marks is not None and self._kept.is_another(name, path)
             ):
                 yield name
 

@@ -21,8 +21,6 @@ from typing import NamedTuple, Protocol, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from splitlap.lengths import count_long
-from splitlap.profiles import ChatCounts
 from splitlap.protocol.ledger import MOST_ADDED, Parts
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source
@@ -31,7 +29,7 @@ from splitlap.records.earlier_jobs import History
 from splitlap.records.folder import Placed, require_text
 from splitlap.records.held_out import Split, with_choice
 from splitlap.records.intake import Intake, read_now
-from splitlap.records.learnt import respelt, said, unlearnt
+from splitlap.records.learnt import as_spelt, respelt, said, unlearnt
 from splitlap.records.lines import Piece
 from splitlap.records.new_names import name_keys
 from splitlap.records.presence import Stamp, is_within
@@ -47,7 +45,6 @@ from splitlap.records.withheld import withheld
 
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
-PSEUDONYM_GROWTH = 1.05
 PARTLY_LEARNT = (
     "has lines that a lost snapshot taught in part, which `max_epochs` leaves to a later job"
 )
@@ -58,7 +55,6 @@ class Size(NamedTuple):
 
     per_epoch: int  # micro-batches
     tokens: int  # with a loss, in one epoch
-    long_chats: ChatCounts
 
 
 class Sealed(Protocol):
@@ -163,6 +159,7 @@ class Reading:
                     report.skip(name, PARTLY_LEARNT)
             # What has left the folder may be taught over, so it is new if it comes back.
             learnt = contents.learnt - segment.corrected if had else history.learnt or set()
+            as_learnt = as_spelt(segment, () if had else history.old_spellings) | as_learnt
             learnt = learnt - respelt(segment.entries, as_learnt, contents.spellings)
             awaited = (x for x in history.last.held if is_within(x, contents.unread))
             homes = chain(contents.held.values(), map(history.last.held_by, awaited))
@@ -193,8 +190,7 @@ class Reading:
                 contents.common |= set(said(segment, held)).intersection(said(segment, rest))
                 report.lacks_record = history.learnt is None
             if on_estimate and is_slow and (size := estimate(taught, self.recipe))[0]:
-                counts = count_long(self._chat_lengths(segment), self.recipe.sequence_length)
-                on_estimate(Size(*size, counts))
+                on_estimate(Size(*size))
             is_large = is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART
             parts = [entries]
             if is_large:
@@ -223,13 +219,6 @@ class Reading:
         with suppress(Unusable):
             return bool(self.tokeniser.lay_out(segment.read(entry), self.recipe.sequence_length))
         return False
-
-    def _chat_lengths(self, segment: Segment) -> Iterator[int]:
-        """Yields each example's tokens as it is written, with room for longer pseudonyms."""
-        for _, chat in segment.chats() if self.recipe.longest_chat else ():
-            with suppress(Unusable):
-                examples = self.tokeniser.lay_out(chat, self.recipe.longest)
-                yield from (int(PSEUDONYM_GROWTH * len(each)) for each in examples)
 
 
 @dataclass

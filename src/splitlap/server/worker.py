@@ -2,6 +2,7 @@
 
 import math
 import time
+from functools import cached_property
 from typing import Any, Literal
 
 import torch
@@ -14,6 +15,7 @@ from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
+from splitlap.learning.pretraining import is_trained
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.learning.screening import (
     FEWEST_TO_FOLLOW,
@@ -24,6 +26,7 @@ from splitlap.learning.screening import (
     longest_tokens,
     tokens_to_fit,
 )
+from splitlap.lengths import trip_scale
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
@@ -90,7 +93,7 @@ class Sizes:
         train = job.train
         self.codec, self.held_out_codec = Codec(job, width), held_out_codec(job, width)
         self.shape = (train.micro_batch, train.length, width)
-        self.longest = train.longest
+        self._most_scale = trip_scale(train, train.longest)
         self.values = math.prod(self.shape)
         self.mask_bytes = self.codec.mask_bytes
         self._saved_bytes = EXACT_SAVED_BYTES if job.wire.codec == "fp32" else SAVED_BYTES
@@ -132,26 +135,25 @@ class Sizes:
 
     def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
         """Computes the sizes that admission goes by. A checkpoint has `saved` weights."""
-        # Credit comes before a trip's length is known, so it reserves the longest one's bytes.
-        first, second, *back = (self.codec.size(kind, self.longest) for kind in (1, 2, 3, 4))
-        mask_bytes = math.ceil(self.shape[0] * self.longest / 8)
+        first, second, *back = (self.codec.size(kind) for kind in (1, 2, 3, 4))
         return Costs(
-            trip_bytes=first + second + max(back) + mask_bytes + FRAMING_BYTES,
-            evaluation_bytes=2 * self.held_out_codec.size(1, self.longest) + FRAMING_BYTES,
+            trip_bytes=first + second + max(back) + self.mask_bytes + FRAMING_BYTES,
+            evaluation_bytes=2 * self.held_out_codec.size(1) + FRAMING_BYTES,
             gradient_bytes=self.codec.size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
             pass_size=self.pass_size,
             lanes=lanes,
             checkpoint_bytes=saved * self._saved_bytes,
-            anchor_bytes=first + mask_bytes + self.held_out_codec.size(2, self.longest),
+            anchor_bytes=first + self.mask_bytes + self.held_out_codec.size(2),
             input_bytes=first,
+            most_scale=self._most_scale,
             weights_bytes=saved * torch.float32.itemsize,
         )
 
 
 def require_room(job: Job, width: int, client_size: int) -> None:
     costs = Sizes(job, width, "cpu").costs(client_size, 1)
-    needed = max(costs.trip_bytes, costs.evaluation_bytes, costs.contribution_bytes) / 2**20
+    needed = costs.largest_message / 2**20
     if needed > job.server.memory_mib:
         raise UserError(
             f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."
@@ -404,13 +406,23 @@ class Worker(Sizes):
                 if learnt.sum() < FEWEST_TO_FOLLOW:
                     brief.add(index)
         rows = self._each(expected) - sent if self.block.head.cap and expected is not None else None
-        surprised = screen.surprised(gradients, outputs, mask, rows)
+
+        def has_no_excuse(index: int) -> bool:
+            can_follow = bool(mask[index].sum() >= FEWEST_TO_FOLLOW)
+            return can_follow and not follows(index) and self._is_trained
+
+        surprised = screen.surprised(gradients, outputs, mask, rows, has_no_excuse)
         doubted = {x for x in surprised - brief if not follows(x)}
         if not doubted:
             return ""
         untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
         gradients, outputs = map(self._each, untrained)
-        return SURPRISE if doubted & screen.surprised(gradients, outputs, mask, rows) else ""
+        doubted &= screen.surprised(gradients, outputs, mask, rows, has_no_excuse)
+        return SURPRISE if doubted else ""
+
+    @cached_property
+    def _is_trained(self) -> bool:
+        return is_trained(self.block, self.job)
 
     def _at_base_model(
         self, task: Task, items: list[Item], weights: Tensor, sent: Tensor

@@ -13,6 +13,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from splitlap.records.formats.columns import UNHEADED
+from splitlap.records.formats.entries import parting
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
@@ -22,6 +23,7 @@ from splitlap.records.formats.pdf_columns import (
     Rule,
     Word,
     cells,
+    is_prose,
     rows,
 )
 
@@ -84,10 +86,14 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             over = (x.y for x in rules if x.left < fmean(walls) < x.right) if walls else ()
             top = min((y for y in over if y > line[0].y), default=None)
             (placed if top is None else boxes[round(top)]).extend(cell)
+    heights = Counter(walls for box in boxes.values() for walls in {word.walls for word in box})
     for box in boxes.values():
         drawn = groupby(sorted(box, key=lambda word: word.order), lambda word: word.walls)
         parts = [rows(list(cell)) for _, cell in drawn]
-        if len(parts) < FEWEST_COLUMNS and _are_framed_prose(parts):
+        is_alone = all(heights[word.walls] == 1 for word in box)  # unlike a table's row
+        if (is_alone and _flows(parts)) or (
+            (is_alone or len(parts) < FEWEST_COLUMNS) and _are_framed_prose(parts)
+        ):
             is_uneven = len(set(map(len, parts))) > 1  # unlike questions beside their answers
             placed += [word._replace(walls=None, framed=is_uneven) for word in box]
             continue
@@ -121,12 +127,18 @@ def _is_field(cell: list[Row]) -> bool:
 def _on_one_line(parts: Sequence[list[Row]]) -> Iterator[Word]:
     y = max(word.y for part in parts for word in part[0])
     ends = {line[-1] for part in parts for line in part[:-1]}
+    seams = (pair for part in parts for pair in pairwise(_paragraphs(part)))
+    marks = {a[-1][-1]: parting(_said(a[-1]), _said(b[0])).strip() for a, b in seams}
     for words in ([word for line in part for word in line] for part in parts):
         left = min(word.left for word in words)
         step = (max(word.right for word in words) - left) / len(words)
         for at, word in enumerate(words):
             moved = word._replace(left=left + at * step, right=left + (at + 1) * step, y=y)
-            yield moved._replace(ends_line=word in ends, fills_line=_fills_line(word))
+            yield moved._replace(
+                text=word.text + marks.get(word, ""),
+                ends_line=word in ends,
+                fills_line=_fills_line(word),
+            )
 
 
 def _paragraphs(cell: list[Row]) -> list[list[Row]]:
@@ -147,6 +159,14 @@ def _are_framed_prose(parts: list[list[Row]]) -> bool:
     said = [[[x for line in each for x in line] for each in _paragraphs(part)] for part in parts]
     closed = [[len(x) > 2 and bool(CLOSED.search(x[-1].text)) for x in side] for side in said]
     return all(map(any, closed)) and sum(any(x[:-1]) for x in closed) >= max(1, len(parts) - 1)
+
+
+def _flows(parts: list[list[Row]]) -> bool:
+    """Whether they are one column of prose, or a sentence runs from one into the next."""
+    goes_on = (
+        not CLOSED.search(a[-1][-1].text) and b[0][0].text[0].islower() for a, b in pairwise(parts)
+    )
+    return all(map(is_prose, parts[:-1] or parts)) and (len(parts) == 1 or any(goes_on))
 
 
 def _fills_line(word: Word) -> bool:
@@ -265,12 +285,12 @@ def _end(parted: list[list[Row]], start: int) -> int:
         # Cells may be read one by one, so the line before need not be the lowest.
         drops = [each[0][0].y - word.y for each in parted[max(start, at - TALLEST_CELL) : at]]
         # Prose ends a table, but one wide line between two of its rows does not.
-        is_prose = all(len(each) == 1 for each in parted[at : at + 2]) or len(said) < FEWEST_COLUMNS
+        may_end = all(len(each) == 1 for each in parted[at : at + 2]) or len(said) < FEWEST_COLUMNS
         if (
             (drops[-1] > widest and not any(0 <= drop <= widest for drop in drops))
             or list(map(_said, row)) == said
             or (len(row) > len(said) and all(WORD.search(_said(x)) for x in row) and _heads(row))
-            or (is_prose and any(_straddles(x, headings) for x in next(_unjoined([row], headings))))
+            or (may_end and any(_straddles(x, headings) for x in next(_unjoined([row], headings))))
         ):
             return at
     return len(parted)
@@ -307,6 +327,8 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     under = _columns(bands, headings)
     column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | _bands(wide)
     column_of |= {heading: heading for heading in headings}
+    ruled = {_reach(cell) for row in body for cell in row if cell[0].walls}
+    column_of |= {x: y for x in wide & ruled for y in headings if abs(x.left - y.left) < JOINT}
     order = {column: n for n, column in enumerate(sorted(set(column_of.values()), key=sum))}
     table = []
     for row in head, *body:
