@@ -48,11 +48,12 @@ def read_status(folder: Path, job: int | None = None) -> Status | None:
             cluster.refresh()
         servers = cluster.roster.read().servers
         if (final := commit.final) is not None:
+            if commit.start and not final.clients and (final.is_doubted or not final.notice):
+                final = _with_figures(final, folder, job, commit, cluster)
             if final.is_doubted and commit.is_approved:
                 notice = f"Its model is now approved, and handed over. At its end: {final.notice}"
                 return replace(final, is_doubted=False, notice=notice)
-            is_bare = commit.start and not (final.clients or final.notice)
-            return _with_figures(final, folder, job, commit, cluster) if is_bare else final
+            return final
         if cluster.registry.holders(keys.ALIVE_LEASES) and not profiles.is_resolved(
             cluster.registry
         ):
@@ -68,9 +69,10 @@ def _with_figures(
         record = commit.updated(_record_once(folder, final.checkpoint, number, commit.start))
     except UserError:
         notice = "Its figures are in its checkpoint, which is out of reach."
-        return replace(final, notice=f"{notice} {awaited_notice([commit])}".strip())
+        return replace(final, notice=f"{final.notice} {notice} {awaited_notice([commit])}".strip())
     job = read_job(cluster.registry)
     figures = saved_figures(job, commit.generation, record, included(job, record.accounts))
+    figures = replace(figures, is_doubted=final.is_doubted, notice=final.notice)
     return replace(figures, ending=final.ending, began_at=commit.began_at, time=final.time)
 
 

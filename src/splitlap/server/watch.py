@@ -11,7 +11,6 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from splitlap.errors import RunError, UserError
 from splitlap.protocol.generation import LEASE_SECONDS
