@@ -114,6 +114,7 @@ class Anchored(Message, frozen=True):
     offices: frozenset[str]
     recalled: str = ""  # the office whose Recall has just ended
     inherited: frozenset[str] = frozenset()  # from a server that stopped, so any others are newer
+    spares: frozenset[str] = frozenset()  # which stand only where no server's anchors do
 
 
 class Report(Message, frozen=True):
@@ -233,6 +234,7 @@ class Close(Message, frozen=True):
     merge_pace: Pace | None = None  # while anchors stand for much of the text
     pools_anchors: bool = False  # the servers share the anchors' weight by their drift
     guards_offices: bool = False  # their layers hold what no office could teach again
+    calls_roll: bool = False  # some server runs anchors, and all can wait for it: see `RollCall`
 
 
 class Merged(Message, frozen=True):

@@ -27,10 +27,10 @@ from splitlap.protocol.ledger import chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
-from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.status import ServerLoad
@@ -479,7 +479,7 @@ class Member:
     ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
         before, trips = self.replica.weights, len(terms)
-        if idle or close.pools_anchors:
+        if idle or close.pools_anchors or close.calls_roll:
             weights = self._for_passes(shared.result(), before)
             for gradient in self._stand_ins.gradients(idle, weights, close):
                 own = gradient[len(gradient) - len(before) :]

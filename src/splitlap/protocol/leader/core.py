@@ -104,7 +104,9 @@ class Leader(Core):
         if was_over:  # those that had finished were told of an ending, and may have exited
             epochs = job.train.epochs
             done = (x for x, own in record.accounts.items() if not count_unsent(own, epochs))
-            self.measures.attendance.sent_home = set(done)
+            steps = record.steps
+            then = record.history.ended_at or steps  # release 0.3.0 kept none
+            self.measures.attendance.sent_home = {x for x in done if then.get(x) == steps[x]}
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
@@ -632,7 +634,7 @@ class Leader(Core):
         if trips:
             self.anchoring.note_step()
         by_limit = 1 - self.measures.limit_left(self.tokens)
-        tallies = self.batching.tallies.values()
+        all_follow = all(each.can_hold for each in self.batching.tallies.values())
         batch = self.batch
         progress = self.progress if crew.progress is None else max(crew.progress, by_limit)
         earlier, self._pace = self._pace, t.Pace(batch, progress)
@@ -649,7 +651,8 @@ class Leader(Core):
             guards_offices=crew.is_past_mending,
             probes=crew.batch_share < 1,
             merge_pace=t.Pace(self._whole_batch, self.progress) if crew.is_much_idle else None,
-            pools_anchors=crew.is_much_idle and all(x.can_hold for x in tallies),
+            pools_anchors=crew.is_much_idle and all_follow,
+            calls_roll=bool(trips and crew.anchored) and all_follow,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
@@ -702,6 +705,8 @@ class Leader(Core):
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":
             history, model = history.handing_over(model.number, last.candidate), model.at_ending()
+        if ending not in ("regroup", "stopped"):
+            history = replace(history, ended_at=last.steps)
         if ending == "diverged":
             history, start = history.back_at_best(), model.number
         doubts = model.is_doubted, model.is_unscored
