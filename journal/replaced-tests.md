@@ -198,3 +198,5 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_cut.py`'s facts | They name phi's 2,048 positions. | The same assertions on an easier input. A new test has the shallower cut of a longer model. |
 | `test_a_pilots_doubt_stands...` | A doubt now needs a score behind it, or it withheld sound models. | **Looser by design** |
 | The expected failure of the bound on held checkpoints | Its assertion passes. | A stricter test, and an expected failure that asks for more |
+| The known gradients, and the canary's wiretap | An office can trace a graph again, and blocks are sent spliced. | To be checked |
+| `test_generations_leak_no_members...` | `resume` now asks the servers, so it runs off their loop. | To be checked |

@@ -52,7 +52,8 @@ def test_generations_leak_no_members_threads_sockets_or_tasks(site):
         gc.disable()  # as good as off, in a server that makes few objects
         for generation in range(2, 5):
             train = replace(site.job.train, epochs=generation)
-            control.resume(site.folder / "cluster", replace(site.job, train=train))
+            changed = replace(site.job, train=train)  # it asks the servers, which need this loop
+            await asyncio.to_thread(control.resume, site.folder / "cluster", changed)
             await until_generation(generation)
         # Threads and connections end a moment after their generation.
         for _ in range(50):

@@ -37,6 +37,7 @@ from splitlap.server.watch import Notices
 from splitlap.storage import events
 from splitlap.storage.events import read_events
 from splitlap.wire.channel import Channel
+from splitlap.wire.spliced import Spliced
 
 WEIGHTS_A_CLIENT = 1300
 NEVER_FULL = 1024
@@ -80,6 +81,7 @@ def with_known_gradients(words):
 
     Snapshot.batch = batch
     ClientBlock.forward = client_forward
+    ClientBlock.retrace = lambda self, *given: None
     ClientBlock.loss = lambda self, output, labels: (0.0, torch.zeros_like(output))
     ClientBlock.backward = lambda self, tape, returned: client_gradient(self, returned)
     ServerBlock.forward = lambda self, weights, inputs, *_, **__: (torch.zeros_like(inputs), None)
@@ -193,7 +195,8 @@ def with_wiretap(words):
     with (folder.parents[1] / "tap" / folder.name).open("ab", buffering=0) as tap:
 
         def send(self, message, on_flushed=None):
-            tap.write(msgspec.msgpack.encode(message))
+            is_encoded = isinstance(message, Spliced)
+            tap.write(message[0 : len(message)] if is_encoded else msgspec.msgpack.encode(message))
             real_send(self, message, on_flushed)
 
         Channel.send = send
