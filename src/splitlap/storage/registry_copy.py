@@ -31,8 +31,10 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     strays: tuple[Reference, ...] = ()
     endpoints: tuple[str, ...] = ()  # etcd's members
     invite: str = ""  # the serial of the invite from which they were learnt
+    barred: tuple[str, ...] = ()  # see `Registry.barred`
     all_kept: dict[str, tuple[int, ...]] = {}  # by job, since a backup's commits list only some
     rollout: Rollout = Rollout()
+    declines_stamp: int = 0  # see declines.py
 
     @property
     def jobs(self) -> tuple[KeptJob, ...]:
