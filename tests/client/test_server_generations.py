@@ -20,7 +20,7 @@ from splitlap.storage.events import read_events
 from splitlap.storage.profiles import store_resolved
 from splitlap.wire.channel import ChannelClosed
 
-POOLS = ("tasks", "registry", "disk")  # they grow on demand, up to a fixed size
+POOLS = ("tasks", "registry", "disk", "door")  # they grow on demand, up to a fixed size
 
 
 async def serve(site, name):
