@@ -42,18 +42,19 @@ def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(
     job = replace(office.job, model=replace(office.job.model, cuts=(OwnCut("", 1, 1),)))
     block, activation = ServerBlock(office.folder, job), learner.carry_out(c.Forward(5)).payload
 
-    def trip(tokens):
+    def trip(tokens, is_late=False):
         worker = Worker(block, with_settings(job, [f"train.answer_tokens={tokens}"]), "cpu")
         (output,) = worker.run(Task("forward", [Item(activation, cut=1)]), weights).outcomes
         answer = learner.carry_out(c.Loss(5, output.payload, output.draft))
-        item = Item(activation, output.payload, answer.payload, answer.mask, cut=1)
+        item = Item(activation, output.payload, answer.payload, answer.mask, cut=1, is_late=is_late)
         done = worker.run(Task("backward", [item, item], draft=output.draft), weights)
         returned = worker.codec.decode(4, [done.outcomes[0].payload])
         return answer.tokens, returned, *done.gradient.tensor_split([-len(office.upper)])
 
     tokens, *plain = trip(0)
-    for ours, theirs, factor in zip(trip(9 * tokens)[1:], plain, (1, 1, 3), strict=True):
-        assert relative_error(ours, factor * theirs) < 1e-3
+    for is_late, factors in (False, (1, 1, 3)), (True, (1, 1, 6)):
+        for ours, theirs, factor in zip(trip(9 * tokens, is_late)[1:], plain, factors, strict=True):
+            assert relative_error(ours, factor * theirs) < 1e-3
 
 
 def test_a_new_job_derives_its_mean_micro_batch_and_one_that_has_begun_stays_unweighted():

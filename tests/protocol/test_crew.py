@@ -506,10 +506,11 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, **clients):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, cut=1, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
     job = make_job(train(batch=2), budget)
+    job = replace(job, model=replace(job.model, client_layers=cut)) if cut > 1 else job
     job = replace(job, clients=replace(job.clients, **clients))
     world = World(Scenario(job, offices(*sizes), 1, faults))
     real = Measures.work_in_hand
@@ -604,10 +605,55 @@ def test_the_others_last_trips_are_not_stepped_by_a_waiting_laggards_batch(versi
     assert all(each.progress > 0.9 for each in closes if each.trips > 2)
 
 
-def test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again(versions):
-    widened_pilot([60, 200, 1])
+@pytest.mark.parametrize(("pilot", "cut"), [(60, 1), (8, 2)])
+def test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again(versions, pilot, cut):
+    widened_pilot([pilot, 200, 1], Fault("crash", 40, WEEK), cut=cut)
     later = [x.close for x in versions() if "client-1" in x.trained]
     assert later and all(each.guards_offices for each in later)
+
+
+def test_they_learn_beside_a_pilot_that_is_there_to_renew_its_anchors(versions):
+    with patch.object(Anchors, "recall", autospec=True, side_effect=Anchors.recall) as recall:
+        widened_pilot([60, 400, 1])
+    later = [x.close for x in versions() if "client-1" in x.trained]
+    assert later and not any(each.guards_offices for each in later)
+    assert 10 < sum(x.args[1].client == "client-0" for x in recall.call_args_list) <= 17
+
+
+def test_an_office_that_is_nearly_done_finishes_first_and_is_then_held(versions):
+    specs, job = offices(100, 400), make_job(train(batch=2))
+    times = [x["time"] for x in events(simulate(Scenario(job, specs[:1], 1)), "accept")]
+    widened_pilot([100, 400, 1], Fault("stop", times[88], 90))
+    trained = [each.trained for each in versions()]
+    assert not any("client-0" in each for each in trained[-190:])
+    assert all("client-0" in each.held for each in versions()[-190:])
+
+
+def test_a_small_crew_has_as_many_steps_as_the_whole_job(versions):
+    away = (Fault("crash", 1.5, 150, 2),)
+    simulate(Scenario(make_job(train(batch=32)), offices(800, 800, 50, rtt=0.01), 2, away))
+    assert sum(each.trained == named(2) for each in versions()) >= 45
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_the_answers_of_an_office_that_joins_at_half_time_weigh_more(monkeypatch, is_late):
+    weighed, note = defaultdict(list), Anchors.note
+
+    def noting(anchors, trip):
+        weighed[trip.session.client].append(trip.session.client in anchors.core.weights.late)
+        note(anchors, trip)
+
+    monkeypatch.setattr(Anchors, "note", noting)
+    run([300, 300, 100], *[Fault("crash", 1.5, 100, 2)] * is_late)
+    assert not any(weighed["client-0"] + weighed["client-1"])
+    assert set(weighed["client-2"][-80:]) == {is_late}
+
+
+def test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard(versions):
+    job, away = make_job(train(batch=4, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
+    simulate(Scenario(job, offices(300, 300, 20), 2, away))
+    own = [each.trained for each in versions() if "client-2" in each.trained]
+    assert sum(len(each) > 1 for each in own) >= 15
 
 
 def test_they_are_not_guarded_for_an_absent_office_that_can(versions):

@@ -295,13 +295,13 @@ def test_a_stored_snapshot_that_was_reread_keeps_its_meaning():
 
 
 @pytest.mark.parametrize("rows", [1, 2])
-@pytest.mark.parametrize("pairs", [10, 70, 200, 3000])
+@pytest.mark.parametrize("pairs", [10, 70, 600, 9000])
 def test_few_pairs_still_reach_many_steps_and_many_are_packed_tightly(make, pairs, rows):
     lines = [{"prompt": f"{1000 + number}?", "completion": "due"} for number in range(pairs)]
     snapshot = make(lines, "train.sequence_length=512", f"train.micro_batch={rows}")
     chats = [int(snapshot.opens(0, index).sum()) for index in range(snapshot.per_epoch)]
-    assert len(chats) >= min(32, sum(chats) / rows)
-    assert len(chats) < 64 or np.median(chats) >= 512 // 32 * rows
+    assert len(chats) >= min(128, sum(chats) / rows)
+    assert len(chats) < 256 or np.median(chats) >= 512 // 32 * rows
     held = [int(snapshot.held_out_opens(index).sum()) for index in range(snapshot.held_out)]
     assert sum(chats) + sum(held) == pairs
     assert len(held) <= 1 + sum(held) // 16

@@ -16,6 +16,7 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model import initial_weights
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Account, Rereads
+from splitlap.protocol.messages import Recalled
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.anchors import ENOUGH, MOST, Anchors, Kept, Sample
 from splitlap.protocol.shard.effects import Anchor, StandIn
@@ -78,6 +79,28 @@ def test_anchors_stay_within_the_budget_and_go_once_withdrawn():
     anchors.kept.keep_only({"b"})
     anchors.advance(0)
     assert not anchors.budget.held and not version(anchors, [], "ab")
+
+
+def test_renewed_anchors_keep_their_targets_until_their_office_teaches_again():
+    anchors = anchors_within()
+    session = Mock(client="a", account=Account("text", 9), window=MOST, scale=1)
+    session.server_set, session.recalls = range(200), set()
+
+    def recalled(layers):
+        anchors.recall(session)
+        anchors.advance(0)
+        for seq in sorted(session.recalls):
+            anchors.take(session, Recalled(seq, b"\1", bytes([seq, layers])), True, 0)
+        anchors.advance(0)
+        return version(anchors, [], "a")
+
+    for anchor in recalled(0):
+        anchor.target = anchor.activation[:1]
+    renewed = recalled(1)
+    assert len(renewed) == MOST and all(x.activation == x.target + b"\1" for x in renewed)
+    for anchor in version(anchors, [("a", 0)], "a"):
+        anchor.target = b"from old layers"
+    assert not any(each.target for each in recalled(2))
 
 
 def test_anchors_take_only_a_sixteenth_where_that_is_enough():

@@ -32,7 +32,7 @@ GOES_ON = np.uint32(1 << 28)  # set in the first token of a long example's later
 HELD_OUT_SHARE = 0.05
 HELD_OUT_CAP = 2**17  # tokens; more would not sharpen the measurement
 TOKEN_BYTES = 4
-FEWEST_MICRO_BATCHES = 32  # that chats to train on are spread over, if there are as many
+FEWEST_MICRO_BATCHES = 128  # that chats to train on are spread over, if there are as many
 POOL_SEQUENCES = 128  # each sequence of chats is chosen from enough examples to fill this many
 
 

@@ -53,6 +53,7 @@ class Item(Struct, array_like=True):
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
     stops: tuple[int, ...] = ()  # the tokens that end its office's answers
+    is_late: bool = False  # its office has few steps left to teach them in
 
 
 class Task(Struct, array_like=True):
@@ -356,7 +357,8 @@ class Worker(Sizes):
         if not (tokens and opens.any()):
             return None
         each = zip(self._host_mask(items).chunk(len(items)), opens.chunk(len(items)), strict=True)
-        return torch.cat([answer_weights(*x, tokens) for x in each]).unsqueeze(2).to(self.device)
+        weights = [answer_weights(*x, tokens, y.is_late) for x, y in zip(each, items, strict=True)]
+        return torch.cat(weights).unsqueeze(2).to(self.device)
 
     def _objection(
         self,

@@ -2,7 +2,9 @@
 
 Only a server's memory may hold anchors, so a restart loses them. They are outputs of the offices'
 layers, so they also go out of date while those learn. Either way the office is *recalled* once it
-is idle: it sends tensor 1 of some learnt passages again.
+is idle: it sends tensor 1 of some learnt passages again. If it has too little left to teach again,
+it sends the same ones after each sixteenth of the job. Those keep their targets, so the server
+block makes up for what the offices' layers have changed.
 """
 
 from collections.abc import Sequence
@@ -12,6 +14,7 @@ from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.measures import Measures
+from splitlap.protocol.turns import LITTLE
 
 # An office keeps the end of its hours for the recall.
 CLOSING_SHARE, LONGEST_CLOSING_SECONDS = 1 / 3, 60
@@ -30,6 +33,7 @@ class Anchoring:
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
         self._dropping: dict[str, set[str]] = {server: set() for server in servers}  # as told
         self._closing: set[str] = set()
+        self._recalled_at: dict[str, float] = {}  # the job's progress, which a newcomer sets back
 
     def closing(self) -> set[str]:
         """Names the offices that have stopped work for a recall, as their hours are nearly over."""
@@ -87,9 +91,12 @@ class Anchoring:
         return own, tuple(sorted(withdrawn | older | held - self.measures.roster))
 
     def recall(self) -> None:
-        crew, owners = self.measures.crew, self.directory.owners
+        crew, owners, progress = self.measures.crew, self.directory.owners, self.measures.progress
         self._closing = set(filter(self._is_closing, self._closing))  # its clock may be wrong
         for office in sorted(crew.resting & owners.keys() - self.asked) if crew.has_anchors else ():
-            if office in self.outdated or not (office in self.holders or office in self.recalled):
+            is_old = abs(progress - self._recalled_at.get(office, progress)) > LITTLE
+            is_lost = office not in self.holders and office not in self.recalled
+            if is_lost or office in self.outdated or (is_old and office in crew.renewing):
                 self.asked.add(office)
+                self._recalled_at[office] = progress
                 self.core.emit(ToShard(owners[office], t.Recall(office)))

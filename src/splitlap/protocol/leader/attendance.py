@@ -5,7 +5,8 @@ A model forgets whatever it has not seen lately, so much text is best mixed with
 1. An office is awaited while it has work left, until it has been away for its grace since it last
    saved anything, the operator dismisses it, or it stays paused as faulty.
 2. Every office keeps back half as much of its work as an awaited office has left, unless those that
-   are as far behind have only a little of the text. Some small office is always away.
+   are as far behind have only a little of the text. Some small office is always away, and anchors
+   let it train alone. A job without anchors keeps text back for any office.
 
 `crew.py` says how whoever is here trains meanwhile.
 """
@@ -23,7 +24,8 @@ FIRST_NOTE_SECONDS = 3
 
 
 class Attendance:
-    def __init__(self, grace_seconds: float, start: Record) -> None:
+    def __init__(self, grace_seconds: float, start: Record, has_anchors: bool = True) -> None:
+        self._little = LITTLE if has_anchors else 0
         self.grace_seconds = grace_seconds
         self.away_seconds = dict(start.absent_seconds)
         self.dismissed: Collection[str] = ()
@@ -104,7 +106,7 @@ class Attendance:
         for left, size in sorted(awaited, key=lambda each: -each[0] / each[1]):
             share += left / (total + unknown)  # at those with this much left, or more
             part = min(limit_left, left / size)
-            if part >= NEARLY_DONE and share >= LITTLE * part:
+            if part >= NEARLY_DONE and share >= self._little * part:
                 self.keep = max(self.keep, round(part / 2, 3))
 
     def can_wait_for_idle(self, client: str) -> bool:

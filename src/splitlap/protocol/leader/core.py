@@ -384,6 +384,9 @@ class Leader(Core):
         held = anchoring.holders if crew.has_anchors else ()
         anchors = held, anchoring.outdated, anchoring.recalled
         crew.follow(work, unknown, present, anchoring.closing(), *anchors)
+        if crew.late != self.weights.late:
+            self.weights = replace(self.weights, late=crew.late)
+            self._broadcast(self.weights)
         if self.plan.admitting:
             anchoring.recall()
 

@@ -1,35 +1,39 @@
 """Trains whoever is at work, the *crew*, as they would be trained with everyone there.
 
 1. The rate is never cut. While much of the text is idle, its decay follows the crew's own progress.
-2. A small crew gets a small batch, so that its text is spread over enough steps.
+2. An answer is learnt by the steps that it reaches. So a crew with at most half of the text gets
+   that share of the batch, and as many steps as the whole job. An office that joins others late has
+   fewer steps left, so its answers weigh more.
 3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
    They cannot hold the offices' layers. So while the idle have taught much, those keep the job's
-   batch and decay. See also `server/opposition.py`.
+   batch and decay. They hardly move if that could harm an office that can neither teach again nor
+   renew its anchors. See also `server/opposition.py`.
 4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for
-   a reserve of its own, while one is kept for others.
+   a reserve of its own, while one is kept for others. One that is nearly done at the start goes first.
 5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
    For an office that had finished before the crew came, any crew takes one.
 """
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from splitlap.job import Train
+from splitlap.job import Job
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shard.session import PLAN_SLACK
 from splitlap.protocol.turns import LITTLE, Turns
 
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
-WHOLE_BATCH_FROM = 1 / 4  # of the text
 MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach
 FAR_BEHIND = 2.2  # times the job's share of work left. The reserve keeps large offices within 2
+BEHIND = 1.5  # likewise: from here an office has under half of the job's summed rate left
 
 
 class Crew:
-    def __init__(self, train: Train, start: Record, attendance: Attendance) -> None:
+    def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
+        train, self._is_deep = job.train, job.model.cut > 1
         self._attendance, self._has_limit = attendance, train.has_limit
         self._is_sum = train.optimizer == "sgd"  # whose weights are the plain sum of the gradients
         self.has_anchors = train.has_anchors
@@ -39,23 +43,28 @@ class Crew:
         # What `follow` decides.
         self.progress: float | None = None  # None: the job's
         self.batch_share = 1.0
+        self.late: frozenset[str] = frozenset()  # members that joined it behind the others
         self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
         self.is_much_idle = False
         self.is_past_mending = False  # idle offices have too little left to teach again
         self.waiting: frozenset[str] = frozenset()
         self.is_held = False  # nobody may train
         self.resting: set[str] = set()  # here but idle, while others are yet to train
+        self.renewing: set[str] = set()  # those of them that have too little left to teach again
         self.owing_anchors: set[str] = set()  # absent offices for which the crew waits
         # What the servers say of the offices that are here.
         self._left: dict[str, int] = {}
         self._ready: set[str] = set()
         self._on_time: set[str] = set()
         self._unmixed: Counter[str] = Counter()  # steps since most of the text last made any
+        self._versions = 0
+        self._last_made_at: Counter[str] = Counter()  # each one's last step, in those versions
         self._reserves: dict[str, int] = {}
         self._members: Collection[str] = ()
         self._was_anchored = False
         self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
         self._overtaken: set[str] = set()  # they had finished before the crew came
+        self._guarded: set[str] = set()  # however small, as a deep cut holds their answers
         self._forgone: set[str] = set()  # finished, and the crew trains without their anchors
 
     @property
@@ -71,6 +80,7 @@ class Crew:
             was = office in self._ready, self._is_able(office)
             if made := self._left.get(office, left) - left:
                 self._unmixed[office] += made
+                self._last_made_at[office] = self._versions
             self._left[office] = left
             (self._ready.add if is_ready else self._ready.discard)(office)
             self.is_outdated |= was != (is_ready, self._is_able(office))
@@ -78,10 +88,15 @@ class Crew:
     def note_step(self) -> Collection[str]:
         """Records that the crew has trained, and returns its members."""
         self._was_anchored = self.is_much_idle
-        for office, is_held in self._missing_turn.items():
-            own, steps = self._turns_of(office), self._steps[office]
-            self.turns[office] = own.missing_one(steps, is_held, office in self._forgone)
+        self._versions += 1
+        self._note_missing(self._missing_turn)
         return self._members
+
+    def _note_missing(self, offices: Iterable[str]) -> None:
+        for office in offices:
+            steps, is_held = self._steps[office], self._missing_turn[office]
+            own = self._turns_of(office)
+            self.turns[office] = own.missing_one(steps, is_held, office in self._forgone)
 
     def follow(
         self,
@@ -118,15 +133,20 @@ class Crew:
         progress = 1 - sum(lefts[office] for office in crew) / text
         idle = [office for office in sizes if office not in crew]
         is_new = sum(lefts[x] for x in crew.difference(self._members)) > NEARLY_DONE * text
+        self.late &= crew
+        if crew.difference(self._members) and self.has_anchors and not self._has_limit:
+            most = BEHIND * (1 - progress)
+            self.late |= {x for x in crew if lefts[x] > most * sizes[x] + PLAN_SLACK}
         finished = {office for office in idle if not lefts[office] and self.has_anchors}
         self._overtaken = finished if is_new else finished & self._overtaken
         if progress > 1 - NEARLY_DONE and not (self._was_anchored or self.takes_turns):
             idle = [x for x in idle if lefts[x] or x in self._overtaken]  # else chance ended it
         rest = sum(sizes[office] for office in idle)
+        former = self._members
         self._members, is_minority = crew, text <= rest + unknown * total / len(sizes)
         self._count_alone(is_minority, sizes)
         self.progress = progress if rest > MUCH * text else None
-        self.batch_share = 1 if self._is_sum else min(1, text / (text + rest) / WHOLE_BATCH_FROM)
+        self.batch_share = 1 if self._is_sum or text > rest else text / (text + rest)
 
         # One that left near its start has taught little, and must not hold the model back there.
         stakes = {
@@ -141,16 +161,20 @@ class Crew:
         missing = missing | roomless
         self._missing_turn = {office: office not in lacking for office in sorted(missing)}
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
-        spent = sum(stakes[x] for x in stakes if lefts[x] <= NEARLY_DONE * sizes[x])
-        self.is_past_mending = self.is_much_idle and spent > LITTLE * text
         self.resting &= self.anchored.keys() | closing
         awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
         to_come = min(1 - progress, self._attendance.limit_left)
-        early = {office for office in finished if to_come * sizes[office] > PLAN_SLACK}
+        spent = {office for office in stakes if lefts[office] <= NEARLY_DONE * sizes[office]}
+        early = {x for x in spent if to_come * sizes[x] > FAR_BEHIND * lefts[x] + PLAN_SLACK}
+        self.renewing = spent & self.resting
+        exposed = spent if is_minority else spent - self.renewing  # a short turn has no renewal
+        is_much = self.is_much_idle and sum(stakes[x] for x in exposed) > LITTLE * text
+        self._guarded = (self._guarded | early) & exposed - lacking if self._is_deep else set()
+        self.is_past_mending = is_much or bool(self._guarded)
 
         def matter(offices: set[str]) -> bool:
             """One that finished early cannot teach again, so it does however small it is."""
-            return bool(offices & early) or sum(stakes[x] for x in offices) > LITTLE * text
+            return bool(offices & early & finished) or sum(stakes[x] for x in offices) > LITTLE * text
 
         if matter(awaited) and all(map(self._can_wait, crew)):
             self.owing_anchors = awaited
@@ -159,6 +183,9 @@ class Crew:
         self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
         unheld = missing & lacking & finished
         self._forgone = unheld if matter(unheld) and not self.is_held else set()
+        # A box that is switched off seems to stay a moment longer, so the turn may have begun.
+        latest = max((self._last_made_at[x] for x in self._ready if self._is_apart(x)), default=0)
+        self._note_missing(x for x in missing if x in former and self._last_made_at[x] < latest)
 
     def _choose(self, lefts: dict[str, int], sizes: dict[str, int], closing: set[str]) -> set[str]:
         """Applies rule 4, and returns the crew."""
@@ -169,6 +196,10 @@ class Crew:
         most = max(NEARLY_DONE, FAR_BEHIND * job_left)
         behind = {office for office, size in sizes.items() if lefts[office] > most * size}
         behind -= self._on_time  # the data plan paces those, however few steps they have
+        ahead = {x for x in able - self._on_time if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
+        if ahead - closing and most > 1 and not (self._has_limit or self._attendance.keep):
+            self.waiting = frozenset(sizes.keys() - ahead | closing)
+            return ahead - closing  # its few trips could not hold its answers, as anchors will
         self._on_time = able - behind
         crew = able - closing - behind or able - closing
         if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:

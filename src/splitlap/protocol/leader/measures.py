@@ -58,8 +58,8 @@ class Measures:
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
-        self.attendance = Attendance(job.clients.grace_seconds, record)
-        self.crew = Crew(job.train, record, self.attendance)
+        self.attendance = Attendance(job.clients.grace_seconds, record, job.train.has_anchors)
+        self.crew = Crew(job, record, self.attendance)
         self.owing_scores: set[str] = set()  # absent offices for which the ending waits
         self._running_since: float | None = None
         self.tokens_before, self._saved_before = record.tokens_saved, record.saved

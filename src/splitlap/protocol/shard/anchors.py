@@ -121,7 +121,7 @@ class Anchors:
         session, kept = trip.session, self.kept
         sample = self._sample_of(session)
         if sample.was_used:  # the office teaches again, so it is next held to what it then leaves
-            sample.anchors = [replace(each, target=b"") for each in sample.anchors]
+            sample.anchors = [replace(each, target=b"", seq=None) for each in sample.anchors]
             sample.was_used = False
         self._add(sample, Anchor(trip.activation, trip.mask))
         has_enough = sample.anchors and sample.offered >= min(ENOUGH, len(session.server_set))
@@ -142,7 +142,7 @@ class Anchors:
 
     def recall(self, session: Session) -> None:
         """Begins to ask the office for micro-batches that it has sent before."""
-        sent = list(islice(session.server_set, MOST_TO_DRAW_FROM))
+        sent = list(self._renewable(session) or islice(session.server_set, MOST_TO_DRAW_FROM))
         self._to_ask[session] = self._random.sample(
             sent, min(len(sent), MOST * bool(self._most_room))
         )
@@ -151,8 +151,13 @@ class Anchors:
         session.recalls.remove(answer.seq)
         self.budget.release(self._largest)
         session.heard_at = now
-        if is_sound and any(answer.mask):
-            self._add(self._sample_of(session), Anchor(answer.payload, answer.mask))
+        if not (is_sound and any(answer.mask)):
+            return
+        old = self._renewable(session).get(answer.seq)
+        if old and (old.mask, len(old.activation)) == (answer.mask, len(answer.payload)):
+            old.activation = answer.payload
+        else:
+            self._add(self._sample_of(session), Anchor(answer.payload, answer.mask, seq=answer.seq))
 
     def stop(self, session: Session) -> None:
         """Forgets a recall that the session's end has cut short."""
@@ -185,6 +190,14 @@ class Anchors:
             if self.kept.offices != self._told:
                 self.core.emit(Send(t.Anchored(self.kept.offices, "", self.kept.inherited)))
             self._told = self.kept.offices
+
+    def _renewable(self, session: Session) -> dict[int, Anchor]:
+        """Returns its recalled anchors, if they have stood for it since it last taught."""
+        sample = self.kept.samples.get(session.client)
+        anchors = sample.anchors if sample and sample.was_used else []
+        if not anchors or anchors[-1].seq is None:
+            return {}
+        return {each.seq: each for each in anchors if each.seq is not None}
 
     def _sample_of(self, session: Session) -> Sample:
         if session.client in self.kept.inherited:

@@ -32,6 +32,7 @@ class Anchor:
     activation: bytes
     mask: bytes
     target: bytes = b""  # its tensor 2 when the office fell idle. The shell fills that in
+    seq: int | None = None  # if it was recalled, and its office has not taught since
 
 
 class StandIn(NamedTuple):
