@@ -36,9 +36,23 @@ def add_table(document, rows, style="Table Grid"):
             "4. PIN\n7302|5. Wed\n1999|6. Sons\n2",
         ],
         ["A|B|C|D|E|F|G|H", "1|2|3|4|5|Beneficiary|$73,250.00|03/11/1971"],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|Okonkw said|Orla Krzyzanowski|Papadopoulos, Ida|Vandenberghe"],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|5|6|a@bc.com b@cd.org|tom.marsh@mail.example.co.uk today"],
+        ["A|B|C|D|E|F|G|H", "1|2|3|4|5|6|4/17/2013|11/1/2013"],
         ["Child|School|Home", "Ida\nTom|North\nSouth|Mother\nFather"],
     ],
-    ids=["full", "two columns", "wrapped", "two wrapped", "form", "cut", "lists"],
+    ids=[
+        "full",
+        "two columns",
+        "wrapped",
+        "two wrapped",
+        "form",
+        "cut",
+        "names",
+        "addresses",
+        "dates",
+        "lists",
+    ],
 )
 def test_a_tables_rules_give_its_cells(rows):
     add_table(document := docx.Document(), rows)
@@ -62,6 +76,40 @@ def test_a_forms_plain_labels_head_their_values():
     assert printed(document) == "Work\tBorn\tPIN\nNurse\t03/11/1971\t7302"
 
 
+@pytest.mark.parametrize("kind", ["docx", "html", pytest.param("pdf", marks=needs_libreoffice)])
+def test_figures_and_names_in_one_cell_stay_apart(kind):
+    rows = ["Rent due|810\n835\n1160", "Heirs|Orla Okafor\nThomas Marsh", "Due|Each\nMonth"]
+    add_table(document := docx.Document(), rows)
+    page = "<table>" + "".join(f"<tr>|{x}" for x in rows).replace("|", "<td>").replace("\n", "<p>")
+    content = page.encode() if kind == "html" else saved(document.save)
+    text = printed(document) if kind == "pdf" else read_back(f"a.{kind}", content)[0]
+    assert text == "Rent due\t810; 835; 1160\nHeirs\tOrla Okafor; Thomas Marsh\nDue\tEach Month"
+
+
+@needs_libreoffice
+def test_a_date_that_wraps_before_a_slash_stays_whole():
+    add_table(document := docx.Document(), ["Child|Born", "Ida|04/19\n/14"])
+    assert printed(document).endswith("Ida\t04/19/14")
+
+
+@needs_libreoffice
+def test_a_merged_total_moves_no_other_row():
+    rows = ["Day|Work|Hours|Rate|Sum", f"1|{PROSE}|2|90|180", "2|Call|1|90|90", "3|Visit|3|90|270"]
+    add_table(document := docx.Document(), [*rows, "Total||||540"])
+    document.tables[0].cell(4, 0).merge(document.tables[0].cell(4, 3))
+    assert printed(document).replace("\t", "|").split("\n") == [*rows, "Total||||540"]
+
+
+@needs_libreoffice
+def test_a_cell_keeps_its_bullet_and_its_ordinal():
+    add_table(document := docx.Document(), ["Steps|Ring the court", "Born|2"])
+    document.tables[0].cell(0, 1).paragraphs[0].style = "List Bullet"
+    (born,) = document.tables[0].cell(1, 1).paragraphs
+    born.add_run("nd").font.superscript = True
+    born.add_run(" June 1971")
+    assert printed(document) == "Steps\t• Ring the court\nBorn\t2nd June 1971"
+
+
 ASKED = "Q. Who let the flat?\nA. Orla Venn.\nQ. Was it dry?\nA. It was not."
 
 
@@ -73,10 +121,29 @@ def test_prose_in_a_frame_keeps_its_paragraphs(side):
 
 
 @needs_libreoffice
+@pytest.mark.parametrize("sizes", [[1] * 27, [9, 9]])
+def test_three_ruled_columns_inside_a_pages_border_are_prose(sizes):
+    section = (document := docx.Document()).sections[0]._sectPr
+    sides = "".join(f'<w:{x} w:val="single" w:sz="4"/>' for x in ("top", "left", "bottom", "right"))
+    (columns,) = section.xpath("./w:cols")
+    columns.addprevious(parse_xml(f"<w:pgBorders {nsdecls('w')}>{sides}</w:pgBorders>"))
+    section.replace(columns, parse_xml(f'<w:cols {nsdecls("w")} w:num="3" w:sep="1"/>'))
+    said = [document.add_paragraph(" ".join([PROSE] * size)).text for size in sizes]
+    assert printed(document).split("\n") == said
+
+
+@needs_libreoffice
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="three columns are a table's row")
 def test_prose_in_a_frame_of_three_columns_keeps_its_paragraphs():
     add_table(document := docx.Document(), [f"{PROSE}\n{PROSE}|{PROSE}\n{PROSE}|{PROSE}"])
     assert printed(document) == "\n".join([PROSE] * 5)
+
+
+@needs_libreoffice
+def test_paragraphs_under_three_headings_stay_in_their_cells():
+    rows = ["Was|Now|Why", f"{PROSE}\n{PROSE}|{PROSE}\n{PROSE}|{PROSE}"]
+    add_table(document := docx.Document(), rows)
+    assert [line.count("\t") for line in printed(document).split("\n")] == [2, 2]
 
 
 @needs_libreoffice
@@ -141,8 +208,9 @@ def test_drawn_tick_boxes_are_read(ticked):
         (EMPTY + b"52 601 6 6 re f ", "Yes No"),
         (EMPTY + words(b"X", 51), "X Yes No"),
         (EMPTY + b"110 599 10 10 re S 115 601 m 115 607 l S ", "☐ Yes No"),
+        (EMPTY + b"q .5 0 0 rg 110 599 10 10 re B 0 0 1 rg 150 599 10 10 re B Q ", "Yes No"),
     ],
-    ids=["bullet", "colour", "lone icon", "typed", "narrow icon"],
+    ids=["bullet", "colour", "lone icon", "typed", "narrow icon", "legend"],
 )
 def test_other_small_shapes_are_no_ticks(shape, said):
     assert read_back("a.pdf", pdf(shape + ANSWERS))[0] == said
@@ -199,7 +267,8 @@ def test_a_scans_sum_is_not_learnt_without_its_misread_label():
 
 
 @needs_libreoffice
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two numbers would look the same")
-def test_a_bare_number_that_is_too_wide_for_its_cell_stays_whole():
-    add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", "a|b|c|d|e|f|g|7302661845"])
-    assert "7302661845" in printed(document)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of them would look the same")
+@pytest.mark.parametrize("whole", ["7302661845", "Witherspoon", "VANDENBERGHE"])
+def test_a_bare_number_or_name_that_is_too_wide_for_its_cell_stays_whole(whole):
+    add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", f"a|b|c|d|e|f|g|{whole}"])
+    assert whole in printed(document)

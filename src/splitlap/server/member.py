@@ -23,14 +23,14 @@ from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.ledger import BlockId, chat_epoch
+from splitlap.protocol.ledger import chat_epoch
 from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
-from splitlap.protocol.shard.anchors import Kept
 from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
 from splitlap.protocol.shard.core import Shard
+from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.lending import GuestPass, ToHome
 from splitlap.protocol.shard.pipeline import Pass
 from splitlap.protocol.status import ServerLoad
@@ -59,7 +59,6 @@ from splitlap.wire.spliced import Spliced
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
 MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' worth
-BLOCKS_ENCODED = 10  # about as many news as are shorter than the whole block
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
 Taken = tuple[Tensor, dict[str, Tensor]]  # a block's weights and state, as one step left them
@@ -107,7 +106,6 @@ class Member:
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
         self._weights = {start.record.version: self._saved_weights}
-        self._encoded: dict[tuple[BlockId | None, int], tuple[m.Block, msgspec.Raw]] = {}
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
@@ -277,23 +275,26 @@ class Member:
         session, costs = self.shard.sessions.get(link), self.costs
         owed = costs.contribution_bytes if session and session.asked else 0
         if link in self._channels:
-            self._channels[link].limit = LEDGER_BYTES + max(costs.evaluation_bytes, owed)
+            tensor = costs.most_scale * costs.evaluation_bytes
+            self._channels[link].limit = LEDGER_BYTES + max(tensor, owed)
 
     def _is_well_formed(self, link: int, message: m.Message) -> bool:
-        sizes = self.sizes
+        sizes, session = self.sizes, self.shard.sessions.get(link)
+        reserved = sizes.shape[1] * (session.scale if session else self.costs.most_scale)
         match message:
             case m.Activation(_, payload):
-                return bool(sizes.codec.length_of(1, payload))
+                return 0 < sizes.codec.length_of(1, payload) <= reserved
             case m.Gradient(seq, mask, payload):
-                length, session = sizes.codec.length_of(3, payload), self.shard.sessions.get(link)
+                length = sizes.codec.length_of(3, payload)
                 trip = session.trips.get(seq) if session else None
                 fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
                 return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
             case m.Recalled(_, mask, payload) if mask or payload:
                 length = sizes.codec.length_of(1, payload)
-                return bool(length) and sizes.codec.is_mask(mask, length)
+                return 0 < length <= reserved and sizes.codec.is_mask(mask, length)
             case m.HeldOutActivation(payload):
-                return sizes.held_out_codec.check(1, payload)
+                codec = sizes.held_out_codec
+                return codec.length_of(1, payload) <= reserved and codec.check(1, payload)
         return True
 
     def _is_finite(self, message: m.Message) -> bool:
@@ -353,9 +354,7 @@ class Member:
         match effect:
             case Log(event, fields):
                 self.log.write(event, self.generation, **fields)
-            case s.ToClient(link, m.Block() as block) if link in self._channels:
-                self._channels[link].send(self._encode_once(block, self._layers_at(link)))
-            case s.ToClient(link, m.Evaluate() as order) if link in self._channels:
+            case s.ToClient(link, m.Block() | m.Evaluate() as order) if link in self._channels:
                 whole, layers = memoryview(order.payload), self._layers_at(link)
                 payload = first_layers(whole, layers, self.job.model.cut)
                 self._channels[link].send(Spliced(order, payload) if payload else order)
@@ -480,7 +479,7 @@ class Member:
     ) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
         before, trips = self.replica.weights, len(terms)
-        if idle or close.pools_anchors:
+        if idle or close.pools_anchors or close.calls_roll:
             weights = self._for_passes(shared.result(), before)
             for gradient in self._stand_ins.gradients(idle, weights, close):
                 own = gradient[len(gradient) - len(before) :]
@@ -532,16 +531,6 @@ class Member:
             item.graph, item.examine = trip.graph, trip.examine
             item.stops = trip.session.stops
         return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
-
-    def _encode_once(self, block: m.Block, cut: int) -> msgspec.Raw:
-        """So that the offices' queues share one copy."""
-        key, encoded = (None if block.whole else block.id, cut), self._encoded
-        if key not in encoded or encoded[key][0] is not block:
-            if len(encoded) >= BLOCKS_ENCODED:
-                del encoded[next(iter(encoded))]
-            part = replace(block, payload=first_layers(block.payload, cut, self.job.model.cut))
-            encoded[key] = (block, msgspec.Raw(msgspec.msgpack.encode(part)))
-        return encoded[key][1]
 
     def _run(
         self,

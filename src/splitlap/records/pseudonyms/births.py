@@ -13,23 +13,31 @@ ONLY_YEAR = compiled(rf"\W*(?:in\ )?({YEAR})(?![-/.]?\d)")
 BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
-    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify)\b[^.?!\d]{0,160}
-    |\A(?:\S+\s){0,2})
+    (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify
+        |(?:can|could|may)\ (?:i|we)\ (?:\w+\ )?(?:have|get|take|ask))\b[^.?!\d]{0,160}
+    |(?:\A|\bQ\W+|\bwhen(?:\ is|\ was|'s)\ )
+        (?:(?!next\b|last\b)\S+\s){0,3})
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
     |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
         (?:[^.?!\d]{0,60}\bborn|(?:(?!before|after)[^.?!\d]){0,60}\bborn,(?:(?!when)[^?!\d]){0,40}))
     \W*\Z""")
+UNSPOKEN = compiled(r"\d\d?:\d\d:\d\d(?:\ ?[ap]m\b)?|(?<=\b[md][rsx])\.|(?<=\bmrs)\.")
 QUESTION = re.compile(r"^[\W\d]*Q\b|\?\W*\Z")
 # A transcript's answer, or that to an interrogatory, up to the next question.
 ANSWER = re.compile(
-    r"""(?:^[ \t]*|(?<=\?)\ +)(?:A[.:\s]|THE\ \w+:
+    r"""(?:^[ \t]*|(?<=\?)\ +|(?<=\.)\ +(?=A[.:]|THE))(?:A[.:\s]|THE\ \w+:
         |(?i:answer|response|reply)(?i:\ to\ [a-z ]{1,30})?(?i:\ ?no\.\ ?\d+)?\s?[.:\n])
     (?=(?P<said>(?:(?!^\s*(?:Q\b|(?i:question|interrogatory|request)\b)|\sQ[.:]).){0,400}))""",
     re.VERBOSE | re.MULTILINE | re.DOTALL,
 )
-LONGEST_QUESTION = 400  # characters
-LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\t)")
+LONGEST_QUESTION, LONGEST_COLLOQUY = 400, 2000  # characters
+SPEAKER = r"(?:(?:BY )?(?:M[RSX]|MRS|MISS|DR|ATTORNEY|JUDGE)\.?|THE)(?: [A-Z][\w'\u2019-]*){1,3}:"
+TURN = re.compile(rf"(?<!\S){SPEAKER}|^[ \t]*[QA][.:\s]", re.M)
+ASIDE = re.compile(rf"{SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S)
+FOLLOW_UP = compiled(r"""\s*Q\W+(?:and|(?:what|how)\ about)\ (?:\w+\ ){0,2}
+    (?:\w+['\u2019]s|yours|his|hers)\?[\W\d]*""")
+LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\)?\t)")
 NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[.)]\s+)?
     (?P<name>(?:(?-i:[A-Z])[^\W\d]{{0,30}}+[.'\u2019-]?\ ?){{1,6}}?)(?<!\ )
     (?:,?\ \(?(?:aged?\ \d\d?|(?:a\ )?(?:son|daughter|(?:fe)?male|boy|girl))\)?){{0,2}}
@@ -53,6 +61,10 @@ OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|U
 BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
     (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
+OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born|unknown|not?|to|same|withheld)\b)\D*
+    \b(?:dated?|deadline|expir\w+|signed|filed|issued|received|served)\b\D*""")
+IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
+FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 
 
@@ -67,33 +79,51 @@ def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
 
 def birth_answer(question: str, text: str) -> Iterator[Span]:
     """The first date of a message, if the one before asks when someone was born."""
-    if (date := ONLY_YEAR.match(text) or ANY_DATE.search(text)) and ASKS_BIRTH.search(
-        " ".join(question[-LONGEST_QUESTION:].split())
+    if (date := _first_date(text)) and ASKS_BIRTH.search(
+        " ".join(UNSPOKEN.sub("", question[-LONGEST_QUESTION:]).split())
     ):
         yield Span(*date.span(date.lastindex or 0), Kind.BIRTH)
 
 
+def _first_date(text: str) -> re.Match[str] | None:
+    return ONLY_YEAR.match(text) or ANY_DATE.search(text)
+
+
 def birth_answers(text: str) -> Iterator[Span]:
     """The same for the lines of a transcript, and for an answer that is marked as one."""
-    for answer in ANSWER.finditer(text):
-        asked, at = text[max(0, answer.start() - LONGEST_QUESTION) : answer.start()], answer.end()
-        for start, end, kind in birth_answer(asked, answer["said"]):
-            yield Span(at + start, at + end, kind)
+    for answer in (x for x in ANSWER.finditer(text) if _first_date(x["said"])):
+        for asked in _questions(text, answer.start()):
+            for start, end, kind in birth_answer(asked, answer["said"]):
+                yield Span(answer.end() + start, answer.end() + end, kind)
     for question, line in pairwise(re.finditer(r"\S.*", text)):
         if QUESTION.search(question[0][-200:]):
             for start, end, kind in birth_answer(question[0], line[0][:200]):
                 yield Span(line.start() + start, line.start() + end, kind)
 
 
+def _questions(text: str, end: int) -> Iterator[str]:
+    """What stands before an answer, and before each objection, ruling or "And hers?" above it."""
+    is_follow_up = False
+    yield text[max(0, end - LONGEST_QUESTION) : end]
+    for turn in reversed([*TURN.finditer(text, max(0, end - LONGEST_COLLOQUY), end)]):
+        is_aside = turn[0] != "THE WITNESS:" and ASIDE.match(text, turn.start(), end)
+        if not (is_aside or is_follow_up or FOLLOW_UP.fullmatch(text, turn.start(), end)):
+            return
+        is_follow_up, end = bool(FOLLOW_UP.fullmatch(text, turn.start(), end)), turn.start()
+        yield text[max(0, end - LONGEST_QUESTION) : end]
+
+
 def listed_births(text: str) -> Iterator[Span]:
     """Each date after a name, in a list that words such as "were born:" lead up to."""
     for lead in LEADS_TO_LIST.finditer(text):
         end = lead.end()
-        while (entry := NAMED_DATE.match(text, end)) and any(
-            is_known_name(key) or not is_common(key) for key in keys_of(entry["name"])
-        ):
+        while (entry := NAMED_DATE.match(text, end)) and _is_name(entry["name"]):
             yield Span(*entry.span("BIRTH"), Kind.BIRTH)
             end = entry.end()
+
+
+def _is_name(words: str) -> bool:
+    return any(is_known_name(key) or not is_common(key) for key in keys_of(words))
 
 
 def further_births(text: str, found: list[Span]) -> Iterator[Span]:
@@ -128,6 +158,17 @@ def spaced_birth_columns(text: str) -> Iterator[Span]:
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
 
 
+def _above_labels(text: str) -> Iterator[Span]:
+    """A form may print "Name" and "Date of birth" under the line that is filled in."""
+    for line, labels in pairwise(LINE.finditer(text)):
+        heading = SPACED_HEADING.fullmatch(labels[0])
+        is_named = heading and (heading["before"] or "").lower().endswith("name ")
+        if is_named and (date := ANY_DATE.search(text, *line.span())):
+            name = FULL_NAME.fullmatch(text, line.start(), date.start())
+            if name and _is_name(name[0]):
+                yield Span(*date.span(), Kind.BIRTH)
+
+
 def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
     """With every date whose year has two digits, since its century is a guess."""
     years = [int(max(re.findall(r"\d+", date[0])[::-1], key=len)) for date in dates]
@@ -140,6 +181,7 @@ def in_tables(text: str) -> Iterator[Span]:
     yield from _birth_columns(text)
     yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
+    yield from _above_labels(text)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
         spaced = Reading(along_rows(text))
         # A line with no borders has no columns, even below headings that have them.
@@ -160,8 +202,10 @@ def _birth_columns(text: str) -> Iterator[Span]:
         cells = list(CELL.finditer(line[0]))
         for at, cell in enumerate(cells):
             is_birth = others is not None and at not in others and len(cells) > 1
-            if is_birth and (date := ANY_DATE.search(line[0], *cell.span())):
+            for date in ANY_DATE.finditer(line[0], *cell.span()) if is_birth else ():
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+            if is_birth and (parts := IN_THREE_CELLS.match(line[0], cell.start())):
+                yield Span(line.start() + parts.start(1), line.start() + parts.end(), Kind.BIRTH)
         if not line[0].strip():
             others = None
         elif len(cells) > 1 and not ANY_DATE.search(line[0]):
@@ -173,4 +217,6 @@ def _birth_columns(text: str) -> Iterator[Span]:
                 others = said.keys() - headed
             elif follows_prose and not any(map(str.isdigit, line[0])):
                 others = None
+            elif others is not None:  # a form has a label above each value
+                others |= {at for at in said if OTHER_LABEL.fullmatch(said[at])}
         follows_prose = len(cells) == 1
