@@ -5,16 +5,15 @@
 **How it showed.** A late office of short chats took the gain on prose from 0.087 to -0.069, and the model was handed over. That is `late` in `benchmarks.studies.absences`, one run each.
 
 **Cause.** A step is the mean over its batch's tokens. Among prose, that office's few tokens are a small part of the mean. Alone they were all of it, so each weighed many times as much.
+It was alone because nothing is kept back for a small office, which is safe only with anchors.
 
-**Fix.** While much text is idle, a batch counts as having at least the job's mean tokens. The gain is then 0.079.
+**Fix.** A job without anchors keeps text back for any awaited office, so that it is mixed with the rest.
 
-**Cost.** Plain SGD's optimizer files have two more numbers.
+**What failed.** Counting a batch as having at least the job's mean tokens gave 0.079. But the independent checker of a record under faults then found about 100 micro-batches a layer too light, in two of three runs.
+Plain SGD's weights must be the sum of the gradients, which also rules out anchors.
 
-**Still open.** Plain SGD has no anchors, since its weights must be the sum of the gradients. So the prose keeps only 90% of its gain.
+**Cost.** Such a job waits at half of its work for even the smallest office, for up to its grace.
 
-**Tests.** `test_with_plain_sgd_a_lone_offices_tokens_weigh_no_more_than_among_the_rest`, `test_plain_sgd_is_told_when_a_laggard_trains_alone`.
+**Still open.** An office that comes after its grace, or with `resume`, trains alone.
 
-**The fix was undone, with its tests, so this is open.** The independent checker of a record under faults then found about 100 micro-batches a layer with the wrong weight, those that it listed 30 to 78% too light. By reading, the shortened step is the cause: an ordinary fault also leaves much text idle.
-It also made old and new servers of one tier step their parts differently. The `late` figure for plain SGD in [the patterns](../absence-patterns.md) is with the fix.
-
-With the fix, two of three recorded runs broke that check. The first of them held once it was undone, with a worst error of 0.02 micro-batches where it had 1.3.
+**Tests.** `test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard`. `test_the_others_are_held_while_a_laggard_trains_with_plain_sgd` is expected to fail.

@@ -9,7 +9,7 @@
    batch and decay. They hardly move if that could harm an office that can neither teach again nor
    renew its anchors. See also `server/opposition.py`.
 4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for
-   a reserve of its own, while one is kept for others. One that is nearly done at the start goes first.
+   a reserve of its own, while one is kept for others. One that is far ahead goes first.
 5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
    For an office that had finished before the crew came, any crew takes one.
 """
@@ -174,7 +174,8 @@ class Crew:
 
         def matter(offices: set[str]) -> bool:
             """One that finished early cannot teach again, so it does however small it is."""
-            return bool(offices & early & finished) or sum(stakes[x] for x in offices) > LITTLE * text
+            has_early = bool(offices & early & finished)
+            return has_early or sum(stakes[x] for x in offices) > LITTLE * text
 
         if matter(awaited) and all(map(self._can_wait, crew)):
             self.owing_anchors = awaited
