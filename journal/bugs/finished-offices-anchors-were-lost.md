@@ -31,6 +31,8 @@ On real nodes with pythia-14m, one run each, both offices give 36 of 36 answers 
 **Fix.** The copy is made beforehand. Every 5 s a server offers its idle offices' anchors to the next, which asks for those that it lacks, and drops those that are no longer offered.
 A spare stands in only if it is of all that the office had taught when the generation began, and no server has the original.
 
+In one run on real nodes, a pilot exited, its server was killed, and a larger office then trained. Both gave 36 of 36 answers, and nothing was recalled.
+
 **Not chosen.** Keeping spares like inherited anchors. They would have taken room from the originals.
 
 **Cost.** Up to twice the memory for anchors, within the same quarter. A second server sees each idle office's. A spare is not copied again until it is used.
