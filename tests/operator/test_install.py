@@ -70,6 +70,7 @@ def test_an_installed_office_trains_from_any_folder_with_its_options(site, machi
 def test_a_mistake_installs_nothing(machine, capsys):
     for words, cause in (
         ("a.invite --data lost", "cannot read"),
+        ("a.invite --data notes --model lost", "cannot read"),
         ("a.invite --data bin", "cannot see"),
         ("a.invite --data notes --hours late", "--hours"),
         ("a.invite --data notes --policy job.toml", "job.toml"),
@@ -99,6 +100,14 @@ def test_a_server_gets_a_private_copy_of_its_invite_and_replaces_no_other(site, 
     assert kept.stat().st_mode & 0o777 == 0o600
     assert variables(machine / "etc/splitlap/server.env") == {"OPTIONS": "--cores=3"}
     assert "systemctl restart splitlap-server.service" in (machine / "calls").read_text()
+
+
+def test_a_server_is_not_installed_with_a_model_that_its_user_cannot_read(machine, capsys):
+    path = machine / "s0.invite"
+    path.write_bytes(encode_invite(replace(read_invite(path), registry={})))
+    (machine / "bin/runuser").write_text("#!/bin/sh\nexit 1")
+    assert main(["install", "s0.invite", "--model", "notes"]) == 2
+    assert "cannot read" in capsys.readouterr().err and not (machine / "etc").exists()
 
 
 def test_a_server_is_not_installed_from_a_home_which_its_unit_hides(machine, monkeypatch, capsys):

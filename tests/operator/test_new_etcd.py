@@ -134,6 +134,11 @@ def test_no_copy_of_the_folder_however_old_takes_a_revocation_back(site, capsys)
         assert listed("before-the-invite/etcd/crl.pem") == {*serials} - {"kept", "successor"}
         assert "may still open etcd" not in capsys.readouterr().out
 
+        for machine in "old-machine", "new-machine":
+            invite("cluster", "moved", machine)
+            serials[machine] = serial(authority.member_pair(machine)[0])
+        assert listed("cluster/etcd/crl.pem") & {"old-machine", "new-machine"} == {"old-machine"}
+
 
 def opens_etcd(site, certificate, key):
     settings = replace(Cluster.open(site.cluster).settings, certificate=certificate, key=key)

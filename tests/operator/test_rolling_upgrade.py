@@ -12,6 +12,7 @@ import sys
 import sysconfig
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -301,3 +302,27 @@ def test_the_timers_of_one_box_take_turns(tmp_path, monkeypatch):
     for name in "SOURCE", "STATE":
         monkeypatch.setenv(name, str(tmp_path))
     assert upgrader.main() and not is_locked()
+
+
+def box_on_trial(own_release):
+    """Has been on release 9.1 for very long. The office was last restarted on `own_release`."""
+    box = Mock(in_use=Path("9.1"), release_of=lambda _: Path(own_release), running=set)
+    box.command.lstat().st_mtime, box.rejected.return_value = 0, ""
+    return box
+
+
+@pytest.mark.parametrize("release", ["9.0", "9.1"])
+def test_only_an_office_that_ran_a_release_can_fail_it(tmp_path, monkeypatch, release):
+    monkeypatch.setattr(upgrader, "_has_crashed", lambda _: True)
+    upgrader.step(box := box_on_trial(release), tmp_path, "wheels", "unit")
+    assert box.go_back.called == (release == "9.1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timer cannot tell the two apart")
+@pytest.mark.parametrize("trouble", ["an outage after its first work", "a hang before that"])
+def test_a_release_is_taken_back_for_its_own_fault_and_no_other(tmp_path, trouble):
+    if is_sound := "outage" in trouble:
+        (tmp_path / "release-trial").write_text("9.1 trying")
+        os.utime(tmp_path / "release-trial", (1, 1))
+    upgrader.step(box := box_on_trial("9.1"), tmp_path, "wheels", "")
+    assert box.go_back.called != is_sound

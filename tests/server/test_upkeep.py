@@ -767,6 +767,24 @@ def test_a_refused_revocation_that_no_server_kept_is_stored_by_the_next_command(
         assert tier.cluster.refresh().members["office"].state == "active"
 
 
+def test_a_server_that_died_with_the_registry_is_dead_after_the_recovery(story):
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        tier.save(1, "ab")
+        await tier.look()
+        tier.stop("a")
+        tier.stop("b")
+        for key in tier.cluster.shared.scan(""):
+            tier.cluster.shared.delete(key)
+        for lease in tier.cluster.shared.holders("").items():
+            tier.cluster.shared.release(*lease)
+        assert await tier.run("recover cluster --from a b") == 0
+        tier.cluster.invite_server("c", reserved_address(), Path("c.invite"))
+        status = await asyncio.to_thread(with_fleet, Path("cluster"), None, None)
+        assert [each.state for each in status.servers] == ["dead", "dead", "invited"]
+
+
 def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):
     @story
     async def _(tier):

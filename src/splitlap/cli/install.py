@@ -75,6 +75,14 @@ def _require_visible(values: Iterable[object], hidden: Sequence[str]) -> None:
             raise UserError(f"the service cannot see {path}. Move it, for example under /srv.")
 
 
+def _require_access(user: str, test: str, path: Path) -> None:
+    if subprocess.call(["runuser", "-u", user, "--", "test", test, path]):
+        raise UserError(
+            f"the service has the rights of {user!r}, who cannot "
+            f"{'read' if test == '-r' else 'write to'} {path}. Check that path and its owner."
+        )
+
+
 def _wheels(source: str | None) -> str | None:
     """Checks that the timer's pip will look in this place. It passes over a page without TLS."""
     if not source or source.startswith("https://"):
@@ -106,6 +114,9 @@ def _install_server(invite: Invite, given: argparse.Namespace, options: list[str
             f"another server, {old.name!r}, is installed here, and {folder} may hold saved work. "
             f"To replace it, stop it, and move that folder and {kept} away."
         )
+    installer.add_server_user()
+    if given.model:
+        _require_access(installer.SERVER_USER, "-r", given.model.absolute())
     return installer.install_server(given.invite, options)
 
 
@@ -116,13 +127,10 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
     user = pwd.getpwnam(os.environ.get("SUDO_USER") or pwd.getpwuid(os.geteuid()).pw_name)
     state, source = node_folder(given).absolute(), _wheels(given.upgrade_from)
     nearest = next(each for each in (state, *state.parents) if each.exists())
-    read = filter(None, [given.invite, given.data, given.test_data])
-    for test, path in *(("-r", each) for each in read), ("-w", nearest):
-        if subprocess.call(["runuser", "-u", user.pw_name, "--", "test", test, path]):
-            raise UserError(
-                f"the office runs as {user.pw_name}, who cannot "
-                f"{'read' if test == '-r' else 'write to'} {path}. Check that path and its owner."
-            )
+    for path in vars(given).values():
+        if isinstance(path, Path) and path != given.dir:
+            _require_access(user.pw_name, "-r", path)
+    _require_access(user.pw_name, "-w", nearest)
     _require_visible(vars(given).values(), installer.HIDDEN)
     if given.hours:
         Hours.parse(given.hours)

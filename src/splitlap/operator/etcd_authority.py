@@ -2,7 +2,7 @@
 
 Each server's invite has a certificate of its own, which ends with it. Its number follows from the
 invite's, so the roster alone says which to refuse. That of the member on the same machine is in no
-invite, and ends only if the server is revoked.
+invite, and ends only if the server is revoked, or is invited to another machine.
 """
 
 import hashlib
@@ -133,18 +133,23 @@ class EtcdAuthority:
         except (OSError, ValueError) as error:
             raise _damaged(self.revoked_file, error) from error
 
-    def _renew_members(self, listed: set[int]) -> None:
-        """etcd may still need a member whose certificate has just been listed."""
+    def _member_serials(self) -> dict[Path, int]:
+        serials = {}
         for path in sorted(self.folder.glob(f"members/*/{MEMBER_FILES[0]}")):
             try:
-                is_listed = _serial(path.read_text()) in listed
+                serials[path.parent] = _serial(path.read_text())
             except (OSError, ValueError) as error:
                 raise _damaged(path.parent, error) from error
-            if is_listed:
-                self.member_pair(path.parent.name)
+        return serials
+
+    def _renew_members(self, listed: set[int]) -> None:
+        """etcd may still need a member whose certificate has just been listed."""
+        for folder, serial in self._member_serials().items():
+            if serial in listed:
+                self.member_pair(folder.name)
                 print(
-                    f"{self.revoked_file} shuts out etcd's member at {path.parent.name}. Remove "
-                    f"that member, or first give it the new files in {path.parent} and restart it."
+                    f"{self.revoked_file} shuts out etcd's member at {folder.name}. Remove "
+                    f"that member, or first give it the new files in {folder} and restart it."
                 )
 
     def ends_earlier_invites(self, cluster: Cluster, server: str) -> bool:
@@ -169,6 +174,9 @@ class EtcdAuthority:
                 own -= {
                     *_given_to(cluster, server.name)
                 }  # it may have been given one of them again
+            if present := {number for invite, number in invites if invite == server.serial}:
+                left = _members_of(server, invites) - present
+                own |= left & {*self._member_serials().values()}  # which can be given new files
             ended |= own
         return ended
 

@@ -34,10 +34,13 @@ def require_systemd() -> None:
         )
 
 
-def install_server(invite: Path, options: Sequence[str]) -> str:
-    """Returns the unit's name."""
+def add_server_user() -> None:
     if SERVER_USER not in {user.pw_name for user in pwd.getpwall()}:
         _run("useradd", "--system", "--no-create-home", SERVER_USER)
+
+
+def install_server(invite: Path, options: Sequence[str]) -> str:
+    """Returns the unit's name."""
     _write(server_invite(), invite.read_bytes(), mode=0o600)
     _run("chown", SERVER_USER, str(server_invite()))
     _write_variables("server.env", OPTIONS=_joined(options))

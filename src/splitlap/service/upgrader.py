@@ -129,9 +129,10 @@ def step(box: Installation, state: Path, source: str, unit: str) -> int:
         since_switch = time.time() - box.command.lstat().st_mtime
         stage = words[-1] if words[:1] == [release] and age <= since_switch else ""
         is_trying = stage == "trying"
+        has_crashed = box.release_of(state) == box.in_use and _has_crashed(unit)
         if stage == "trained":
             box.keep()
-        elif stage == "failed" or (is_trying and age > TRIAL_SECONDS) or _has_crashed(unit):
+        elif stage == "failed" or (is_trying and age > TRIAL_SECONDS) or has_crashed:
             box.go_back()
             print(f"Release {release} could not train here, so the one before it is back.")
             return box.restarts(state)

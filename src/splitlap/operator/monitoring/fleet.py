@@ -26,7 +26,7 @@ from splitlap.protocol.status import (
 from splitlap.protocol.terms import OBJECTIONS, Objection, undecided
 from splitlap.selection import included, unmatched
 from splitlap.server import peers
-from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_job
+from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_commit, read_job
 from splitlap.storage.declines import read_declines
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.rollout import read_progress
@@ -69,7 +69,12 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         if not cluster.registry.current:
             return _with_declines(status, declines)
         others = roster.clients - included(settings, roster.clients)
-        status = with_readiness(joined(status, roster.members, seen, alive, time.time(), others))
+        status = joined(status, roster.members, seen, alive, time.time(), others)
+        commit = read_commit(cluster.registry)[0]
+        for each in status.servers if commit.restores else ():  # which may have lost its sighting
+            if each.state == "invited" and roster.members[each.name].invited_at < commit.resumed_at:
+                each.state, each.why = "dead", "It has not been seen since the recovery."
+        status = with_readiness(status)
         if problem := unmatched(settings, [each.name for each in status.clients]):
             status = replace(status, notice=f"{status.notice} {problem}".strip())
         return _with_declines(_with_skipped(status, cluster.registry.job), declines)
