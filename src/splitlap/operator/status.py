@@ -68,8 +68,8 @@ def _with_figures(
     try:
         record = commit.updated(_record_once(folder, final.checkpoint, number, commit.start))
     except UserError:
-        notice = "Its figures are in its checkpoint, which is out of reach."
-        return replace(final, notice=f"{final.notice} {notice} {awaited_notice([commit])}".strip())
+        notice = f"{final.notice} Its figures are in its checkpoint, which is out of reach."
+        return replace(final, notice=f"{notice} {awaited_notice([commit])}".strip())
     job = read_job(cluster.registry)
     figures = saved_figures(job, commit.generation, record, included(job, record.accounts))
     figures = replace(figures, is_doubted=final.is_doubted, notice=final.notice)
