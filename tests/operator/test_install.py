@@ -67,6 +67,10 @@ def test_an_installed_office_trains_from_any_folder_with_its_options(site, machi
     assert site.status_once(lambda status: status.ending).ending == "complete"
 
 
+def test_a_folder_for_models_need_not_be_there_yet(machine):
+    assert main(["install", "a.invite", "--data", "notes", "--fetch-to", "new/models"]) == 0
+
+
 def test_a_mistake_installs_nothing(machine, capsys):
     for words, cause in (
         ("a.invite --data lost", "cannot read"),

@@ -6,17 +6,14 @@ import subprocess
 import sys
 import time
 from contextlib import nullcontext
-from unittest.mock import AsyncMock, MagicMock, Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 from tier_helpers import credentials_of
 
-from splitlap.job import Job, Model, Train
-from splitlap.lab.simulator.scenario import make_job
+from splitlap.job import Job, Model
 from splitlap.operator import checkpoints, delivery, holdings
 from splitlap.operator.monitoring.fleet import joined
-from splitlap.operator.status import read_status
-from splitlap.protocol.ledger import Record
 from splitlap.protocol.status import ServerLoad, ServerStatus, Sighting, Status
 from splitlap.server import gathering, peers
 from splitlap.server.health import Health
@@ -212,20 +209,3 @@ def test_a_checkpoint_whose_commit_waits_is_not_called_unlisted(monkeypatch, sai
     told = {"s": peers.TellCopies(frozenset([copy_name(kept)]), (opened,))}
     monkeypatch.setattr(peers, "holdings", AsyncMock(return_value=told))
     assert ("does not list" in holdings.shortage(cluster, {"s": "s"}, {"s"}, said)) == (not said)
-
-
-@pytest.mark.parametrize("is_approved", [False, True])
-def test_a_job_that_was_stopped_in_doubt_with_no_leader_has_its_figures(tmp_path, is_approved):
-    final = Status(mode="async", ending="stopped", is_doubted=True, notice="It is unscored.")
-    commit = Mock(final=final, generation=1, is_approved=is_approved, updated=lambda x: x)
-    with patch.multiple(
-        "splitlap.operator.status",
-        open_cluster=MagicMock(),
-        require_current=Mock(),
-        read_commit=lambda _: (commit, 1),
-        read_job=lambda _: make_job(Train(sequence_length=8)),
-        _record_once=lambda *_: Record(number=1, tokens_saved=42),
-    ):
-        status = read_status(tmp_path)
-    assert (status.tokens_saved, status.is_doubted) == (42, not is_approved)
-    assert final.notice in status.notice

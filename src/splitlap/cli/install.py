@@ -126,11 +126,12 @@ def _install_office(given: argparse.Namespace, options: list[str]) -> str:
         raise UserError("a service would reread at each start. Give --reread to `splitlap client`.")
     user = pwd.getpwnam(os.environ.get("SUDO_USER") or pwd.getpwuid(os.geteuid()).pw_name)
     state, source = node_folder(given).absolute(), _wheels(given.upgrade_from)
-    nearest = next(each for each in (state, *state.parents) if each.exists())
     for path in vars(given).values():
-        if isinstance(path, Path) and path != given.dir:
+        if isinstance(path, Path) and path not in (given.dir, given.fetch_to):
             _require_access(user.pw_name, "-r", path)
-    _require_access(user.pw_name, "-w", nearest)
+    for path in filter(None, [state, given.fetch_to]):
+        nearest = next(each for each in (path, *path.absolute().parents) if each.exists())
+        _require_access(user.pw_name, "-w", nearest)
     _require_visible(vars(given).values(), installer.HIDDEN)
     if given.hours:
         Hours.parse(given.hours)
