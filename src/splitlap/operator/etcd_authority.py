@@ -174,8 +174,8 @@ class EtcdAuthority:
                 own -= {
                     *_given_to(cluster, server.name)
                 }  # it may have been given one of them again
-            if present := {number for invite, number in invites if invite == server.serial}:
-                left = _members_of(server, invites) - present
+            if kept := {number for invite, number in invites if invite == server.serial}:
+                left = _members_of(server, invites) - kept
                 own |= left & {*self._member_serials().values()}  # which can be given new files
             ended |= own
         return ended
