@@ -12,3 +12,6 @@
 
 **Second fix.** Servers of 0.3.0 ignore that word, and any server forgets it at a restart. So the operator's folder keeps it too, and the next command that can write, `status` included, stores it.
 Until then such a server lets the node in. The test is `test_a_refused_revocation_that_no_server_kept_is_stored_by_the_next_command`.
+
+**The next independent test** filled the disk under both SQLite and the folder. If the roster had changed since the last command, `revoke` failed at the folder's copy before it had told anyone. It now writes that copy last.
+The first test has this case too.

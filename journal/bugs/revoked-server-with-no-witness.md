@@ -12,3 +12,6 @@ A leader that is alone counts no absence.
 **Still open** with one or two servers, where the same rule would end training at the first death. Two revoked servers can also vouch for each other to an office that reaches no third.
 
 **Tests.** `tests/client/test_revoked_servers.py`.
+
+**Tried later:** asking for a witness with two servers too. The quick tests of failover and revocation passed, but an office that knows of one server stayed exposed, and by the rule the survivor of two, which is a local run's default,
+would stop training. That would trade the promise on a server's death for half a cure, so it was not kept.

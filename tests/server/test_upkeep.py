@@ -733,7 +733,10 @@ def test_a_leader_that_cannot_commit_makes_way_only_if_another_could(
         committing.cancel()
 
 
-def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(story, monkeypatch):
+@pytest.mark.parametrize("folder_too", [False, True])
+def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(
+    story, monkeypatch, folder_too
+):
     @story
     async def _(tier):
         await tier.start("a")
@@ -743,6 +746,8 @@ def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(story
         assert roster.vouches_for(office)
         with monkeypatch.context() as full:
             full.setattr(type(tier.cluster.shared), "swap", Mock(side_effect=RegistryUnavailable))
+            if folder_too:
+                full.setattr("splitlap.operator.cluster.write_file", Mock(side_effect=OSError))
             assert await tier.run("revoke cluster office") == 2
             assert not roster.vouches_for(office) and roster.objection(office)
             with pytest.raises(RegistryUnavailable):

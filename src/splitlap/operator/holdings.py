@@ -103,7 +103,7 @@ def _too_few(
 def revoke(cluster: Cluster, name: str, at_once: bool = False) -> None:
     """Unless `at_once`, a server goes once its work is saved and another has all it keeps."""
     with reaching_registry():
-        if at_once or name not in cluster.refresh().servers:
+        if at_once or name not in cluster.merged_roster().servers:
             cluster.revoke(name)
             announce(cluster, [name], is_revoked=True)
             try:
