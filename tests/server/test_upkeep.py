@@ -733,7 +733,10 @@ def test_a_leader_that_cannot_commit_makes_way_only_if_another_could(
         committing.cancel()
 
 
-def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(story, monkeypatch):
+@pytest.mark.parametrize("folder_too", [False, True])
+def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(
+    story, monkeypatch, folder_too
+):
     @story
     async def _(tier):
         await tier.start("a")
@@ -743,6 +746,8 @@ def test_a_revocation_that_the_registry_refuses_still_shuts_the_office_out(story
         assert roster.vouches_for(office)
         with monkeypatch.context() as full:
             full.setattr(type(tier.cluster.shared), "swap", Mock(side_effect=RegistryUnavailable))
+            if folder_too:
+                full.setattr("splitlap.operator.cluster.write_file", Mock(side_effect=OSError))
             assert await tier.run("revoke cluster office") == 2
             assert not roster.vouches_for(office) and roster.objection(office)
             with pytest.raises(RegistryUnavailable):
@@ -765,6 +770,24 @@ def test_a_refused_revocation_that_no_server_kept_is_stored_by_the_next_command(
         assert tier.cluster.roster.read().members["office"].is_signed_off
         tier.cluster.invite_client("office", Path("again.invite"))
         assert tier.cluster.refresh().members["office"].state == "active"
+
+
+def test_a_server_that_died_with_the_registry_is_dead_after_the_recovery(story):
+    @story
+    async def _(tier):
+        await tier.start("a", "b")
+        tier.save(1, "ab")
+        await tier.look()
+        tier.stop("a")
+        tier.stop("b")
+        for key in tier.cluster.shared.scan(""):
+            tier.cluster.shared.delete(key)
+        for lease in tier.cluster.shared.holders("").items():
+            tier.cluster.shared.release(*lease)
+        assert await tier.run("recover cluster --from a b") == 0
+        tier.cluster.invite_server("c", reserved_address(), Path("c.invite"))
+        status = await asyncio.to_thread(with_fleet, Path("cluster"), None, None)
+        assert [each.state for each in status.servers] == ["dead", "dead", "invited"]
 
 
 def test_going_back_gives_up_nothing_else_that_a_running_server_has(story):
