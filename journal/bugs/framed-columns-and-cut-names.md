@@ -9,7 +9,7 @@
 | A colour legend was read as ticks. | Any dark box counted as ticked. | A form has one ink, so fills of several are swatches. |
 | A birth stayed real after "MR. VENN: Objection." | The question had to stand just before its answer. | Objections, rulings and "You can answer" are passed over. |
 
-**What failed.** Taking every lone box of prose for a frame cost the tabs of a table's row that stood alone on its page.
+**What failed.** Taking every lone box of prose for a frame cost the tabs of a table's row that stood alone on its page. So did any sentence that seemed to run on, as the retest found. The first side must now be taller than a cell.
 
 **Open,** each with an expected failure, since the page would look the same if the other reading were right:
 - A bare number, a name in capitals or one made of words ("Wither spoon") stays in pieces. Joining those would merge two entries of a browser's table, whose widest entry always fills its cell.

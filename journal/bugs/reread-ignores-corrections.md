@@ -15,3 +15,4 @@ Where two files spell a line differently, it may so be taught once more.
 
 **Lines that 0.3.0 read.** That release kept no such checksums, but its record of line breaks has one of each sentence. A line counts as corrected if its words are the same and its sentence is not (`test_a_line_that_the_third_release_read_is_corrected`). All the lines of a wrapped sentence are then taught again.
 A short line with no full stop is part of the next sentence, which also changes when a line comes or goes, so it stays as it was. That is the test's expected failure. So does a correction that a reread of 0.3.0 had passed over.
+At first a job of new text taught again the lines that two unchanged files spelt differently, as the retest found. Now no file may have the old spelling.

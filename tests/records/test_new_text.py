@@ -387,3 +387,21 @@ def test_a_job_of_new_text_teaches_a_correction_of_case(
     assert office.taught().keys().isdisjoint(unchanged)
     office.begin(office.export())
     assert start.learnt.isdisjoint(office.taught())
+
+
+def test_two_spellings_that_the_third_release_read_are_no_correction(office, monkeypatch):
+    def with_twins(data, *how, opening=open_snapshot, **more):
+        for path in sorted(data.iterdir()):
+            twin = json.loads(path.read_text())["text"].replace("rent", "Rent")
+            path.with_suffix(".txt").write_text(f"{twin}\nA copy of {path.stem}.")
+        return opening(data, *how, **more)
+
+    monkeypatch.setitem(globals(), "open_snapshot", with_twins)
+    office.files = {f"note{n}": [next(office.marks)] for n in range(30)}
+    with monkeypatch.context() as patch:
+        patch.setattr("splitlap.records.segment.spellings", lambda *_: {})
+        office.begin(Export())
+    start = office.export()
+    office.add(3)
+    office.begin(start)
+    assert start.learnt and start.learnt.isdisjoint(office.taught())

@@ -93,6 +93,21 @@ def test_a_date_that_wraps_before_a_slash_stays_whole():
 
 
 @needs_libreoffice
+def test_symbols_that_may_be_ticks_are_no_bullets():
+    add_table(document := docx.Document(), ["Rent|Due", "Appeal|"])
+    (cell,) = document.tables[0].cell(1, 1).paragraphs
+    cell.add_run("\uf0a8").font.name = "Wingdings"
+    cell.add_run(" Allowed")
+    assert printed(document) in ("Rent\tDue", "Rent\tDue\nAppeal\t☐ Allowed")
+
+
+@needs_libreoffice
+def test_a_lone_row_keeps_its_cells_though_one_opens_in_lower_case():
+    add_table(document := docx.Document(), [f"{PROSE[:-1]}|denied"])
+    assert printed(document) == f"{PROSE[:-1]}\tdenied"
+
+
+@needs_libreoffice
 def test_a_merged_total_moves_no_other_row():
     rows = ["Day|Work|Hours|Rate|Sum", f"1|{PROSE}|2|90|180", "2|Call|1|90|90", "3|Visit|3|90|270"]
     add_table(document := docx.Document(), [*rows, "Total||||540"])

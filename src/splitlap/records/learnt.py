@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from splitlap.job import Taught
 from splitlap.records.contents import Contents, Source
-from splitlap.records.corrections import OldSpellings
+from splitlap.records.corrections import RESPELT, OldSpellings
 from splitlap.records.documents import Chat
 from splitlap.records.lines import KEY_BYTES, Piece, digest, lines_of
 from splitlap.records.packing import Indices
@@ -87,12 +87,13 @@ def respelt(entries: Iterable[Entry], then: dict[bytes, int], now: dict[bytes, i
 
 
 def as_spelt(segment: Segment, olds: Iterable[OldSpellings]) -> dict[bytes, int]:
-    """Works out how jobs of release 0.3.0 had the lines of its entries."""
-    found: dict[bytes, int] = {}
-    for old, entry in product(olds, segment.entries):
+    """Marks the lines that none of its documents spells as a job of release 0.3.0 did."""
+    changed, unchanged = set[bytes](), set[bytes]()
+    for old, entry in product(olds, segment.searched):
         if not isinstance(document := segment.read(entry), Chat):
-            found |= old.compared(document.text, lines_of(document.text))
-    return found
+            for name, spelling in old.compared(document.text, lines_of(document.text)).items():
+                (changed if spelling == RESPELT else unchanged).add(name)
+    return dict.fromkeys(changed - unchanged, RESPELT)
 
 
 def unlearnt(

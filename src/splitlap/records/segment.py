@@ -193,7 +193,7 @@ class Segment:
         seen = (seen - self.corrected).union(tested or ())
         earlier.withdrawn -= self.corrected
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
-        self._searched: list[Entry] = []  # for names that recur
+        self.searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         # The lowest lots are held out. They come last, so that a repeat is trained on once.
         usable.sort(key=lambda entry: self.families.rank(entry.digest), reverse=True)
@@ -205,7 +205,7 @@ class Segment:
             except Unusable as problem:
                 self.skip(entry, str(problem))
             else:
-                self._searched.append(entry)
+                self.searched.append(entry)
                 report.waiting += [entry.named] * repeats.has_waiting
                 self.entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
@@ -243,10 +243,10 @@ class Segment:
             activity.advance("text", bar.n, size)
             self._on_progress()
 
-        tagger, every = load_tagger(privacy.detector), partial(self._texts, self._searched)
+        tagger, every = load_tagger(privacy.detector), partial(self._texts, self.searched)
         # Slow on purpose: in a very small segment, the few names are all that there is to guess.
         key = hashlib.scrypt(self._whole, salt=b"splitlap pseudonyms", n=2**14, r=8, p=4)
-        unstudied, size = {x.digest: x for x in self._searched}, sum(map(len, every()))
+        unstudied, size = {x.digest: x for x in self.searched}, sum(map(len, every()))
         with closing(Detector(tagger, tags)) as detector, _progress_bar(size) as bar:
             names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
             for part in parts:
@@ -267,7 +267,7 @@ class Segment:
         left = {file: earlier.held.get(file, set()) - held for file, held in self.held.items()}
         for why, doubted in self._doubts.items():
             edited = {file for file in left if left[file] & doubted}
-            for entry in (each for each in self._searched if not each.size):
+            for entry in (each for each in self.searched if not each.size):
                 inherits = entry.file in edited and entry.digest not in present
                 if inherits or entry.digest in doubted:
                     self._doubt(entry, why)
@@ -330,7 +330,7 @@ class Segment:
         return (text for entry in entries for text in _in_context(self.read(entry))[0])
 
     def chats(self) -> Iterator[tuple[bytes, Chat]]:
-        chats = ((entry.digest, self.read(entry)) for entry in self._searched if entry.is_chat)
+        chats = ((entry.digest, self.read(entry)) for entry in self.searched if entry.is_chat)
         return ((name, each) for name, each in chats if isinstance(each, Chat))
 
     def read(self, entry: Entry) -> Document:

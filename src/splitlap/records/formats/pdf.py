@@ -64,6 +64,7 @@ LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0x
 # PDFium follows a font's map of all codes to themselves only up to 255, and then gives the bare
 # code. That is the letter in Tesseract's font. These lie beyond any Latin font's glyph numbers.
 TESSERACT_FONT = b"GlyphLessFont"
+SYMBOL_BULLET = 0xF0B7  # as Word's lists have it
 OWN_CODES = {*range(0x2002, 0x2027), *range(0x2610, 0x2613), *map(ord, "€™\u2212"), *LIGATURES}
 
 
@@ -193,21 +194,17 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
         problems.append(PENNED)
     if turned > STAMP_WORDS:
         problems.append(TURNED)
-    lines = [list(_with_bullets(row)) for row in pdf_columns.rows(words)]
+    lines = [_with_bullet(row) for row in pdf_columns.rows(words)]
     named = [row for row in lines if not any("\ufffd" in word.text for word in row)]
     if len(named) < len(lines):
         problems.append(UNMAPPED)
     return found._replace(words=[word for row in named for word in row])
 
 
-def _with_bullets(row: list[Word]) -> Iterator[Word]:
-    """A lone unnamed sign that starts a line or a ruled cell is a bullet from a symbol font."""
-    for at, (word, following) in enumerate(pairwise(row)):
-        opens_cell = following.walls == word.walls != row[at - 1].walls
-        may_be_tick = following.text.lower() in ("yes", "no")
-        is_bullet = word.text == "\ufffd" and (not at or (opens_cell and not may_be_tick))
-        yield word._replace(text="•") if is_bullet else word
-    yield row[-1]
+def _with_bullet(row: list[Word]) -> list[Word]:
+    """A lone unnamed sign at the start of a line is a bullet from a symbol font."""
+    bullet = len(row) > 1 and row[0].text == "\ufffd"
+    return [row[0]._replace(text="•"), *row[1:]] if bullet else row
 
 
 class _Drawn:
@@ -438,6 +435,8 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
             letter = pair.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
         elif 0xDC00 <= code < 0xE000:
             continue
+        elif code == SYMBOL_BULLET:
+            letter = "•"
         elif unnamed or code > 0x10FFFF or unicodedata.category(chr(code)) in ("Cc", "Co", "Cn"):
             letter = "\ufffd"
         else:

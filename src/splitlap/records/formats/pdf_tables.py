@@ -170,7 +170,8 @@ def _flows(parts: list[list[Row]]) -> bool:
     goes_on = (
         not CLOSED.search(a[-1][-1].text) and b[0][0].text[0].islower() for a, b in pairwise(parts)
     )
-    return all(map(is_prose, parts[:-1] or parts)) and (len(parts) == 1 or any(goes_on))
+    is_page = len(parts) == 1 or (len(parts[0]) > TALLEST_CELL and any(goes_on))
+    return is_page and all(map(is_prose, parts[:-1] or parts))
 
 
 def _fills_line(word: Word) -> bool:

@@ -15,8 +15,9 @@ NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
     (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify
         |(?:can|could|may)\ (?:i|we)\ (?:\w+\ )?(?:have|get|take|ask))\b[^.?!\d]{0,160}
-    |(?:\A|\bQ\W+|\bwhen(?:\ is|\ was|'s)\ )
-        (?:(?!next\b|last\b)\S+\s){0,3})
+    |\A(?:\S+\s){0,2}
+    |(?:\bQ\W+(?:\w+[.,]\ ){0,2}(?:and\ )?|\bwhen(?:\ is|\ was|'s)\ )
+        (?:(?:your|his|her|their)\ )?(?:\w+['\u2019]s\ )?)
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
     |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
@@ -34,7 +35,10 @@ ANSWER = re.compile(
 LONGEST_QUESTION, LONGEST_COLLOQUY = 400, 2000  # characters
 SPEAKER = r"(?:(?:BY )?(?:M[RSX]|MRS|MISS|DR|ATTORNEY|JUDGE)\.?|THE)(?: [A-Z][\w'\u2019-]*){1,3}:"
 TURN = re.compile(rf"(?<!\S){SPEAKER}|^[ \t]*[QA][.:\s]", re.M)
-ASIDE = re.compile(rf"{SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S)
+ASIDE = re.compile(
+    rf"(?!THE (?!COURT|REPORTER)){SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S
+)
+WITNESS = re.compile(r"\s*(?:A\b|THE WITNESS)")
 FOLLOW_UP = compiled(r"""\s*Q\W+(?:and|(?:what|how)\ about)\ (?:\w+\ ){0,2}
     (?:\w+['\u2019]s|yours|his|hers)\?[\W\d]*""")
 LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\)?\t)")
@@ -61,8 +65,13 @@ OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|U
 BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
     (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
-OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born|unknown|not?|to|same|withheld)\b)\D*
-    \b(?:dated?|deadline|expir\w+|signed|filed|issued|received|served)\b\D*""")
+OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
+    |date\ (?:signed|filed|issued|received|served|hired)|[a-z ]*\b(?:deadline|expires)
+    |(?:accident|expiration|expiry|filing|hearing|hire|incident|injury|trial)\ date)""")
+# "Birth" above "Date", in a PDF's heading of several lines. "Born" is as long as the latter.
+STACKED = re.compile(
+    r"(?<!f )(\bBirth\b(?:[A-Za-z \t]{0,80}\n){1,2}?(?:[A-Z][a-z]+ |\w*\t){1,4}?)Date\b(?!:| of)"
+)
 IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
 FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
@@ -105,8 +114,11 @@ def _questions(text: str, end: int) -> Iterator[str]:
     """What stands before an answer, and before each objection, ruling or "And hers?" above it."""
     is_follow_up = False
     yield text[max(0, end - LONGEST_QUESTION) : end]
-    for turn in reversed([*TURN.finditer(text, max(0, end - LONGEST_COLLOQUY), end)]):
-        is_aside = turn[0] != "THE WITNESS:" and ASIDE.match(text, turn.start(), end)
+    turns = TURN.finditer(text, max(0, end - LONGEST_COLLOQUY), end)
+    for at, turn in enumerate(reversed([*turns]) if WITNESS.match(text, end) else ()):
+        said = text[turn.start() : end]
+        asks_more = not at and "?" in said and "answer" not in said
+        is_aside = ASIDE.match(said) and not (asks_more or ANY_DATE.search(said))
         if not (is_aside or is_follow_up or FOLLOW_UP.fullmatch(text, turn.start(), end)):
             return
         is_follow_up, end = bool(FOLLOW_UP.fullmatch(text, turn.start(), end)), turn.start()
@@ -182,6 +194,9 @@ def in_tables(text: str) -> Iterator[Span]:
     yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
     yield from _above_labels(text)
+    if (stacked := STACKED.sub(r"\1Born", text)) != text:
+        yield from _birth_columns(stacked)
+        yield from spaced_birth_columns(stacked)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
         spaced = Reading(along_rows(text))
         # A line with no borders has no columns, even below headings that have them.
@@ -197,15 +212,16 @@ def _birth_columns(text: str) -> Iterator[Span]:
     A line with one cell may be a cell's second paragraph, so it does not end the table.
     """
     others: set[int] | None = None  # the columns with other headings, within such a table
-    follows_prose = False
+    follows_prose, labelled = False, set[int]()  # a form has a label above each value
     for line in LINE.finditer(text):
         cells = list(CELL.finditer(line[0]))
         for at, cell in enumerate(cells):
-            is_birth = others is not None and at not in others and len(cells) > 1
+            is_birth = others is not None and at not in others | labelled and len(cells) > 1
             for date in ANY_DATE.finditer(line[0], *cell.span()) if is_birth else ():
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
             if is_birth and (parts := IN_THREE_CELLS.match(line[0], cell.start())):
                 yield Span(line.start() + parts.start(1), line.start() + parts.end(), Kind.BIRTH)
+        labelled = {at for at, cell in enumerate(cells) if OTHER_LABEL.fullmatch(cell[0][:40])}
         if not line[0].strip():
             others = None
         elif len(cells) > 1 and not ANY_DATE.search(line[0]):
@@ -217,6 +233,4 @@ def _birth_columns(text: str) -> Iterator[Span]:
                 others = said.keys() - headed
             elif follows_prose and not any(map(str.isdigit, line[0])):
                 others = None
-            elif others is not None:  # a form has a label above each value
-                others |= {at for at in said if OTHER_LABEL.fullmatch(said[at])}
         follows_prose = len(cells) == 1

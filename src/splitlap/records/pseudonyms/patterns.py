@@ -179,7 +179,7 @@ CERTAIN = [
             (?=,?\s(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}))""",
         rf"""\b(?:(?:{PART_OF_HOUSE}|p\.?\ ?o\.?\ drawer)\.?\ (?:\#\ ?|no\.\ )?|(?:apt|ste)\.
             |(?=\w+\.?,?\ \#)(?:{STREET}|{MAYBE_STREET})\.?,?\ \#\ ?)
-            (?!{DATE})(?P<NUMBER>(?:(?:ph|[a-z])-?)?\d{{1,5}}(?:-?[a-z]|/\d\d?)?)\b""",
+            (?!\d+/\d+/\d)(?P<NUMBER>(?:(?:ph|[a-z])-?)?\d{{1,5}}(?:-?[a-z]|/\d\d?)?)\b""",
         r"\bapt\.?\ \#?(?P<NUMBER>(?-i:[A-HJ-Z]))(?![\w-])",
         # An Irish postcode.
         r"\b(?P<NUMBER>(?-i:[AC-FHKNPRTV-Y]\d[\dW]\ (?=\d*[A-Z])[\dAC-FHKNPRTV-Y]{4}))\b",
