@@ -7,7 +7,11 @@
 **Fix.** It is the time on the registry's, which etcd gives in each answer's `Date` header. SQLite is on the operator's machine anyway.
 
 **Still open,** with an expected failure: etcd's own machines, if their clocks differ by more than the time between two commands that have a loss of the registry between them. No record is left that could order those.
+A rule with no clock was built: each record listed its commands, and one that only the live registry had outranked those that it had lost. But a second restore can bring back an older command in just that way. Of 1,500 simulated seeds it broke 3 with clocks that agree, where today's rule breaks none, and 1 with clocks an hour apart.
 
 **Cost.** Two more requests to etcd for each command.
 
 **Tests.** `tests/storage/test_registry_clock.py`, on a real etcd. The life cycle's simulator catches numbers that are taken from operators' clocks an hour apart. Its registry's clocks differ by only a second.
+
+**The roster had the same mistake,** as the next independent test found. An invite from a machine that was an hour fast outranked a later `revoke` from another copy of the folder, so a recovery let that office back in.
+Invites and revocations now go by the registry's clock too. The test is `test_an_invite_from_a_fast_clock_is_ended_by_a_folder_that_never_saw_it`.

@@ -6,6 +6,7 @@ from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_salvage import merge
+from test_sick_servers import under_dying_leaders
 
 from splitlap.job import Train
 from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
@@ -35,6 +36,12 @@ def test_the_others_finish_though_an_office_overstates_its_text():
     world = World(Scenario(job(batch=4, window=2), offices(2**30, 10, 10)))
     assert len(times(run(world, 60), "apply")) > 100
     expect(len(times(world, "apply", client="client-1")) == 10)
+
+
+@fails("an office's score is kept only once it is whole")
+def test_a_job_ends_though_no_leader_outlives_one_offices_score():
+    assert under_dying_leaders(200, compute=2) == "complete"
+    expect(under_dying_leaders(12, compute=2))
 
 
 @fails("a salvage needs three copies")
@@ -86,7 +93,7 @@ def test_stops_hold_few_checkpoints_though_no_server_can_load_them():
 
 
 @fails("a commit that a restore has undone leaves the same traces")
-def test_a_copy_that_was_never_committed_is_no_stray_after_an_absence():
+def test_a_copy_that_was_never_committed_is_no_stray_though_all_servers_were_away():
     own, saved = Reference(1, 1, "a" * 64), Reference(1, 2, "b" * 64)
     seen = Commit(generation=1)
     now = replace(seen, generation=2, checkpoints=(Kept(saved, ()),), next_checkpoint=2).after(seen)

@@ -5,14 +5,14 @@ damage until the loss passes the base model's. Such a rise ends no job early. Bu
 offices find worse than the starting one is in doubt, and waits for the operator's approval.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from math import sqrt
 from statistics import median_high
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from splitlap.protocol.marks import MarkBook
+from splitlap.protocol.marks import MarkBook, worse_at_taught
 from splitlap.protocol.ranking import Ranking
 from splitlap.protocol.scores import (
     CHANCE_NATS,
@@ -60,6 +60,12 @@ class History(Ranking, frozen=True):
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
     doubted_by: tuple[str, ...] = ()  # the `doubters` at the last ending, until they compare again
     unbalanced: tuple[tuple[str, ...], ...] = ()  # see `turns.in_doubt`
+    forgotten_at: dict[str, int] = field(default_factory=dict)  # own steps, by a last score
+    departed: tuple[str, ...] = ()  # they have left the job, so cannot score
+    exiting: tuple[str, ...] = ()  # their clients exit when the job ends
+    ended_at: dict[str, int] = field(default_factory=dict)  # each one's steps, when it last did
+    worse_at_taught: dict[str, bool] = field(default_factory=dict)  # each office's last word
+    waited_seconds: float = 0  # in the last scoring, for offices that have left
 
     @property
     def first(self) -> Scores:
@@ -200,10 +206,12 @@ class History(Ranking, frozen=True):
             latest_checkpoint=scored.number,
             latest_is_open=is_open,
             is_unchecked=False,
+            worse_at_taught={},
             gathered=Gathered(),
         )
         if not (scored := history._joined(scored)).scores:
-            return history._pruned()
+            words = self.worse_at_taught | worse_at_taught(self.marks, scored.number)
+            return replace(history, worse_at_taught=words)._pruned()
         row, scores = replace(scored, scores=sane(scored.scores), left={}), _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         lows = history.lows
@@ -307,16 +315,31 @@ class History(Ranking, frozen=True):
             and rise > LITTLE * (self.first.get(name, low).mean - low.mean)
         }
 
+    def with_forgotten(self, checkpoint: int, steps: Mapping[str, int]) -> "History":
+        """Records whom it has forgotten. That stands until the office scores or teaches again."""
+        unscored = but(self.forgotten_at, set(self.row(checkpoint).scores))
+        still = {x for x, then in unscored.items() if steps.get(x) == then}
+        names = (still | self.forgotten(checkpoint)) & steps.keys()
+        return replace(self, forgotten_at={name: steps[name] for name in sorted(names)})
+
     def lacks_scores(self, last: Candidate) -> bool:
         """Tells whether no office has scored those weights, though some that taught them could."""
-        can_score = any(steps and x not in self.non_scorers for x, steps in last.steps.items())
+        mute = {*self.non_scorers, *self.departed}
+        can_score = any(steps and x not in mute for x, steps in last.steps.items())
         scored = [0, *(each.checkpoint for each in self.points[-1:])]
         scored += [number for number, row in self.table.items() if row.scores]
         return bool(self.batches) and can_score and max(scored) < (last.same_as or last.number)
 
+    @property
+    def has_unlearnt(self) -> bool:
+        """Whether most find their taught text harder than at the start, if none holds text out."""
+        words = self.worse_at_taught.values()
+        return not self.points and 2 * sum(words) > len(words)
+
     def is_in_doubt(self, checkpoint: int) -> bool:
         """Tells whether that model must wait for the operator's approval."""
-        return bool(checkpoint and (self.unbalanced or self.doubters(checkpoint)))
+        doubts = self.unbalanced, self.has_unlearnt, self.doubters(checkpoint)
+        return bool(checkpoint) and any(doubts)
 
     @property
     def may_have_diverged(self) -> bool:

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of
+from splitlap.protocol.lifecycle.state import Reign
+from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of, watched_after
 from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.terms import Decline
 from splitlap.server.enrol import ServerIdentity
@@ -29,7 +30,7 @@ from splitlap.storage.commit import (
     RegistryLost,
     read_job,
 )
-from splitlap.storage.declines import stored_declines
+from splitlap.storage.declines import keep_declines, kept_declines, stored_declines
 from splitlap.storage.jobs import (
     JobRegistry,
     KeptJob,
@@ -87,6 +88,7 @@ class Witness:
         self._written = self._latest = copy
         self.record: RegistryCopy | None = None  # the latest with its strays, written or not
         self.newest = Commit()
+        self._watched: Reign = ()
         self._kept_at = self._recorded_at = -math.inf  # of `_latest`, and of `record`
         self._revision, self._noted_at = 0, -math.inf
         self._endpoints: tuple[str, ...] = ()
@@ -94,6 +96,7 @@ class Witness:
             self.newest = copy.commit
             self._endpoints = copy.endpoints if copy.invite == self._invite else ()
             server.roster.remember(copy.members.values())
+            server.registry.barred(copy.barred)
         self._learnt_at = -LEARN_SECONDS
         self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
         self._noting = threading.Lock()
@@ -102,10 +105,14 @@ class Witness:
             told = asyncio.run(server.ask_endpoints())
             self._endpoints = server.registry.learn_endpoints([*told, *self._endpoints])
         require_level(server.registry)
-        self._rollout, self._declines = copy.rollout if copy else Rollout(), dict[str, Decline]()
+        self._rollout = copy.rollout if copy else Rollout()
+        self._declines = self._kept_declines = kept_declines(folder, copy)
+        self._declines_stamp = copy.declines_stamp if copy else 0
         commit = self._read_any_commit(copy.jobs if copy else ())[0]
         if copy is None:
             require_known(folder, commit)
+        elif copy.commit.job != commit.job:
+            self._declines = {}
         self.registry = JobRegistry(server.registry, commit.job)
         self._began, self._resumed_at = commit, commit.resumed_at
         self._was_resolved, self._ended_revision = False, 0
@@ -187,7 +194,17 @@ class Witness:
         with self._noting:
             is_overtaken = asked_at <= self._noted_at and revision < self._revision
             if commit.position >= self.newest.position and not is_overtaken:
+                self._watched = watched_after(self._watched, self.newest, commit, self._is_away)
                 self.newest, self._revision, self._noted_at = commit, revision, time.monotonic()
+
+    @property
+    def _is_away(self) -> bool:
+        return time.monotonic() > self._noted_at + AWAY_SECONDS
+
+    @property
+    def watched(self) -> Reign:
+        with self._noting:
+            return () if self._is_away else self._watched
 
     def keep(self, commit: Commit, job: Job, roster: RosterView) -> None:
         """Starts writing the folder's copy of the registry, and returns at once."""
@@ -200,6 +217,7 @@ class Witness:
             other_jobs=self.other_jobs,
             endpoints=self._endpoints,
             invite=self._invite,
+            barred=self._server.registry.barred(),
             rollout=self._rollout,
         )
         self._disk.submit(self._write)
@@ -214,10 +232,14 @@ class Witness:
         assert new is not None
         kept_at = self._kept_at
         was_away = kept_at > self._recorded_at + AWAY_SECONDS
+        with suppress(OSError):
+            if (declines := self._declines) != self._kept_declines:
+                self._declines_stamp = keep_declines(self._folder, declines)
+                self._kept_declines = declines
         with suppress(OSError):  # the next look tries again
             strays = server_strays(self._folder, old, new, was_away)
             self._recorded_at = kept_at
-            self.record = new = replace(new, strays=strays)
+            self.record = new = replace(new, strays=strays, declines_stamp=self._declines_stamp)
             if new != self._written:
                 write_copy(self._folder, new)
                 self._written = new

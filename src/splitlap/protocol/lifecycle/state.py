@@ -14,6 +14,7 @@ from splitlap.protocol.status import Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+Reign = tuple[int, ...]  # a generation's number and its mark, which no other history has
 
 JOB_FILE, RECORD_FILE, TIMELINE_FILE = "job.json", "record.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
@@ -65,6 +66,16 @@ class Verdict(Struct, frozen=True):
     is_doubted: bool = False  # `preferred` may be worse than its start, or have forgotten a shift
     is_inherited: bool = False  # through a recovery, which tells only the model and its doubt
     is_unscored: bool = False  # `preferred`, so an ending puts it in doubt
+
+    @property
+    def has_scorers(self) -> bool:
+        return self.is_unscored or bool(self.history.points if self.history else self.best)
+
+    def vouches_for(self, number: int) -> bool:
+        """Tells whether it would hand over that checkpoint, or has done so, with no more scores."""
+        if number == self.preferred:
+            return not self.is_unscored
+        return number in (self.best, *(self.history or History()).held)
 
 
 class Timeline(Struct, frozen=True):
@@ -118,6 +129,8 @@ class Commit(Struct, frozen=True, kw_only=True):
     # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
     lineage: tuple[tuple[int, str], ...] = ()
     marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
+    # The `reign` of each that a later leader watched throughout, so no restore undid its commits.
+    watched: tuple[Reign, ...] = ()
     lost: tuple[Reference, ...] = ()  # no server had a good copy, so the job went on without them
     restores: tuple[Restore, ...] = ()  # for the audit
     # A recovery had good copies, and no server has been seen with them. They are never given up.
@@ -126,6 +139,10 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def newest(self) -> Reference | None:
         return self.checkpoints[-1].reference if self.checkpoints else None
+
+    @property
+    def reign(self) -> Reign:
+        return self.generation, *self.marks[-1:]
 
     @property
     def start(self) -> Reference | None:
@@ -311,8 +328,9 @@ class Commit(Struct, frozen=True, kw_only=True):
         else:
             spared = tuple(sorted({number for record, _ in judged for number in record.spared}))
             verdict = Verdict(self.newest, best, start, preferred, history, spared)
-        is_unscored = next((v.is_unscored for x, v in judged if x.newest == self.newest), False)
-        is_unscored &= preferred == last and all(x.newest == self.newest for x, _ in knowing)
+        # Scores of a later checkpoint say nothing of this one.
+        is_scored = any(is_left(x, last) and v.vouches_for(last) for x, v in judged)
+        is_unscored = preferred == last and not is_scored and any(v.has_scorers for _, v in judged)
         return replace(self, verdict=replace(verdict, is_doubted=doubt, is_unscored=is_unscored))
 
     def descends_from(self, earlier: "Commit", checkpoint: Reference | None = None) -> bool:

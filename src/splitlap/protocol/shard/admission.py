@@ -13,7 +13,7 @@ FEWEST_TRIPS = 128  # that checkpoints leave room for. The rest of them is then 
 
 @dataclass(frozen=True)
 class Costs:
-    """Sizes that follow from the model and the codec."""
+    """Sizes that follow from the model and the codec. Those of tensors are for prose."""
 
     trip_bytes: int
     evaluation_bytes: int
@@ -23,7 +23,14 @@ class Costs:
     lanes: int = 1  # passes that can run at once
     anchor_bytes: int = 0  # with its target, if not a trip's
     checkpoint_bytes: int = 0  # at most
-    input_bytes: int = 0  # of the longest tensor 1
+    input_bytes: int = 0  # of tensor 1
+    most_scale: int = 1  # of any session
+    weights_bytes: int = 0  # of one version, at most
+
+    @property
+    def largest_message(self) -> int:
+        tensors = self.most_scale * max(self.trip_bytes, self.evaluation_bytes)
+        return max(tensors, self.contribution_bytes)
 
     @property
     def sum_bytes(self) -> int:
@@ -34,22 +41,35 @@ class Costs:
 class Budget:
     """A server's bytes of memory, and how many are reserved.
 
-    `total` and `held` are for accepted work. `limit` and `peak` include the checkpoints.
+    `total` and `held` are for accepted work. `limit` and `peak` include what is set aside for
+    checkpoints and old weights.
     """
 
     def __init__(self, limit: int, costs: Costs | None = None) -> None:
         self.limit, self.checkpoints, self.held, self._least = limit, 0, 0, 0
         self.excess = 0  # of checkpoints over their share, while the disk cannot take them
+        self.old_weights = 0  # copies that room is set aside for
         if costs:
             needed = CHECKPOINTS_HELD * costs.checkpoint_bytes
-            self._least = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
+            usual = FEWEST_TRIPS * costs.trip_bytes + costs.contribution_bytes
+            self._least = max(usual, costs.largest_message)
             self.checkpoints = max(0, min(needed, limit - self._least))
         self.total, self.peak = limit - self.checkpoints, self.checkpoints
 
     @classmethod
     def of(cls, job: Job, costs: Costs) -> "Budget":
         keeps_graphs = costs.pass_size == 1
-        return cls(int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20), costs)
+        budget = cls(int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20), costs)
+        if job.train.bound and costs.weights_bytes and not job.train.refreshes:
+            budget._set_aside(job.train.bound, costs.weights_bytes)
+        return budget
+
+    def _set_aside(self, most: int, size: int) -> None:
+        """Gives old weights up to half of what can be spared. One copy is a pass's, and extra."""
+        further = min(most - 1, max(0, self.total - self._least) // 2 // size)
+        self.old_weights = 1 + further
+        self.total -= further * size
+        self.peak = self.in_use
 
     @property
     def free(self) -> int:
@@ -57,7 +77,7 @@ class Budget:
 
     @property
     def in_use(self) -> int:
-        return self.checkpoints + self.excess + self.held
+        return self.limit - self.total + self.excess + self.held
 
     def reserve(self, size: int) -> bool:
         """Enforces *accepted*: a trip's bytes are reserved before its first one may be sent."""

@@ -42,7 +42,8 @@ class Lending:
         self.core, self.pipeline, self.budget, self._spare = core, pipeline, budget, spare
         self.held_bytes = 0
         costs = pipeline.costs  # an office that comes later must be able to close a version
-        self._kept_free = costs.trip_bytes + costs.evaluation_bytes + costs.contribution_bytes
+        tensors = costs.most_scale * (costs.trip_bytes + costs.evaluation_bytes)
+        self._kept_free = tensors + costs.contribution_bytes
         self._waiting: list[GuestPass] = []
         self._running: list[GuestPass] = []
         self._finished: dict[tuple[str, int], GuestPass] = {}
@@ -57,7 +58,8 @@ class Lending:
     def take(self, home: str, loan: Loan) -> None:
         guest, pipeline = GuestPass(home, loan), self.pipeline
         if loan.graph is None:
-            can_run = loan.version >= pipeline.oldest_weights
+            is_old = loan.version < pipeline.weights_version
+            can_run = not is_old or loan.version in pipeline.old_weights()
         elif can_run := (home, loan.graph) in self._finished:
             forward = self._finished.pop((home, loan.graph))
             guest.graph, guest.held_bytes = forward.graph, forward.held_bytes
