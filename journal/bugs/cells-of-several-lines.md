@@ -12,13 +12,15 @@
 | A birth stayed after "And your date of birth?", a title's full stop, or a time in the margin. | The question needed one of nine verbs, and no stop or digit. | A short or polite question counts, and those marks are passed over. |
 | "3 rd March 1969" stayed. | PDFium takes a raised ending for a new line. | A small letter close behind another stays in its word. |
 | A bullet in a PDF's cell lost its whole line. | A symbol was a bullet only at a line's start. | Word's own bullet is known by its code. |
-| Its leads: "And your wife's?", "Apt.5J", "Apt. PH2", "Apt. C", a birth in three columns, above its label or under a PDF's heading of two lines, and dates that wrap in their cells. | No rule had them. | Each has one. "Apartment" before a date no longer makes a flat's number. |
+| Its leads: "And your wife's?", "Apt.5J", "Apt. PH2", "Apt. C", a birth in three columns or above its label, and dates that wrap in their cells. | No rule had them. | Each has one. "Apartment" before a date no longer makes a flat's number. |
 
 **What failed,** as the retest of these fixes found:
 - Any label with "date" ended a column of births, so a heading in two rows left them all real.
 - Any symbol that opened a cell was a bullet, so "☐ Granted ☑ Denied" lost its answer.
 - Any three words could open a question of birth, such as "Was it a birthday party?".
 - Every speaker but the witness was passed over like an objection, so a defendant's later dates were replaced.
+
+**Open,** with expected failures. Births stay real where a PDF's heading has "Birth" on one line and "Date" on another, and no cell joins them. Taking the next "Date" below "Birth" for that heading was tried, and replaced the date of a signature under "Birth Mother".
 
 **Not chosen.** A semicolon after every paragraph, which would part a label from its value and break headings such as "Date of / birth".
 

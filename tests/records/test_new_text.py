@@ -402,6 +402,6 @@ def test_two_spellings_that_the_third_release_read_are_no_correction(office, mon
         patch.setattr("splitlap.records.segment.spellings", lambda *_: {})
         office.begin(Export())
     start = office.export()
-    office.add(3)
+    office.files["note"] = [next(office.marks)]
     office.begin(start)
     assert start.learnt and start.learnt.isdisjoint(office.taught())

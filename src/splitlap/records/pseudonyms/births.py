@@ -68,10 +68,6 @@ LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
 OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
     |date\ (?:signed|filed|issued|received|served|hired)|[a-z ]*\b(?:deadline|expires)
     |(?:accident|expiration|expiry|filing|hearing|hire|incident|injury|trial)\ date)""")
-# "Birth" above "Date", in a PDF's heading of several lines. "Born" is as long as the latter.
-STACKED = re.compile(
-    r"(?<!f )(\bBirth\b(?:[A-Za-z \t]{0,80}\n){1,2}?(?:[A-Z][a-z]+ |\w*\t){1,4}?)Date\b(?!:| of)"
-)
 IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
 FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
@@ -194,9 +190,6 @@ def in_tables(text: str) -> Iterator[Span]:
     yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
     yield from _above_labels(text)
-    if (stacked := STACKED.sub(r"\1Born", text)) != text:
-        yield from _birth_columns(stacked)
-        yield from spaced_birth_columns(stacked)
     if BORDER.search(text) and NAMES_BIRTH.search(text):
         spaced = Reading(along_rows(text))
         # A line with no borders has no columns, even below headings that have them.
