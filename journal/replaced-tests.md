@@ -194,9 +194,14 @@ The independent tests of each group of fixes read the later rows. They found the
 | `altered_nodes.py`'s known gradients | The step has new keywords. | As strict: it passes them on. |
 | `test_handover.py`'s comparison of verdicts | A verdict has a further field. | As strict: it compares the same four. |
 | Two tests of the undone rule for plain SGD | The rule broke the recorded weights. | Deleted with it. Its expected failure is back. |
-| `test_trip_lengths.py`, `test_system_long_chats.py` | The offices no longer set the longest trip. | **Reversed by design:** an outlier is learnt, where it was skipped. The same length needs 650 MiB for 600. |
+| `test_trip_lengths.py`, `test_system_long_chats.py` | The offices no longer set the longest trip. | **Reversed by design:** an outlier is learnt, where it was skipped. |
 | `test_cut.py`'s facts | They name phi's 2,048 positions. | The same assertions on an easier input. A new test has the shallower cut of a longer model. |
 | `test_a_pilots_doubt_stands...` | A doubt now needs a score behind it, or it withheld sound models. | **Looser by design** |
 | The expected failure of the bound on held checkpoints | Its assertion passes. | A stricter test, and an expected failure that asks for more |
-| The known gradients, and the canary's wiretap | An office can trace a graph again, and blocks are sent spliced. | To be checked |
-| `test_generations_leak_no_members...` | `resume` now asks the servers, so it runs off their loop. | To be checked |
+| The known gradients, and the canary's wiretap | An office can trace a graph again, and blocks are sent spliced. | As strict: the tap still has every byte. |
+| `test_generations_leak_no_members...` | `resume` now asks the servers, so it runs off their loop. | **Slightly looser:** the bounded pool that answers it is not counted. |
+| The expected failure in `test_bequests_in_an_outage.py` | The copy is now made before the outage. | **Reversed by design:** nothing is handed on during one, and the spare is asserted. |
+| `test_the_offices_layers_are_guarded_for_a_pilot...` | A connected pilot renews its anchors. | Its pilot is now switched off. **Reversed by design** for a connected one. |
+| `test_few_pairs_still_reach_many_steps...` | Few chats fill 128 micro-batches. | A stricter floor. Tight packing is asked for only from 256, on three times the chats. |
+| `test_a_recovery_restores_a_decline...` | It was split. | As strict |
+| The simulator's absences | Servers keep spares. | It checks them too. They are copied at once, so jobs without any are rarer. |
