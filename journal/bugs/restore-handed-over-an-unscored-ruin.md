@@ -8,6 +8,8 @@
 
 **Test.** `test_a_step_back_hands_over_no_checkpoint_that_is_not_known_to_have_been_scored`.
 
+The life cycle's simulator now sets each recovered model against the base. Seed 3606 then showed one more way: a checkpoint that no record lists at all. That is unscored too.
+
 **Cost.** A stopped job that goes back to any other checkpoint needs `resume` or `approve`, even if that one was sound.
 
 ## Three smaller finds of that test

@@ -13,6 +13,7 @@ from splitlap.protocol.handover import hand_over
 from splitlap.protocol.lifecycle import backups, commands, orders, recovery, retention, witness
 from splitlap.protocol.lifecycle.progress import Progress
 from splitlap.protocol.lifecycle.sources import Sources
+from splitlap.protocol.lifecycle.state import Verdict
 from splitlap.storage import rebuilding
 
 # Each has a function, a piece of its source, what takes its place, and the seed to search from.
@@ -70,6 +71,15 @@ MUTATIONS = {
     "a lost copy is not taken back": (retention.may_take_back, "in commit.lost", "in ()", 108),
     "only what is in sight strays": (retention.left_on_server, "listed.union", "set().union", 187),
     "a step back drops the verdict": (Progress.keep_verdict, "[commit, *known]", "()", 114),
+    "no record is a good record": (
+        Progress.keep_verdict,
+        "is_unscored=True",
+        "is_unscored=False",
+        3606,
+    ),
+    "an unscored model is vouched for": (Verdict.vouches_for, "not self.is_unscored", "True", 1771),
+    "an unwatched copy goes": (retention._may_be_lost, "seen.reign in commit.watched", "True", 781),
+    "an absent server watches": (witness.watched_after, "if was_away or", "if", 7771),
     "a newcomer is voted out": (hand_over, "elif late and", "elif False and", 125),
     "a worse model than the base goes out": (
         hand_over,

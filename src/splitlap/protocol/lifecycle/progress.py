@@ -14,6 +14,7 @@ from splitlap.protocol.lifecycle.state import (
     KeptJob,
     Position,
     Reference,
+    Verdict,
     having,
     listed,
 )
@@ -101,6 +102,9 @@ class Progress:
             known = [x for x in records if x.job == commit.job] + self._sources.histories(
                 commit.job
             )
+            if (last := commit.newest) and not any(each.checkpoints for each in known):
+                verdict = Verdict(last, 0, last.number, last.number, is_inherited=True)
+                return replace(commit, verdict=replace(verdict, is_unscored=True))
             known.sort(key=lambda each: each.recency, reverse=True)
             return commit.judged_by([commit, *known], goes_on=True)
 

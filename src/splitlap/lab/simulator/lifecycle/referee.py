@@ -6,7 +6,8 @@
 4. No saved work is given up unasked, and no two leaders commit from one record.
 5. No checkpoint of another history is taken for one that was scored.
 6. A complete model has every office's text, and none that is worse than the base goes out unasked.
-7. No recovery hands over a model that the records given to it had refused.
+7. No recovery hands over a model that the records given to it had refused, or that is
+   worse than the base.
 """
 
 from collections import Counter
@@ -123,17 +124,21 @@ class Referee:
             raise Broken("a wrong model was handed over: a lost checkpoint had turned up")
         if not (model and last and ended.final):
             return
-        if self.written[model].loss > BASE_LOSS + CLEARLY:
-            raise Broken(f"a wrong model was handed over: {model} is worse than the base")
+        self._check_against_base(model)
         lacked = self.written[last].steps.keys() - self.written[model].steps.keys()
         if lacked and ended.final.ending == "complete":
             raise Broken(f"a wrong model was handed over: {model} has nothing of {lacked}")
 
     def check_recovered_model(self, commit: Commit, given: Sequence[Commit]) -> None:
         model = _handed_over(commit)
+        self._check_against_base(model)
         if model and self._is_refused.get(model):
             for each in (x for x in given if x.final and x.final.time and x.newest == model):
                 raise Broken(f"a wrong model was handed over: {each.final} had refused {model}")
+
+    def _check_against_base(self, model: Reference | None) -> None:
+        if model and self.written[model].loss > BASE_LOSS + CLEARLY:
+            raise Broken(f"a wrong model was handed over: {model} is worse than the base")
 
     def check_pins(self, commit: Commit, pinned: Collection[int]) -> None:
         """Requires that the numbers in the scores mean the checkpoints that were scored."""
