@@ -52,7 +52,7 @@ class Anchors:
         session, kept = trip.session, self.kept
         sample = self._sample_of(session)
         if sample.was_used:  # the office teaches again, so it is next held to what it then leaves
-            sample.anchors = [replace(each, target=b"") for each in sample.anchors]
+            sample.anchors = [replace(each, target=b"", seq=None) for each in sample.anchors]
             sample.was_used = False
         sample.steps += 1  # this one has yet to join the ledger
         self._add(sample, Anchor(trip.activation, trip.mask))
@@ -75,7 +75,7 @@ class Anchors:
 
     def recall(self, session: Session) -> None:
         """Begins to ask the office for micro-batches that it has sent before."""
-        sent = list(islice(session.server_set, MOST_TO_DRAW_FROM))
+        sent = list(self._renewable(session) or islice(session.server_set, MOST_TO_DRAW_FROM))
         has_room = self._most_room >= session.scale * self._usual
         self._to_ask[session] = self._random.sample(sent, min(len(sent), MOST * has_room))
 
@@ -83,8 +83,14 @@ class Anchors:
         session.recalls.remove(answer.seq)
         self.budget.release(session.scale * self._usual)
         session.heard_at = now
-        if is_sound and any(answer.mask):
-            self._add(self._sample_of(session), Anchor(answer.payload, answer.mask))
+        if not (is_sound and any(answer.mask)):
+            return
+        old = self._renewable(session).get(answer.seq)
+        if old and (old.mask, len(old.activation)) == (answer.mask, len(answer.payload)):
+            old.activation = answer.payload
+            self._sample_of(session).offered += 1
+        else:
+            self._add(self._sample_of(session), Anchor(answer.payload, answer.mask, seq=answer.seq))
 
     def stop(self, session: Session) -> None:
         """Forgets a recall that the session's end has cut short."""
@@ -119,6 +125,14 @@ class Anchors:
     def _tell(self, recalled: str = "") -> None:
         self._told = offices, spares = self.kept.offices, self.kept.standing_by
         self.core.emit(Send(t.Anchored(offices, recalled, self.kept.inherited, spares)))
+
+    def _renewable(self, session: Session) -> dict[int, Anchor]:
+        """Returns its recalled anchors, if they have stood for it since it last taught."""
+        sample = self.kept.samples.get(session.client)
+        anchors = sample.anchors if sample and sample.was_used else []
+        if not anchors or anchors[-1].seq is None:
+            return {}
+        return {each.seq: each for each in anchors if each.seq is not None}
 
     def _sample_of(self, session: Session) -> Sample:
         if session.client in self.kept.inherited:
