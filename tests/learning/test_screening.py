@@ -402,3 +402,12 @@ def test_true_labels_are_seen_to_follow_a_layer_that_a_few_directions_dominate(d
     activations, at = (rows[ids[:-1]] + loud)[None], tokens_to_fit(torch.ones(1, 256))
     labels = ids[1:], ids[:-1], ids[1:].roll(-1), torch.randint(distinct, (256,))
     assert [follows_text(rows[x], activations, at) for x in labels] == [True, False, False, False]
+
+
+@pytest.mark.parametrize(("words", "filler"), [(30, " ." * 10), (12, " | 0" * 4), (12, " no" * 4)])
+def test_a_list_of_keywords_with_leaders_is_learnt_beside_other_offices_prose(words, filler):
+    desk, run = Desk("drafts"), pythia()[3].encode(filler).ids
+    row = torch.tensor([[x for line in range(40) for x in keywords(words, line) + run]])
+    index = row[:, :LENGTH], row[:, 1 : LENGTH + 1]
+    assert [desk.refusal(text(0)), desk.refusal(index)] == ["", ""]
+    assert desk.refusal(index, "random_labels") == SURPRISE

@@ -44,6 +44,12 @@ def test_scores_of_other_text_do_not_compare():
     assert not is_doubted(taught(taught(NO_SCORES, 0, a=3), 1, text="bb", a=9))
 
 
-def test_held_out_scores_overrule_those_of_taught_text():
-    start = scored(taught(NO_SCORES, 0, a=3), 0, 1, d=3)
-    assert not is_doubted(taught(start, 1, a=9))
+def test_held_out_scores_overrule_those_of_taught_text_unless_they_are_of_earlier_weights():
+    history = taught(scored(taught(NO_SCORES, 0, a=3), 0, 1, d=3), 1, a=9)
+    assert is_doubted(history) and not is_doubted(scored(history, 1, 1, d=2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ending awaits such a score")
+def test_a_model_is_in_doubt_if_all_who_score_taught_text_were_away():
+    last = Candidate(1, steps={"a": 9})
+    assert hand_over(taught(taught(NO_SCORES, 0, a=3), 1), last).at_ending().is_doubted

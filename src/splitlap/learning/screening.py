@@ -45,6 +45,8 @@ SURPRISE_NATS, SURPRISE_SPREAD = 2, 12
 OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anything else
 PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between its documents.
 FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
+SAME_LABEL = 0.6  # the cosine between two codings of one row of the head
+RARE_LABEL = 4  # times in a trip, at most
 NEIGHBOURS = 4  # tokens this near are alike for being near
 LOUD_DIRECTIONS, QUIET_DIRECTION = 32, 0.01  # the mean direction has 1
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
@@ -219,8 +221,17 @@ def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) ->
     """Whether `labels`, the rows of one trip's tokens `at`, are those of the text's next tokens.
 
     If so, two labels are alike where tensor 1 is alike one place later. Shifted labels show that
-    at another place, and random ones at none.
+    at another place, and random ones at none. Within a run of one token, as of dots, true labels
+    and shifted ones are the same, so the rarer labels may show it alone.
     """
+    if _follows(labels, activations, at):
+        return True
+    units = normalize(labels)
+    rest = (units @ units.T > SAME_LABEL).sum(1) <= RARE_LABEL
+    return _follows(labels[rest], activations, tuple(each[rest] for each in at))
+
+
+def _follows(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) -> bool:
     (rows, places), last = at, activations.shape[1] - 1
     pairs = torch.triu_indices(len(labels), len(labels), NEIGHBOURS, device=labels.device).unbind()
     if not len(pairs[0]):

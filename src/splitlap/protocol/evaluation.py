@@ -64,7 +64,7 @@ class History(Ranking, frozen=True):
     departed: tuple[str, ...] = ()  # they have left the job, so cannot score
     exiting: tuple[str, ...] = ()  # their clients exit when the job ends
     ended_at: dict[str, int] = field(default_factory=dict)  # each one's steps, when it last did
-    worse_at_taught: dict[str, bool] = field(default_factory=dict)  # each office's last word
+    worse_at_taught: dict[str, bool] = field(default_factory=dict)  # since any held-out score
     waited_seconds: float = 0  # in the last scoring, for offices that have left
 
     @property
@@ -330,15 +330,14 @@ class History(Ranking, frozen=True):
         scored += [number for number, row in self.table.items() if row.scores]
         return bool(self.batches) and can_score and max(scored) < (last.same_as or last.number)
 
-    @property
-    def has_unlearnt(self) -> bool:
-        """Whether most find their taught text harder than at the start, if none holds text out."""
+    def has_unlearnt(self, checkpoint: int) -> bool:
+        """Tells whether, for want of held-out scores, most find taught text harder than before."""
         words = self.worse_at_taught.values()
-        return not self.points and 2 * sum(words) > len(words)
+        return not self.row(checkpoint).scores and 2 * sum(words) > len(words)
 
     def is_in_doubt(self, checkpoint: int) -> bool:
         """Tells whether that model must wait for the operator's approval."""
-        doubts = self.unbalanced, self.has_unlearnt, self.doubters(checkpoint)
+        doubts = self.unbalanced, self.has_unlearnt(checkpoint), self.doubters(checkpoint)
         return bool(checkpoint) and any(doubts)
 
     @property

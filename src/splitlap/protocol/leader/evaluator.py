@@ -279,7 +279,7 @@ class Evaluator:
         first = self.history.marks.get(0, {})
         scored = {name: each.test.digest for name, each in first.items() if each.test}
         taught = {name: each.taught.digest for name, each in first.items() if each.taught}
-        texts, needs_taught = self.directory.texts, not self.history.points
+        texts, needs_taught = self.directory.texts, not self._present()
         return {
             x
             for x in self._testers()

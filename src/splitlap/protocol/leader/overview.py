@@ -206,7 +206,7 @@ def _shortfall(leader: Leader) -> str:
             scorers = "too few offices could compare it with the best"
         return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
     job = leader.job
-    if last and job.train.scored_batches and not (history.points or history.has_unlearnt):
+    if last and job.train.scored_batches and not (history.points or history.has_unlearnt(last)):
         text = "is new to the starting model" if job.model.start_from else "it did not train on"
         return (
             f"The model is unchecked: no office scored text that {text}. "
@@ -262,7 +262,7 @@ def _doubt(leader: Leader) -> str:
         return ""
     if leader.handover.is_unscored and not history.doubters(model):
         return UNSCORED
-    if history.has_unlearnt:
+    if history.has_unlearnt(model):
         return (
             f"Checkpoint {model} is not handed over, since its loss on text that it was taught is "
             "higher than before training. Begin again with a lower learning rate. Or use "
