@@ -28,3 +28,9 @@ Their embeddings in tensor 1 did at a shallow cut, but take the tokens' numbers.
 
 **Cost.** For a surprising trip, four products of 256 rows and perhaps a sweep of the head. A fault inside an answer now passes in any trip with under 128 tokens to learn, where it passed only in an answer's first 16.
 The likeness is weak at the deepest cuts: about 0.06 for random tokens after 29 of SmolLM2-135M's 30 layers, against a bar of 0.04.
+
+## Lists with leaders
+
+The independent retest of [a later change](wrong-labels-passed-the-screen.md) found lists that this check fails: words followed by a run of dots. In a run, a true label is also the token before it, so it looks shifted. Beside other offices' prose, such an office was declined even without that change.
+A trip that fails is now judged again on only the labels that it has at most four times. None of 150 such trips is then declined: pythia-14m, three cuts, two codings and 25 shapes. Leaving out only immediate repeats had still declined 10.
+That costs a second check of a trip that fails the first, and gives wrong labels a second chance. The test is `test_a_list_of_keywords_with_leaders_is_learnt_beside_other_offices_prose`.

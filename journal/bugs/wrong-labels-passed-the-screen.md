@@ -6,11 +6,11 @@
 
 **Fix.** A capped head computes that difference from its own logits and the label's row, which the refresh already has.
 
-**The lone office.** A fixed bar was tried first, relying on the check that labels follow tensor 1. It caught random and shifted labels on pythia-14m. But on an untrained model with large tied embeddings, it declined 4 of 40 honest trips at a cut of 1, and 8 of 40 at a cut of 3. That would retire sound text.
+**Still open: the lone office.** A fixed bar was tried, relying on the check that labels follow tensor 1. It caught random and shifted labels on pythia-14m. But on an untrained model with large tied embeddings, it declined 4 of 40 honest trips at a cut of 1, and 8 of 40 at a cut of 3. That would retire sound text.
 
-So the server now asks the base model itself whether it is trained (`learning/pretraining.py`): it must foresee four tokens that come round and round. If it does, the bar is fixed, for trips that are long enough to show that true labels follow tensor 1.
-With that bar, none of 256 honest trips of random words was declined: pythia-14m, distilgpt2 and SmolLM2-135M, at eight cuts, two codings, and 128 or 512 tokens. Shorter trips are judged as before.
+A second fix was undone. The server asked the base model whether it was trained, by four tokens that come round and round, and only then fixed the bar. A real lone office with random labels was stopped after 8 declines, where 0.3.0 declined none, and 256 honest trips of random words all passed.
+But the independent retest gave a lone office an index with dot leaders. It was declined, and the job diverged with nothing saved. [That shape is mended](keyword-lists-taken-for-wrong-labels.md#lists-with-leaders), but the next one would cost a whole sound job too.
 
 **Tests.** `tests/learning/test_open_screens.py`, on a tiny Gemma 2. No trained model with a cap was tried.
 
-**Cost.** Under a cap, one more product with the head in each trip. It was not timed. A lane that first meets such a trip loads the offices' layers once, one at a time. That was not timed for a large model.
+**Cost.** Under a cap, one more product with the head in each trip. It was not timed.

@@ -4,7 +4,6 @@ An office gives its own answer when it joins, and now and then with a contributi
 shows slightly damaged weights or a wrong kernel: their tensor 1 looks like that of unusual text.
 """
 
-from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -48,9 +47,12 @@ class KnownAnswer:
 
     def __init__(self, folder: Path, job: Job) -> None:
         base = Base(folder, job)
-        stem, self._cut = Stem(base), job.model.cut
-        outputs = after_each_layer(base, stem, _question(base, stem))
-        self._exact = dict(enumerate(map(_sample, outputs), 1))
+        stem, cpu = Stem(base), torch.device("cpu")
+        hidden, self._cut, self._exact = _question(base, stem), job.model.cut, dict[int, Tensor]()
+        for index in range(self._cut):
+            layer = Stack(base, stem, range(index, index + 1), Layout((), ()), torch.float32, cpu)
+            hidden = layer.run(torch.empty(0), hidden)
+            self._exact[index + 1] = _sample(hidden)
 
     def accepts(self, answer: bytes, cut: int | None = None) -> bool:
         exact = self._exact[cut or self._cut]
@@ -58,14 +60,6 @@ class KnownAnswer:
             return False
         given = torch.tensor(np.frombuffer(answer, "<f4")).view_as(exact)
         return _error(given, exact) <= TOLERANCE
-
-
-def after_each_layer(base: Base, stem: Stem, hidden: Tensor) -> Iterator[Tensor]:
-    """Runs the offices' layers of the base model, holding one at a time."""
-    cpu = torch.device("cpu")
-    for index in range(base.job.model.cut):
-        layer = Stack(base, stem, range(index, index + 1), Layout((), ()), torch.float32, cpu)
-        yield (hidden := layer.run(torch.empty(0), hidden))
 
 
 def _error(given: Tensor, exact: Tensor) -> float:

@@ -22,7 +22,7 @@ here is stored, sent or logged: a check gives a fixed sentence, or none.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from statistics import median, median_high
 
 import torch
@@ -125,17 +125,9 @@ class TripScreen:
         return (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
 
     def surprised(
-        self,
-        gradients: Tensor,
-        outputs: Tensor,
-        mask: Tensor,
-        label_rows: Tensor | None,
-        has_no_excuse: Callable[[int], bool],
+        self, gradients: Tensor, outputs: Tensor, mask: Tensor, label_rows: Tensor | None = None
     ) -> set[int]:
-        """By which trips. A capped head needs `label_rows`: m(h) less tensor 3 as it was sent.
-
-        For one that `has_no_excuse`, it does not count that other trips were as surprising.
-        """
+        """By which trips. A capped head needs `label_rows`: m(h) less tensor 3 as it was sent."""
         inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
         inner = inner.unfold(-1, OPENING_TOKENS + 1, 1).all(-1)
         each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)
@@ -148,12 +140,8 @@ class TripScreen:
         # An untrained model is surprised by every office, so the calmest recent trip sets the bar.
         known = [high for high in (*self._surprises, *highs) if high < math.inf]
         limit = SURPRISE_NATS + 2 * max(0, min(known, default=0) - SURPRISE_NATS)
-        beyond = (trip for trip, low in enumerate(lows) if low > SURPRISE_NATS)
-        surprising = {trip for trip in beyond if lows[trip] > limit or has_no_excuse(trip)}
-        self._surprises += (
-            high for trip, high in enumerate(highs) if high < math.inf and trip not in surprising
-        )
-        return surprising
+        self._surprises += (high for low, high in zip(lows, highs, strict=True) if low <= limit)
+        return {trip for trip, low in enumerate(lows) if low > limit}
 
     def overflowed(self, gradients: Tensor, returned: Tensor) -> bool:
         """Whether any trip's gradient blew up on its way down to tensor 4."""

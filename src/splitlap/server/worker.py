@@ -2,7 +2,6 @@
 
 import math
 import time
-from functools import cached_property
 from typing import Any, Literal
 
 import torch
@@ -15,7 +14,6 @@ from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
-from splitlap.learning.pretraining import is_trained
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.learning.screening import (
     FEWEST_TO_FOLLOW,
@@ -408,23 +406,13 @@ class Worker(Sizes):
                 if learnt.sum() < FEWEST_TO_FOLLOW:
                     brief.add(index)
         rows = self._each(expected) - sent if self.block.head.cap and expected is not None else None
-
-        def has_no_excuse(index: int) -> bool:
-            can_follow = bool(mask[index].sum() >= FEWEST_TO_FOLLOW)
-            return can_follow and not follows(index) and self._is_trained
-
-        surprised = screen.surprised(gradients, outputs, mask, rows, has_no_excuse)
+        surprised = screen.surprised(gradients, outputs, mask, rows)
         doubted = {x for x in surprised - brief if not follows(x)}
         if not doubted:
             return ""
         untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
         gradients, outputs = map(self._each, untrained)
-        doubted &= screen.surprised(gradients, outputs, mask, rows, has_no_excuse)
-        return SURPRISE if doubted else ""
-
-    @cached_property
-    def _is_trained(self) -> bool:
-        return is_trained(self.block, self.job)
+        return SURPRISE if doubted & screen.surprised(gradients, outputs, mask, rows) else ""
 
     def _at_base_model(
         self, task: Task, items: list[Item], weights: Tensor, sent: Tensor
