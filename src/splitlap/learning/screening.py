@@ -22,7 +22,7 @@ here is stored, sent or logged: a check gives a fixed sentence, or none.
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from statistics import median, median_high
 
 import torch
@@ -45,6 +45,8 @@ SURPRISE_NATS, SURPRISE_SPREAD = 2, 12
 OPENING_TOKENS = 16  # of an answer, which may be a code, a list of tags or anything else
 PROMPT_TOKENS = 3  # at least. Prose has only a tokenizer's start tokens between its documents.
 FEWEST_TO_FOLLOW = 128  # tokens: with fewer, `follows_text` may miss that true labels are true
+SAME_LABEL = 0.6  # the cosine between two codings of one row of the head
+RARE_LABEL = 4  # times in a trip, at most
 NEIGHBOURS = 4  # tokens this near are alike for being near
 LOUD_DIRECTIONS, QUIET_DIRECTION = 32, 0.01  # the mean direction has 1
 CHANCE_DEVIATIONS, CHANCE_LIKENESS = 3, 0.02
@@ -123,17 +125,9 @@ class TripScreen:
         return (TOKEN_NOISE * self._codec_error + CLIPPED) * sent.square().sum(1)
 
     def surprised(
-        self,
-        gradients: Tensor,
-        outputs: Tensor,
-        mask: Tensor,
-        label_rows: Tensor | None,
-        has_no_excuse: Callable[[int], bool],
+        self, gradients: Tensor, outputs: Tensor, mask: Tensor, label_rows: Tensor | None = None
     ) -> set[int]:
-        """By which trips. A capped head needs `label_rows`: m(h) less tensor 3 as it was sent.
-
-        For one that `has_no_excuse`, it does not count that other trips were as surprising.
-        """
+        """By which trips. A capped head needs `label_rows`: m(h) less tensor 3 as it was sent."""
         inner = torch.constant_pad_nd(mask, (OPENING_TOKENS, 0))
         inner = inner.unfold(-1, OPENING_TOKENS + 1, 1).all(-1)
         each = torch.linalg.vecdot(gradients, outputs).masked_fill_(~inner, math.nan)
@@ -146,12 +140,8 @@ class TripScreen:
         # An untrained model is surprised by every office, so the calmest recent trip sets the bar.
         known = [high for high in (*self._surprises, *highs) if high < math.inf]
         limit = SURPRISE_NATS + 2 * max(0, min(known, default=0) - SURPRISE_NATS)
-        beyond = (trip for trip, low in enumerate(lows) if low > SURPRISE_NATS)
-        surprising = {trip for trip in beyond if lows[trip] > limit or has_no_excuse(trip)}
-        self._surprises += (
-            high for trip, high in enumerate(highs) if high < math.inf and trip not in surprising
-        )
-        return surprising
+        self._surprises += (high for low, high in zip(lows, highs, strict=True) if low <= limit)
+        return {trip for trip, low in enumerate(lows) if low > limit}
 
     def overflowed(self, gradients: Tensor, returned: Tensor) -> bool:
         """Whether any trip's gradient blew up on its way down to tensor 4."""
@@ -219,8 +209,17 @@ def follows_text(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) ->
     """Whether `labels`, the rows of one trip's tokens `at`, are those of the text's next tokens.
 
     If so, two labels are alike where tensor 1 is alike one place later. Shifted labels show that
-    at another place, and random ones at none.
+    at another place, and random ones at none. Within a run of one token, as of dots, true labels
+    and shifted ones are the same, so the rarer labels may show it alone.
     """
+    if _follows(labels, activations, at):
+        return True
+    units = normalize(labels)
+    rest = (units @ units.T > SAME_LABEL).sum(1) <= RARE_LABEL
+    return _follows(labels[rest], activations, tuple(each[rest] for each in at))
+
+
+def _follows(labels: Tensor, activations: Tensor, at: tuple[Tensor, ...]) -> bool:
     (rows, places), last = at, activations.shape[1] - 1
     pairs = torch.triu_indices(len(labels), len(labels), NEIGHBOURS, device=labels.device).unbind()
     if not len(pairs[0]):
