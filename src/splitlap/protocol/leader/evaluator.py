@@ -190,10 +190,15 @@ class Evaluator:
 
         Where offices take turns, those who end the job cannot tell whether it forgot the rest.
         After only a little of that, most can speak for all, if none of them has been forgotten.
+        One that finished before the others came, and is asked in vain, leaves the model in doubt.
         """
         measures, history = self.measures, self.history
         scored = history.row(newest.trained).scores.keys()
-        measures.owing_scores = set()
+        unheard = (measures.crew.overtaken & history.lows.keys()) - scored
+        measures.owing_scores = {x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES}
+        if history.batches and (unheard - measures.owing_scores) & self._present():
+            self._begin(newest, t.StartEvaluation(True, history.befores), now)
+            return True
         is_needed = measures.crew.takes_turns or history.lacks_scores(newest.candidate)
         if not (is_needed and history.points and history.batches):
             return False
@@ -215,8 +220,9 @@ class Evaluator:
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
         away = owing - self.directory.owners.keys() - self._sent_home()
-        measures.owing_scores = set(filter(measures.attendance.can_wait_for_idle, away))
-        return bool(measures.owing_scores)
+        awaited = set(filter(measures.attendance.can_wait_for_idle, away))
+        measures.owing_scores = awaited or measures.owing_scores
+        return bool(awaited)
 
     def _sent_home(self) -> set[str]:
         """Names those that an earlier ending let go, unless they have been seen since."""

@@ -406,7 +406,7 @@ class Shard(Core):
                 self.expel(session.link, "it made no progress on the work that it had begun")
             elif session.moving_to and not (session.owes or self._has_work_for(session)):
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
-        for session in self.scoring.leave_out_stragglers(self.sessions.values(), now):
+        for session in self.scoring.leave_out_stragglers(self.sessions.values(), allowed, now):
             self.desk.review(session)
         self.pipeline.park(each for each in self.idle.in_order() if each.is_stalled(now))
         self.idle.settle(now, self._should_want_more)

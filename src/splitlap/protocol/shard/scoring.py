@@ -28,6 +28,7 @@ BUDGET_SHARE = 0.25  # the rest stays with training
 class Scoring:
     def __init__(self, core: Core, budget: Budget, costs: Costs, train: Train, feed: Feed) -> None:
         self.feed, self._block = feed, feed.saved
+        self._saved_at_start = feed.saved
         self.core, self.budget, self.costs = core, budget, costs
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.longest
         self.due: dict[Session, None] = {}  # these wait for room in the budget
@@ -47,6 +48,12 @@ class Scoring:
         Those of a kept checkpoint only help to choose one.
         """
         return self._order is not None and not self._order.kept
+
+    @property
+    def _may_hold_up_save(self) -> bool:
+        """A generation's first save waits for the scores of the checkpoint that it began from."""
+        is_last = self._order is not None and self._order.last
+        return self.feed.saved is self._saved_at_start and not is_last
 
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
@@ -75,18 +82,23 @@ class Scoring:
             self.core.emit(Send(t.Scored()))
             self._order = None
 
-    def leave_out_stragglers(self, sessions: Collection[Session], now: float) -> list[Session]:
-        """Drops from the round the offices that are very late, and returns them.
+    def leave_out_stragglers(
+        self, sessions: Collection[Session], patience: float, now: float
+    ) -> list[Session]:
+        """Drops from the round the late offices that show no sign of work, and returns them.
 
-        The first save and the job's end wait for scores, but not for those of a poor link.
+        As with a trip, an office is at work while its link carries bytes or its computing may last.
+        Only a save cannot wait for that.
         """
         usual = median_low(each.turnaround for each in sessions) if self._under_way else 0
         since = now - max(LEAST_SECONDS_AWAITED, TURNAROUNDS_AWAITED * usual)
         late = [each for each, at in self._under_way.items() if each.owes_held_out and at < since]
-        for session in late:
-            session.silent_rounds += 1
+        silent = [each for each in late if each.silence(now) > each.short_patience(patience)]
+        dropped = late if self._may_hold_up_save else silent
+        for session in dropped:
+            session.silent_rounds += session in silent
             self.leave_out(session)
-        return late
+        return dropped
 
     def leave_out(self, session: Session) -> None:
         session.evaluations_missed += session in self._under_way

@@ -172,7 +172,7 @@ class Session:
 
     @property
     def computing_seconds(self) -> float:
-        return self.load.compute_seconds or self.announced_seconds
+        return self.load.compute_seconds or self.scale * self.announced_seconds
 
     def needs_longer(self, now: float) -> bool:
         """Tells whether a version waits for its trip past the hold.
