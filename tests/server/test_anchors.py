@@ -72,6 +72,26 @@ def test_anchors_weigh_what_idle_offices_would_have_sent_and_follow_the_drift(se
     assert pulls[1:, seed].min() > pulls[0].sum() / 2
 
 
+def test_a_drain_does_not_wait_for_the_targets_of_anchors_that_no_step_needs():
+    kinds = []
+
+    def submit(task, weights):
+        kinds.append(task.kind)
+        running = Future()
+        running.set_result(Done([Outcome(b"target")], torch.ones(1), length=1))
+        return running
+
+    lanes, drains_from = SimpleNamespace(count=2, submit=submit), [5]
+    stand_ins = StandIns(lanes, lambda _, x: Item(x), 0, list, lambda: len(kinds) >= drains_from[0])
+    idle = [StandIn(str(n), 1, tuple(Anchor(b"a", b"") for _ in range(MOST))) for n in range(25)]
+    close = Close(1, 0, False, None, probes=True)
+    assert sum(stand_ins.gradients(idle, None, close)) == pytest.approx(25)
+    assert kinds == ["target"] * (5 + 3) + ["anchor"] * 3
+    drains_from[0] = 10_000
+    assert sum(stand_ins.gradients(idle, None, close)) == pytest.approx(25)
+    assert kinds.count("target") == 25 * MOST
+
+
 def test_anchors_stay_within_the_budget_and_go_once_withdrawn():
     anchors = anchors_within(17)
     version(anchors, [("a", 0), *(("b", n) for n in range(100))])

@@ -126,7 +126,13 @@ class Member:
         self._hang_ups: dict[int, s.HangUp] = {}
         self._releases: dict[Channel, Release] = {}
         self._links = itertools.count()
-        self._stand_ins = StandIns(lanes, self._item, start.record.version, replica.sum_over_tier)
+        self._stand_ins = StandIns(
+            lanes,
+            self._item,
+            start.record.version,
+            replica.sum_over_tier,
+            lambda: self.shard.desk.plan.draining,
+        )
         self._opposition = Opposition(replica.sum_over_tier)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
