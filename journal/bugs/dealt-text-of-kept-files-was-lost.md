@@ -10,6 +10,6 @@
 
 **Tests.** The three on quotations in `test_dealt_withdrawals.py`, and `test_a_kept_file_on_a_share_that_is_down_keeps_its_text`.
 
-**Cost.** 14 bytes for each sentence that a file quotes.
+**Cost.** 14 bytes for each digest of what a file quotes.
 
-**Open.** If kept mail quotes only part of a paragraph, that part goes with the rest: `test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph`. Leaving it in the share would not do, since a client erases whole lines and adds none unasked.
+**Open.** If kept mail quotes only part of a paragraph, that part goes with the rest: `test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph`. So can a list without full stops that is quoted from HTML as wrapped text: 4 of the retest's 54 sentences. Leaving it in the share would not do, since a client erases whole lines and adds none unasked.

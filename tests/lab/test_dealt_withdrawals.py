@@ -106,6 +106,15 @@ def test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph(data):
     assert SECRET in dealt(data, "in.eml")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run deals no text again")
+def test_a_list_stays_that_kept_mail_lays_out_otherwise(data):
+    (data / "in.eml").write_text(f"{HEAD}{SECRET}\n{SECRET.upper()} too\nAnn")
+    wrapped = SECRET.replace(" of ", "\n> of ")
+    (data / "re.eml").write_text(f"{HEAD}Noted.\n\n> {wrapped}\n> {wrapped.upper()} too\n>\n> Ann")
+    dealt(data)
+    assert "agreed to settle" in dealt(data, "in.eml")
+
+
 def test_a_client_sends_nothing_while_its_share_is_rewritten(data, monkeypatch):
     (data / "a.txt").write_text(SECRET)
     dealt(data)

@@ -5,8 +5,8 @@
    editor's save, it is any of its format that has come. One that was written over has not moved,
    and one that is out of sight has not gone. What leaves none of a file's lines is no save.
 2. Of the text of such a file, only that stays which a kept file holds now. What one that is
-   out of sight may hold goes too, and is prepared again once that is back. So is a message
-   that kept mail quotes, which only a reading of all the mail can tell.
+   out of sight may hold goes too, and is prepared again once that is back. So is what kept
+   mail quotes of a message, unless it has the very same lines. Those stay.
 
 So a wrong doubt costs only text that has left the kept files anyway.
 """
@@ -24,7 +24,7 @@ from splitlap.records.contents import Contents, Listing, Withdrawal
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
 from splitlap.records.formats.readers import reader
-from splitlap.records.kept_files import KeptFiles
+from splitlap.records.kept_files import KeptFiles, quoters
 from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import PLACES_NAMED, Report, some
 from splitlap.records.saves import SAVE_SECONDS, was_moved, was_saved_with
@@ -59,7 +59,14 @@ def withdrawal(
     """A reread settles each doubt itself, except those of files that are out of its sight."""
     search = _search_of(manifest, data, patterns)
     search.follow(dict(search.seen))
-    return search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
+    found = search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
+    mail = search.mail_beside(found) if found else {}
+    if not (found and mail and (homes := quoters(found.unsure, mail))):
+        return found
+    quoted = set[bytes]().union(*(own for _, own in homes.values()))
+    pieces = (x.digests for source in manifest.read_contents().sources for x in source.pieces)
+    staying = quoted.union(*(each for each in pieces if each & quoted))
+    return found._replace(kept=homes | found.kept, unsure=found.unsure - staying)
 
 
 def follower(
@@ -256,6 +263,14 @@ class _Search:
         elsewhere = self._unseen - losing | self._may_live_on(losing)
         unsure = {each for name in elsewhere for each in lost & held(name)}
         return Withdrawal(losing, lost - unsure, kept, unsure)
+
+    def mail_beside(self, change: Withdrawal) -> dict[str, Path]:
+        """Lists the kept mail if a message goes, since a listing has no record of quotations."""
+        if not (change.unsure and MAIL.intersection(map(reader, change.files))):
+            return {}
+        files = {x: self._paths[x] for x in self._paths.keys() - self.named - self._gone}
+        files |= {self._name_of(path): path for path, _ in self._tree.files(closed=False)}
+        return {x: files[x] for x in sorted(files.keys() - self._unseen) if reader(x) in MAIL}
 
     def _may_live_on(self, losing: set[str]) -> set[str]:
         """Finds those that may have moved to a share out of sight, or be quoted in kept mail."""

@@ -1,6 +1,7 @@
 """Finds which of a folder's new and changed files hold some text of its snapshot."""
 
-from collections.abc import Callable, Mapping
+from collections import defaultdict, deque
+from collections.abc import Callable, Mapping, Set
 from pathlib import Path
 
 from splitlap.records.contents import Contents, Listing, stamp_of
@@ -62,7 +63,7 @@ class KeptFiles:
         wrappings, old = Wrappings(contents := self._contents()), OldLines(contents, {})
         self._read |= {self._stamps[name].digest: set() for name in files}
 
-        def note(name: str, mail: Mail) -> None:  # only a run's listing asks for these
+        def note(name: str, mail: Mail) -> None:
             self._read[self._stamps[name].digest] |= quoted_by(mail)
 
         for name, _, found in read_listed(files.items(), Report(), self._listing.columns, 1, note):
@@ -71,6 +72,17 @@ class KeptFiles:
                 self._read[self._stamps[name].digest] |= _digests(as_read)
             if not isinstance(found, Unusable):
                 self._read[self._stamps[name].digest] |= _digests(found)
+
+
+def quoters(sought: Set[bytes], files: Mapping[str, Path]) -> dict[str, tuple[Stamp, set[bytes]]]:
+    """Returns each mail file that quotes any of those digests, with them."""
+    found = defaultdict[str, set[bytes]](set)
+
+    def note(name: str, mail: Mail) -> None:
+        found[name] |= quoted_by(mail) & sought
+
+    deque(read_listed(files.items(), Report(), (), 1, note), maxlen=0)
+    return {x: (at, own) for x, own in found.items() if own and (at := stamp_of(files[x], None))}
 
 
 def _digests(document: Document) -> set[bytes]:

@@ -4,14 +4,15 @@ from collections.abc import Iterator, Set
 
 from splitlap.records.formats.found import Mail
 from splitlap.records.formats.threads import LINK
-from splitlap.records.lines import LINE, PASSAGE, digest, words_of
+from splitlap.records.lines import LINE, PASSAGE, digest, digests_of, lines_of, words_of
 from splitlap.records.rewrapping import Sentences
 
 
 def quoted_by(mail: Mail) -> set[bytes]:
-    """Digests each sentence that it quotes. A reply also repeats the subject."""
+    """Digests each sentence and line that it quotes. A reply also repeats the subject."""
     subject = mail.own.partition("\n")[0] if mail.quoted else ""
-    return _sentences(subject).union(*map(_sentences, mail.quoted))
+    lines = (digests_of(lines_of(text)) for text in mail.quoted)
+    return _sentences(subject).union(*map(_sentences, mail.quoted), *lines)
 
 
 def quoted_ends(text: str, quoted: Set[bytes]) -> Iterator[int]:

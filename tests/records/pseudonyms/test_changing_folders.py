@@ -665,6 +665,24 @@ def test_what_kept_mail_quotes_of_an_excluded_message_is_still_taught(site):
     assert not whole.manifest.pending
 
 
+@pytest.mark.parametrize("gap", [" ", "\n> "])
+@pytest.mark.parametrize("is_read_again", [False, True])
+def test_a_quoted_paragraph_keeps_its_place_until_no_kept_mail_has_it(site, gap, is_read_again):
+    said = f"We told Orla about the {LATER[0]} and what is owed for it."
+    head = "From: a@example.com\nTo: b@example.com\nSubject: Repairs\n\n"
+    (site.data / "in.eml").write_text(f"{head}{said}\n\nYours.")
+    for n in 1, 2:
+        quoted = said.replace(" and", f"{gap}and")
+        (site.data / f"re{n}.eml").write_text(f"{head}Reply {n}.\n\n> {quoted}\n")
+    site.open(KEEP_NAMES)
+    for patterns in ("in.eml",), ("in.eml", "re1.eml"), ("*.eml",):
+        now = site.open(privacy := Privacy(True, exclude=patterns))
+        if is_read_again:
+            site.join(now)
+            now = site.open(privacy)
+        assert site.taught(now)[LATER[0]] == ("in.eml" in patterns)
+
+
 @pytest.mark.parametrize("cure", ["comes back", "is removed", "is excluded"])
 def test_a_first_job_awaits_a_share_that_a_waiting_client_has_seen(site, cure):
     site.node.mkdir()
