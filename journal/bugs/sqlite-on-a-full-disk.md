@@ -7,6 +7,6 @@ And a cluster's only server made way when it could not commit, though there was 
 
 **Fix.** The file of leases has small pages, and takes its whole log when it is made. A server with no others rides out refused commits, as several do.
 
-**Cost.** 1.2 MB from the start. A file system that copies on write still needs free space to overwrite.
+**Cost.** 1.3 MB from the start, or 10 MB for a file of 0.3.0, whose larger pages the fix at first overlooked. A file system that copies on write still needs free space to overwrite.
 
 **Tests.** `test_leases_need_no_more_of_the_disk_than_the_first_one_took`, and the lone case of `test_a_leader_that_cannot_commit_makes_way_only_if_another_could`.

@@ -186,7 +186,13 @@ def test_an_sqlite_that_is_too_old_is_refused_with_the_cause(tmp_path, monkeypat
         SqliteRegistry(str(tmp_path / "registry"))
 
 
-def test_leases_need_no_more_of_the_disk_than_the_first_one_took(registry, path):
+@pytest.mark.parametrize("has_large_pages", [False, True], ids=["new", "of release 0.3.0"])
+def test_leases_need_no_more_of_the_disk_than_the_first_one_took(registry, path, has_large_pages):
+    if has_large_pages:
+        path.parent.mkdir()
+        with contextlib.closing(sqlite3.connect(f"{path}.leases")) as leases:
+            leases.execute("PRAGMA journal_mode = WAL")
+
     def sizes():
         return {each: each.stat().st_size for each in path.parent.iterdir()}
 

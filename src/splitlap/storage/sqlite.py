@@ -39,7 +39,7 @@ LEASES = """
 PRAGMA page_size = 512;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob(600000);
+CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob(1200 * page_size) FROM pragma_page_size;
 DELETE FROM room;
 CREATE TABLE IF NOT EXISTS leases (key TEXT PRIMARY KEY, holder TEXT, renewed REAL, ttl REAL);
 DELETE FROM leases WHERE renewed > now();  -- from before the machine restarted
