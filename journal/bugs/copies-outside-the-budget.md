@@ -15,3 +15,5 @@ A lender refuses a backward pass on a version that it has not kept. With room fo
 
 **Third fix.** Blocks and their news were encoded once for each cut, and only the last ten were remembered. With more cuts than that, nearly every office had its own copy: 319 MiB for a block of 1 MiB, 400 offices and 16 cuts.
 They are now spliced as the orders are, and that cache is gone.
+
+**Measured** before the third fix, with one cut: a real server with a budget of 32 MiB and a block of 1.5 MiB took in 213 late light offices in 135 s, on links of 0.5 Mbit/s. Its anonymous memory went from 463 MiB to a peak of 507, and it reported 31 held.
