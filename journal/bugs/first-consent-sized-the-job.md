@@ -32,6 +32,9 @@ So it wins back under half there. But a pilot that is widened to hundreds of off
 
 In one run each, a pilot's 110 steps were followed by 964 of prose. The batch went from 1 to 9. The prose's loss was the same, 3.71. The pilot's ended at 0.28 where it had at 0.62, and the model, which had been withheld, gave 35 of its 36 answers.
 
+The independent retest found two mistakes. Lowering a running job's epochs multiplied its batch, since the old generation's steps were divided by the new epochs: sizes now come from the accounts.
+And a key that was set to the value in force still counted as derived: `resume` now records what it sets. `tests/operator/test_pinned_pace.py` has both.
+
 **Cost.** A regrouping, and offices load their layers again. An office that overstates its text can now raise the batch after the start too, as it could before it.
 
 **Left.** The cut, the bits and K stay, and so does the rank, which varies only in models narrower than 512. A job of release 0.3.0, or one whose registry was lost, is not sized again, since nothing shows which of its keys were set.

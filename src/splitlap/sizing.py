@@ -4,7 +4,7 @@ Offices that come late, or after a pilot, may have most of the text. Only keys t
 may change are derived again, and only while they have the values that were last derived.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import cycle
 from math import ceil
 
@@ -34,6 +34,10 @@ def sizing_of(asked: Job, resolved: Job, facts: Facts) -> Sizing:
     return Sizing(replace(facts, offices=sample), per_epoch, derived)
 
 
+def without_pace(job: Job, keys: Iterable[str] = PACE) -> Job:
+    return replace(job, train=replace(job.train, **dict.fromkeys(keys)))
+
+
 def resized(job: Job, sizing: Sizing, sizes: Mapping[str, int]) -> tuple[Job, Sizing] | None:
     """Returns the job for offices with so many micro-batches an epoch, unless it still suits."""
     gathered = sizing.facts.offices
@@ -46,7 +50,7 @@ def resized(job: Job, sizing: Sizing, sizes: Mapping[str, int]) -> tuple[Job, Si
         offices += [replace(like, name=name, per_epoch=size, tokens=tokens)] * bool(size)
     facts = replace(sizing.facts, offices=tuple(offices))
     unset = (key for key, value in sizing.derived.items() if getattr(job.train, key) == value)
-    asked = replace(job, train=replace(job.train, **dict.fromkeys(unset)))
+    asked = without_pace(job, unset)
     derived = resolve(asked, facts).train
     pace = {key: getattr(derived, key) for key in PACE}
     grown = replace(job, train=replace(job.train, **pace))

@@ -27,6 +27,7 @@ from splitlap.protocol.lifecycle.commands import (
 )
 from splitlap.selection import require_matched
 from splitlap.server.model_check import check_job, mark_checked
+from splitlap.sizing import without_pace
 from splitlap.storage import changes, profiles
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import Commit, read_commit, read_job
@@ -183,6 +184,7 @@ def _change_job(registry: JobRegistry, change: Job | Callable[[Job], Job], clust
             from splitlap.server.worker import require_room  # torch, which is slow to import
 
             require_room(job, *commit.shape)
+        profiles.pin_pace(registry, change(without_pace(saved)) if callable(change) else change)
         if registry.swap(keys.JOB_KEY, revision, msgspec.json.encode(job)):
             return saved
 

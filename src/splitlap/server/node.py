@@ -181,7 +181,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             keep_telling(watch),
             keep_bequeathing(node.tier.anchors, watch, node.is_member),
             keep_spares(node.tier.anchors, watch, node.is_member, node.offices_at_work),
-            keep_sized(watch, node.tier.notices),
+            keep_sized(watch, node.tier.accounts),
         )
     )
     try:

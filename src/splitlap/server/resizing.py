@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
-from splitlap.server.watch import Notices, Watch
+from splitlap.protocol.ledger import Account
+from splitlap.server.watch import Watch
 from splitlap.sizing import resized
 from splitlap.storage import profiles
 from splitlap.storage.registry import RegistryUnavailable
@@ -15,16 +17,14 @@ LOOK_SECONDS = 1.0
 _log = logging.getLogger(__name__)
 
 
-async def keep_sized(watch: Watch, notices: Notices) -> NoReturn:
+async def keep_sized(watch: Watch, accounts: Callable[[], Mapping[str, Account]]) -> NoReturn:
     checked: dict[str, int] = {}
     while True:
         await asyncio.sleep(LOOK_SECONDS)
-        if (status := notices.status) and not status.ending:
-            here = (each for each in status.clients if each.name in watch.offices)
-            sizes = {each.name: each.micro_batches // watch.job.train.epochs for each in here}
-            if sizes != checked:
-                with suppress(RegistryUnavailable):
-                    checked = sizes if await asyncio.to_thread(_resize, watch, sizes) else {}
+        sizes = {name: own.whole_epoch for name, own in accounts().items() if name in watch.offices}
+        if sizes and sizes != checked:
+            with suppress(RegistryUnavailable):
+                checked = sizes if await asyncio.to_thread(_resize, watch, sizes) else {}
 
 
 def _resize(watch: Watch, sizes: dict[str, int]) -> bool:

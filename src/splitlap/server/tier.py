@@ -15,7 +15,7 @@ from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import LEASE_SECONDS, Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.outage import MEMBERS_RENEWAL_SECONDS
 from splitlap.protocol.salvage import Unsaved
@@ -88,6 +88,10 @@ class Tier:
         self._prepared: tuple[Job, Contents] | None = None
         self._early: deque[tuple[str, Message]] = deque()  # came before all had met
         self._stranded: dict[str, bytes] = {}  # members' log lines, for the open checkpoint
+
+    def accounts(self) -> dict[str, Account]:
+        """Returns the offices' accounts, or none unless this server leads."""
+        return self._committer.leader.directory.accounts if self._committer else {}
 
     async def run(self, engine: Engine) -> None:
         """Runs generations until it is cancelled, or meets an error that no new one would mend."""

@@ -45,6 +45,14 @@ def read_sizing(registry: Registry) -> Sizing | None:
     return msgspec.json.decode(entry.value, type=Sizing) if entry else None
 
 
+def pin_pace(registry: Registry, asked: Job) -> None:
+    """Keeps the keys that `asked` sets from being derived again, whatever their values."""
+    if sizing := read_sizing(registry):
+        left = {key: x for key, x in sizing.derived.items() if getattr(asked.train, key) is None}
+        if left != sizing.derived:
+            registry.put(_SIZING, msgspec.json.encode(replace(sizing, derived=left)))
+
+
 def store_resolved(
     registry: Registry, job: Job, resolved: Job, sizing: Sizing | None = None
 ) -> bool:
