@@ -6,6 +6,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 - [The main job at its real size](real-size.md)
 - [Measuring the main job](main-job.md)
+- [The main job by the deployment route](deployed-job.md)
 - [Full size: phi-1_5 at 512 tokens](full-size.md)
 - [`corner` against the release](corner.md)
 - [Timing the 1.3B job in slices](slices.md)
