@@ -772,6 +772,22 @@ def test_a_refused_revocation_that_no_server_kept_is_stored_by_the_next_command(
         assert tier.cluster.refresh().members["office"].state == "active"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the folder has it")
+def test_a_server_that_starts_after_a_refused_revocation_shuts_the_office_out(story, monkeypatch):
+    @story
+    async def _(tier):
+        await tier.start("a")
+        office = (await requests.open_dialler(tier.office())).credentials.identity
+        tier.stop("a")
+        with monkeypatch.context() as full:
+            full.setattr(type(tier.cluster.shared), "swap", Mock(side_effect=RegistryUnavailable))
+            assert await tier.run("revoke cluster office") == 2
+        await tier.start("a")
+        await tier.look()
+        if tier.nodes["a"].watch.server.roster.vouches_for(office):
+            pytest.fail("the revoked office is let in")
+
+
 def test_a_server_that_died_with_the_registry_is_dead_after_the_recovery(story):
     @story
     async def _(tier):
