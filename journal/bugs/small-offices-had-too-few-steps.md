@@ -11,7 +11,7 @@ But it gave only 50 to 67% with all present, and a run in one process did no bet
 |---|---|
 | The chats filled 32 micro-batches, in a job of 130 steps. | They fill 128, the fewest steps that a job derives. |
 | A laggard that trained alone had a quarter of the job's steps. | A crew with at most half of the text gets that share of the batch, and so as many steps as the job. |
-| One that joined at half time had half of the steps, at a quarter of the summed rate. | Its short answers weigh twice as much, in the server block only. |
+| One that joined at half time had half of the steps, at a quarter of the summed rate. | A small one goes last. Any other's short answers weigh twice as much, in the server block only. |
 
 **Tried,** in one process on pythia-14m, with the product's packing, layers and optimizers and no codec. That script was not kept. There are four small offices, and a cell has two seeds.
 
@@ -30,9 +30,21 @@ But it gave only 50 to 67% with all present, and a run in one process did no bet
 | | Half the batch, at a lower rate | 100, 96 | 0.194, 0.193 |
 | | They first catch up alone | 100, 100 | 0.196, 0.196 |
 
-Catching up alone did best. But among hundreds of offices one is always returning, and all would wait for its link. Starting the decay again for it cost prose a tenth of its gain.
+Starting the decay again for a joining office cost prose a tenth of its gain.
+
+**Real nodes reach fewer steps than one process.** An office's trips come in bursts, so 136 of them joined 88 to 93 of 139 versions, and those of one that came at half time 47 of about 77. The pacing was not changed.
+So the weight alone did not suffice there. These are `together` in the study, whose prose gains 0.219 and 0.212 with all present:
+
+| three join at half time | seed | the worst office's answers, % | prose's gain |
+|---|---|---|---|
+| 1.5 times the weight | 1, 2 | 89, 60 | 0.208, 0.206 |
+| Twice | 1 | 93 | 0.206 |
+| They first catch up alone | 2 | 97 | 0.207 |
+| **They go last** | 1, 2 | 100, 99 | 0.213, 0.210 |
+
+Catching up also made all wait for one slow office, which the simulator refused as a breach of *progress*.
 
 **Cost.** An office with few chats sends up to 255 short micro-batches, where it sent up to 63. A turn has up to four times the versions, each with its exchange and anchors. Neither was timed on idle cores.
 An office that loses a snapshot of chats from an earlier release cannot make the same one, and needs `--reread`. A late office's faulty answers can do twice the harm.
 
-**Tests.** `test_few_pairs_still_reach_many_steps_and_many_are_packed_tightly`, `test_a_small_crew_has_as_many_steps_as_the_whole_job`, `test_the_answers_of_an_office_that_joins_at_half_time_weigh_more`.
+**Tests.** `test_few_pairs_still_reach_many_steps_and_many_are_packed_tightly`, `test_a_small_crew_has_as_many_steps_as_the_whole_job`, `test_the_answers_of_an_office_that_joins_at_half_time_weigh_more`, `test_a_small_one_goes_last_instead`.

@@ -649,9 +649,16 @@ def test_the_answers_of_an_office_that_joins_at_half_time_weigh_more(monkeypatch
         note(anchors, trip)
 
     monkeypatch.setattr(Anchors, "note", noting)
-    run([300, 300, 100], *[Fault("crash", 1.5, 100, 2)] * is_late)
+    run([600, 600, 300], *[Fault("crash", 1.5, 100, 2)] * is_late)
     assert not any(weighed["client-0"] + weighed["client-1"])
-    assert set(weighed["client-2"][-80:]) == {is_late}
+    assert set(weighed["client-2"][50:250]) == {is_late}
+
+
+def test_a_small_one_goes_last_instead(versions):
+    away = (Fault("crash", 1.5, 100, 2),)
+    simulate(Scenario(make_job(train(batch=8)), offices(400, 400, 100), 2, away))
+    alone = [x for x in versions() if x.trained == named(2) and x.held == named(0, 1)]
+    assert len(alone) > 80 and alone[0].close.progress < 0.2
 
 
 def test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard(versions):

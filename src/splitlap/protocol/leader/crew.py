@@ -8,8 +8,9 @@
    They cannot hold the offices' layers. So while the idle have taught much, those keep the job's
    batch and decay. They hardly move if that could harm an office that can neither teach again nor
    renew its anchors. See also `server/opposition.py`.
-4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for
-   a reserve of its own, while one is kept for others. One that is far ahead goes first.
+4. An office that is too far behind to be mixed in goes last, and a small one does sooner. So does
+   a crew that is too small for a reserve of its own, while one is kept for others. An office that
+   is far ahead goes first.
 5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
    For an office that had finished before the crew came, any crew takes one.
 """
@@ -28,7 +29,8 @@ from splitlap.protocol.turns import LITTLE, Turns
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
 MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach
 FAR_BEHIND = 2.2  # times the job's share of work left. The reserve keeps large offices within 2
-BEHIND = 1.5  # likewise: from here an office has under half of the job's summed rate left
+BEHIND = 1.4  # likewise: here an office has about half of the job's summed rate left
+FEW = 256  # micro-batches, as loosely packed chats have: each step that they miss costs answers
 
 
 class Crew:
@@ -137,6 +139,7 @@ class Crew:
         if crew.difference(self._members) and self.has_anchors and not self._has_limit:
             most = BEHIND * (1 - progress)
             self.late |= {x for x in crew if lefts[x] > most * sizes[x] + PLAN_SLACK}
+        self.late = self.late if crew - self.late else frozenset()
         finished = {office for office in idle if not lefts[office] and self.has_anchors}
         self._overtaken = finished if is_new else finished & self._overtaken
         if progress > 1 - NEARLY_DONE and not (self._was_anchored or self.takes_turns):
@@ -196,6 +199,9 @@ class Crew:
         job_left = 1 if self._has_limit else sum(lefts.values()) / total  # a limit has no last turn
         most = max(NEARLY_DONE, FAR_BEHIND * job_left)
         behind = {office for office, size in sizes.items() if lefts[office] > most * size}
+        lagging, small = max(NEARLY_DONE, BEHIND * job_left), min(FEW, 2 * LITTLE * total)
+        few = {x for x in sizes if sizes[x] < small and lefts[x] > lagging * sizes[x] + PLAN_SLACK}
+        behind |= few if sum(sizes[x] for x in few) <= MUCH * total else set()
         behind -= self._on_time  # the data plan paces those, however few steps they have
         ahead = {x for x in able - self._on_time if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
         if ahead - closing and most > 1 and not (self._has_limit or self._attendance.keep):
