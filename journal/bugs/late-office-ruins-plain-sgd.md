@@ -8,6 +8,7 @@
 It was alone because nothing is kept back for a small office, which is safe only with anchors.
 
 **Fix.** A job without anchors keeps text back for any awaited office, so that it is mixed with the rest.
+That case then gave 0.086. But its chats were by then [packed more loosely](small-offices-had-too-few-steps.md), which alone earns it a reserve, so only the simulator shows the new rule.
 
 **What failed.** Counting a batch as having at least the job's mean tokens gave 0.079. But the independent checker of a record under faults then found about 100 micro-batches a layer too light, in two of three runs.
 Plain SGD's weights must be the sum of the gradients, which also rules out anchors.

@@ -11,7 +11,8 @@ One that was stopped just before its end counted as at work, and so had no ancho
 
 1. An idle office that cannot teach again sends the same passages after each sixteenth of the job. They keep their first targets, so the server block learns to give the old answers from the new inputs.
 2. While such an office is switched off, the offices' layers keep the least share of their rate. At a deep cut that holds however small it is.
-3. An office that is nearly done, in a job that is not, finishes first.
+3. An office that is nearly done, in a job that is not, is idle until the job has caught up.
+   At first it finished before the others went on. The independent test of that rule found that all then waited for its share, if that was down, and that a job with a limit was left out. It was never released.
 
 **Tried,** in one process at that cut, with one seed. The pilot began with 71% of its answers.
 
@@ -29,4 +30,4 @@ At a cut of 1 it kept all its answers with no help.
 If the office moves to another server, its anchors get new targets there.
 
 **Tests.** `test_renewed_anchors_keep_their_targets_until_their_office_teaches_again`, `test_they_learn_beside_a_pilot_that_is_there_to_renew_its_anchors`,
-`test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again`, `test_an_office_that_is_nearly_done_finishes_first_and_is_then_held`.
+`test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again`, `test_an_office_that_is_nearly_done_is_held_and_keeps_nobody_waiting`.

@@ -8,6 +8,6 @@
 
 **Fix.** They keep the least share while idle offices with over a sixteenth of the crew's text are nearly done, and so cannot teach again. The case then gave 36 at both offices, in one run.
 
-**Cost.** In such a turn the offices' layers learn almost nothing, as before. Recalling connected offices again, with their old targets, was not tried.
+**Cost.** In such a turn the offices' layers learn almost nothing, as before. Connected offices now [renew their anchors](latecomer-wiped-out-a-pilot.md) instead.
 
 **Tests.** `test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again`, `test_they_are_not_guarded_for_an_absent_office_that_can`.

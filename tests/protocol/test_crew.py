@@ -511,10 +511,10 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, cut=1, **clients):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, cut=1, limit=None, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
-    job = make_job(train(batch=2), budget)
+    job = make_job(train(batch=2, max_seconds=limit), budget)
     job = replace(job, model=replace(job.model, client_layers=cut)) if cut > 1 else job
     job = replace(job, clients=replace(job.clients, **clients))
     world = World(Scenario(job, offices(*sizes), servers, faults))
@@ -625,13 +625,15 @@ def test_they_learn_beside_a_pilot_that_is_there_to_renew_its_anchors(versions):
     assert 10 < sum(x.args[1].client == "client-0" for x in recall.call_args_list) <= 17
 
 
-def test_an_office_that_is_nearly_done_finishes_first_and_is_then_held(versions):
-    specs, job = offices(100, 400), make_job(train(batch=2))
-    times = [x["time"] for x in events(simulate(Scenario(job, specs[:1], 1)), "accept")]
-    widened_pilot([100, 400, 1], Fault("stop", times[88], 90))
-    trained = [each.trained for each in versions()]
-    assert not any("client-0" in each for each in trained[-190:])
-    assert all("client-0" in each.held for each in versions()[-190:])
+@pytest.mark.parametrize("limit", [None, 36000])
+@pytest.mark.parametrize("made", [95, 99])
+def test_an_office_that_is_nearly_done_is_held_and_keeps_nobody_waiting(versions, made, limit):
+    times = []
+    with patch.object(Anchors, "note", lambda anchors, _: times.append(anchors.core.now)):
+        widened_pilot([100, 1, 1], limit=limit)
+    widened_pilot([100, 400, 1], Fault("crash", times[made], 64 - times[made]), limit=limit)
+    assert all("client-0" in each.held for each in versions()[-120:-40])
+    assert any("client-0" in each.trained for each in versions()[-40:])
 
 
 def test_a_small_crew_has_as_many_steps_as_the_whole_job(versions):

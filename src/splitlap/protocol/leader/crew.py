@@ -10,7 +10,7 @@
    renew its anchors. See also `server/opposition.py`.
 4. An office that is too far behind to be mixed in goes last, and a small one does sooner. So does
    a crew that is too small for a reserve of its own, while one is kept for others. An office that
-   is far ahead goes first.
+   is far ahead waits until the job has caught up.
 5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
    For an office that had finished before the crew came, any crew takes one.
 """
@@ -58,6 +58,7 @@ class Crew:
         self._left: dict[str, int] = {}
         self._ready: set[str] = set()
         self._on_time: set[str] = set()
+        self._ahead: set[str] = set()
         self._unmixed: Counter[str] = Counter()  # steps since most of the text last made any
         self._versions = 0
         self._last_made_at: Counter[str] = Counter()  # each one's last step, in those versions
@@ -142,6 +143,9 @@ class Crew:
         self.late = self.late if crew - self.late else frozenset()
         finished = {office for office in idle if not lefts[office] and self.has_anchors}
         self._overtaken = finished if is_new else finished & self._overtaken
+        to_come = min(1 - progress, self._attendance.limit_left)
+        if FAR_BEHIND * to_come > 1:  # a last few trips beside the crew change nothing
+            self._overtaken |= {x for x in finished if NEARLY_DONE * sizes[x] > PLAN_SLACK}
         if progress > 1 - NEARLY_DONE and not (self._was_anchored or self.takes_turns):
             idle = [x for x in idle if lefts[x] or x in self._overtaken]  # else chance ended it
         rest = sum(sizes[office] for office in idle)
@@ -158,7 +162,7 @@ class Crew:
             if self._steps[office]
         }
         in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
-        in_turn |= self._overtaken & stakes.keys()
+        in_turn |= (self._overtaken | self._ahead) & stakes.keys()
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
         roomless = (in_turn & lacking).intersection(recalled)
         missing = missing | roomless
@@ -166,7 +170,6 @@ class Crew:
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
         self.resting &= self.anchored.keys() | closing
         awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
-        to_come = min(1 - progress, self._attendance.limit_left)
         spent = {office for office in stakes if lefts[office] <= NEARLY_DONE * sizes[office]}
         early = {x for x in spent if to_come * sizes[x] > FAR_BEHIND * lefts[x] + PLAN_SLACK}
         self.renewing = spent & self.resting
@@ -203,12 +206,13 @@ class Crew:
         few = {x for x in sizes if sizes[x] < small and lefts[x] > lagging * sizes[x] + PLAN_SLACK}
         behind |= few if sum(sizes[x] for x in few) <= MUCH * total else set()
         behind -= self._on_time  # the data plan paces those, however few steps they have
-        ahead = {x for x in able - self._on_time if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
-        if ahead - closing and most > 1 and not (self._has_limit or self._attendance.keep):
-            self.waiting = frozenset(sizes.keys() - ahead | closing)
-            return ahead - closing  # its few trips could not hold its answers, as anchors will
+        to_come = min(sum(lefts.values()) / total, self._attendance.limit_left)
+        came = able - self._on_time if FAR_BEHIND * to_come > 1 else ()
+        self._ahead |= {x for x in came if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
+        self._ahead = {x for x in self._ahead & able if lefts[x] < to_come * sizes[x]}
+        behind |= self._ahead  # their few trips could not hold their answers, as anchors do
         self._on_time = able - behind
-        crew = able - closing - behind or able - closing
+        crew = able - closing - behind or able - closing - self._ahead or able - closing
         if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:
             crew = set()
         self.waiting = frozenset(behind - crew | closing)
