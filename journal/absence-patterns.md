@@ -15,10 +15,10 @@ The aim is 90% of the answers with all present, and 95% of the gain. Bold figure
 | `half` | 2, 3 | 100, 100 | 100, 100 | 0.211, 0.220 | 50 |
 | `resumed` † | 3 | 100 | 100 | 0.220 | 67 |
 | `restart` | 1 | 100 | 100 | 0.216 | 82 |
-| `hundredth`, which has no control | 1 | 100 | 100 | 0.291 | 54 |
+| `hundredth`, which has no control | 1, twice | 100, 100 | 100, 100 | 0.291, 0.290 | 54 |
 | Four small offices, all present † | 1, 2 | 100, 93 | 100, 100 | 0.219, 0.212 | 46 |
 | `together` | 1 †, 2 †, 3 | 100, 99, 100 | 100, 100, 94 | 0.213, 0.210, 0.215 | 17 |
-| `apart` | 1 †, 2 | 100, 100 | 100, 100 | 0.211, 0.202 | 29 |
+| `apart` | 1 †, 2, 3 | 100, 100, 100 | 100, 100, 94 | 0.211, 0.202, 0.210 | 29 |
 | All present, a cut of 4 † | 1 | 72 | 93 | 0.218 | 65 |
 | `late`, a cut of 4 | 1, twice | 100, 100 | **82, 76** | 0.209, 0.212 | 32 |
 | `late`, plain SGD † | 1 | 0 | 0 | 0.086 | 0 |
