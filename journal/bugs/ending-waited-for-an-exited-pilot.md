@@ -11,3 +11,11 @@
 **Cost.** A trailing field, and two more in a checkpoint's history.
 
 **Tests.** `tests/protocol/test_exited_offices.py`.
+
+## Scores that it already had
+
+**Found by** the simulator's offices that keep hours, at seed 1691. An ending waited days for offices that had scored.
+
+**Cause.** A last round gives way when a newcomer must first score the base. If an earlier round had already judged that checkpoint, nothing took it up again, so its scores never counted.
+
+**Fix.** The ending finishes such a round before it looks at who is missing. **Test.** `test_an_ending_does_not_wait_for_scores_that_it_has_gathered`.

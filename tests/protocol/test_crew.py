@@ -491,6 +491,10 @@ def test_a_model_is_handed_over_though_the_only_scorer_that_taught_it_has_left(s
     assert not simulate_absences(seed).status.is_doubted
 
 
+def test_an_ending_does_not_wait_for_scores_that_it_has_gathered():
+    assert simulate_absences(1691).status.ending == "complete"
+
+
 @pytest.mark.parametrize("seed", [53, 217])
 def test_the_doubt_of_an_unfinished_checkpoint_ends_with_the_job(seed):
     assert not simulate_absences(seed).status.is_doubted

@@ -194,6 +194,9 @@ class Evaluator:
         measures, history = self.measures, self.history
         scored = history.row(newest.trained).scores.keys()
         measures.owing_scores = set()
+        if history.gathered_for(newest.trained):  # in a round that gave way to a newcomer
+            self._begin(newest, t.StartEvaluation(True, history.befores), now)
+            return True
         is_needed = measures.crew.takes_turns or history.lacks_scores(newest.candidate)
         if not (is_needed and history.points and history.batches):
             return False
