@@ -12,10 +12,8 @@
 
 **Found by** reading the code, and shown in the simulator. Two large offices were off for a night and a tiny one stayed connected. The job reached its limit with 246 steps, against 1,807 with no night.
 
-**Fix.** The clock also stands while the connected offices have under a sixteenth of the text, which is when they wait for the rest anyway.
+**What failed.** Stopping the clock while the connected offices have under a sixteenth of the text. In the limit's last fifth nothing is kept back, so the independent retest saw a tiny office train on without end, and the model was withheld. It was undone, and the bug is open.
 
-**Not chosen.** Stopping it whenever nobody trains. A job whose offices had all finished but one would then wait a grace past its limit.
-
-**Cost.** If nearly all of the text never returns, such a job waits for its grace, as it does with nobody there. An office with more than a sixteenth still spends the night.
+**Not tried.** Stopping it whenever nobody trains. The reserve shrinks only as the clock runs, so any long absence would make a job wait a grace past its limit. Both conditions together might do.
 
 **Test.** `tests/protocol/test_limit_at_night.py`.

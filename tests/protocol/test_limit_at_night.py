@@ -1,4 +1,4 @@
-"""One small office that is always on does not spend the others' time."""
+"""One small office that is always on should not spend the others' time."""
 
 import pytest
 from test_crew import WEEK, offices, train
@@ -15,6 +15,7 @@ def saved(small, *faults):
     return status.saved
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any office keeps the clock running")
 @pytest.mark.parametrize("small", [0, 100])
 def test_a_night_costs_a_job_with_a_limit_few_of_its_steps(small):
     night = Fault("crash", 5, 300, 0), Fault("crash", 5, 300, 1)

@@ -16,7 +16,7 @@ from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
-from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
+from splitlap.protocol.turns import Reach, Turns, in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
@@ -75,7 +75,7 @@ class Measures:
 
     @property
     def seconds(self) -> float:
-        """The time trained: from the first update, while enough offices are here and may train."""
+        """The time trained: from the first update, while some office is here and may train."""
         running = 0 if self._running_since is None else self.now - self._running_since
         return self._seconds_before + running
 
@@ -152,14 +152,6 @@ class Measures:
     def load_of(self, client: str) -> float:
         """Returns its relative load on a server, which is more with fewer layers of its own."""
         return self.share_of(client) * self._cut_of(client).cost
-
-    def are_enough(self, present: Collection[str]) -> bool:
-        """Tells whether time counts. It does not while nearly all of the text is awaited."""
-        here, away = (
-            sum(self.accounts[x].whole_epoch for x in offices if x in self.accounts)
-            for offices in (present, self.attendance.awaited)
-        )
-        return bool(present) and here >= LITTLE * (here + away)
 
     def run_clock(self, has_offices: bool, paused: float) -> None:
         if self._running_since is not None:
