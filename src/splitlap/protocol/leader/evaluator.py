@@ -196,7 +196,8 @@ class Evaluator:
         scored = history.row(newest.trained).scores.keys()
         unheard = (measures.crew.overtaken & history.lows.keys()) - scored
         measures.owing_scores = {x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES}
-        if history.batches and (unheard - measures.owing_scores) & self._present():
+        can_ask = history.batches and (unheard - measures.owing_scores) & self._present()
+        if can_ask or history.gathered_for(newest.trained):  # in a round that gave way
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
         is_needed = measures.crew.takes_turns or history.lacks_scores(newest.candidate)
