@@ -7,3 +7,5 @@
 **Fix.** It has those of the checkpoint that the next generation starts from, by the code that gives them for a job that ended with no leader. It costs nothing in training.
 
 **Test.** `tests/server/test_regrouping_status.py`.
+
+**Still open,** with an expected failure there: the count is 0 while no server that is up has the checkpoint. No fix has been tried.

@@ -3,10 +3,14 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from splitlap.job import Job, Model
 from splitlap.protocol.ledger import Record
 from splitlap.server import tier
-from splitlap.storage.commit import Commit
+from splitlap.server.committer import waiting_status
+from splitlap.storage.checkpoints import Reference
+from splitlap.storage.commit import Commit, Kept
 
 
 def test_a_notice_during_a_regrouping_still_counts_what_is_saved(monkeypatch):
@@ -21,3 +25,9 @@ def test_a_notice_during_a_regrouping_still_counts_what_is_saved(monkeypatch):
     leader.notices.publish.side_effect = lambda _: setattr(leader._rules, "phase", "leading")
     asyncio.run(tier.Tier._prepare(leader))
     assert leader.notices.publish.call_args.args[0].tokens_saved == 900
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that checkpoint has the count")
+def test_a_job_that_waits_for_its_checkpoint_does_not_say_that_nothing_is_saved():
+    commit = Commit(checkpoints=(Kept(Reference(3, 1, "0" * 64), ("b",)),))
+    assert waiting_status(Job(Model("any")), commit, "Waiting for b.").saved != 0
