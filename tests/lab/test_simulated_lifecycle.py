@@ -135,7 +135,7 @@ def test_breaking_a_rule_is_caught(monkeypatch, name):
     assert simulate(seed)  # which holds with the rule as it is
 
 
-@pytest.mark.parametrize("seed", [1616, 1932, 2035, 2706, 3211, 3306, 4476, 8426])
+@pytest.mark.parametrize("seed", [1616, 1932, 2035, 2706, 2785, 3211, 3306, 4476, 8426])
 def test_saved_work_outlives_restores_that_meet_hidden_disks_or_old_leaders(seed):
     assert simulate(seed)
 

@@ -102,7 +102,8 @@ class Progress:
             known = [x for x in records if x.job == commit.job] + self._sources.histories(
                 commit.job
             )
-            if (last := commit.newest) and not any(each.checkpoints for each in known):
+            has_record = commit.verdict or any(each.checkpoints for each in known)
+            if (last := commit.newest) and not has_record:
                 verdict = Verdict(last, 0, last.number, last.number, is_inherited=True)
                 return replace(commit, verdict=replace(verdict, is_unscored=True))
             known.sort(key=lambda each: each.recency, reverse=True)
