@@ -206,3 +206,4 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_a_recovery_restores_a_decline...` | It was split. | As strict |
 | The simulator's absences | Servers keep spares. | It checks them too. They are copied at once, so jobs without any are rarer. |
 | The expected failure `test_the_batch_suits_a_large_office_that_comes_late` | The batch changes in the stored job. | As strict, with `test_sizing.py` and `test_system_resizing.py` |
+| `test_uncommitted_copies.py`, and a test of a lone office's wrong labels | Their fixes could lose a saved copy, and declined honest text. | Undone with them. The expected failures are as they were. |

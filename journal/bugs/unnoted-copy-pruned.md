@@ -12,9 +12,7 @@
 
 A server that stays up does not do this, or every outage of etcd would leave strays. Its leader, which notes a commit at once, then makes the job wait.
 
-## A later fix of that cost
+## A fix of that cost, undone
 
-The independent record of trips saw `status` name such copies after a run with no restore. A third server can tell the two cases apart, if it had the registry in sight from before that generation until it opens the next.
-It now says so in the record (`watched`), and the returning server prunes its copy. `tests/server/test_uncommitted_copies.py` shows it. That adds up to 400 bytes to the record.
-
-**Still open,** with an expected failure: the copy stays if that leader too was away for 4 s during that generation, or began after it.
+A leader that had had the registry in sight throughout a generation said so, and a returning server then pruned its unlisted copy of it.
+The independent test of that fix restored etcd within 4 s, while the leader and a holder were dead. Nobody noticed the gap, and the last copy of a saved checkpoint was pruned. A stray copy is the smaller harm.

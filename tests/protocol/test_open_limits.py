@@ -93,7 +93,7 @@ def test_stops_hold_few_checkpoints_though_no_server_can_load_them():
 
 
 @fails("a commit that a restore has undone leaves the same traces")
-def test_a_copy_that_was_never_committed_is_no_stray_though_all_servers_were_away():
+def test_a_copy_that_was_never_committed_is_no_stray_after_an_absence():
     own, saved = Reference(1, 1, "a" * 64), Reference(1, 2, "b" * 64)
     seen = Commit(generation=1)
     now = replace(seen, generation=2, checkpoints=(Kept(saved, ()),), next_checkpoint=2).after(seen)

@@ -113,9 +113,7 @@ async def open_generation(
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
     mark, is_same, rollback = secrets.randbits(48), job == start.job, watch.own_commit.running
-    step = Open(
-        tuple(members), engine.fingerprint, shape, is_same, mark, time.time(), watched=watch.watched
-    )
+    step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time())
     if salvage:
         history = start.record.history
         pinned = history.to_keep | pinned_by_salvage(watch.own_commit)

@@ -15,7 +15,6 @@ import msgspec
 from splitlap.errors import RunError, UserError
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
-from splitlap.protocol.lifecycle.state import Reign
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
 from splitlap.protocol.terms import undecided
@@ -113,10 +112,6 @@ class Watch:
     @property
     def other_jobs(self) -> tuple[KeptJob, ...]:
         return self._witness.other_jobs
-
-    @property
-    def watched(self) -> Reign:
-        return self._witness.watched
 
     @property
     def record(self) -> RegistryCopy | None:

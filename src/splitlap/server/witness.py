@@ -15,8 +15,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.protocol.lifecycle.state import Reign
-from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of, watched_after
+from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of
 from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.terms import Decline
 from splitlap.server.enrol import ServerIdentity
@@ -88,7 +87,6 @@ class Witness:
         self._written = self._latest = copy
         self.record: RegistryCopy | None = None  # the latest with its strays, written or not
         self.newest = Commit()
-        self._watched: Reign = ()
         self._kept_at = self._recorded_at = -math.inf  # of `_latest`, and of `record`
         self._revision, self._noted_at = 0, -math.inf
         self._endpoints: tuple[str, ...] = ()
@@ -194,17 +192,7 @@ class Witness:
         with self._noting:
             is_overtaken = asked_at <= self._noted_at and revision < self._revision
             if commit.position >= self.newest.position and not is_overtaken:
-                self._watched = watched_after(self._watched, self.newest, commit, self._is_away)
                 self.newest, self._revision, self._noted_at = commit, revision, time.monotonic()
-
-    @property
-    def _is_away(self) -> bool:
-        return time.monotonic() > self._noted_at + AWAY_SECONDS
-
-    @property
-    def watched(self) -> Reign:
-        with self._noting:
-            return () if self._is_away else self._watched
 
     def keep(self, commit: Commit, job: Job, roster: RosterView) -> None:
         """Starts writing the folder's copy of the registry, and returns at once."""

@@ -17,7 +17,7 @@ from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
-from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Reign, Verdict, is_held
+from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
 from splitlap.protocol.status import Status
 
 MARKS_KEPT = 16
@@ -87,7 +87,6 @@ class Open(Struct, frozen=True):
     at: float
     salvage: "Save | None" = None  # the last generation's unsaved work, to commit and start from
     score_in_seconds: float = 0  # after a salvage
-    watched: Reign = ()  # see `witness.watched_after`
 
 
 class Save(Struct, frozen=True):
@@ -233,8 +232,6 @@ def _step(state: State, step: Step) -> Commit:
             if step.salvage:
                 commit = _step(replace(state, commit=commit), step.salvage)
                 commit = replace(commit, running=False, score_in_seconds=step.score_in_seconds)
-            if step.watched == commit.reign:
-                commit = replace(commit, watched=(*commit.watched, commit.reign)[-MARKS_KEPT:])
             is_unbroken = step.has_same_settings and not commit.running
             return replace(
                 commit,

@@ -161,14 +161,12 @@ def _newly_lost(old: Sequence[KeptJob], new: Sequence[KeptJob]) -> set[Reference
 def _may_be_lost(copy: Reference, seen: Commit, commit: Commit) -> bool:
     """Tells whether an unlisted copy may hold saved work.
 
-    A server may have lost sight of the registry just after a commit, which a restore undid. Only
-    one that kept it in sight can tell that from a copy that was never committed.
+    A server may have lost sight of the registry just after a commit, which a restore undid. Nothing
+    tells that from a copy that was never committed.
     """
     if _was_left_out(copy, commit):
         return True
     if copy.number < seen.next_checkpoint or copy.generation < seen.generation:
-        return False
-    if copy.generation == seen.generation and seen.reign in commit.watched:
         return False
     return not commit.descends_from(replace(seen, checkpoints=(Kept(copy, ()),)).after(seen))
 

@@ -14,7 +14,6 @@ from splitlap.protocol.status import Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
-Reign = tuple[int, ...]  # a generation's number and its mark, which no other history has
 
 JOB_FILE, RECORD_FILE, TIMELINE_FILE = "job.json", "record.json", "timeline.json"  # in a checkpoint
 LINEAGE_KEPT = 200
@@ -129,8 +128,6 @@ class Commit(Struct, frozen=True, kw_only=True):
     # The number and digest of each generation's first checkpoint, since numbers alone can repeat.
     lineage: tuple[tuple[int, str], ...] = ()
     marks: tuple[int, ...] = ()  # a random one for each of the last generations, saved or not
-    # The `reign` of each that a later leader watched throughout, so no restore undid its commits.
-    watched: tuple[Reign, ...] = ()
     lost: tuple[Reference, ...] = ()  # no server had a good copy, so the job went on without them
     restores: tuple[Restore, ...] = ()  # for the audit
     # A recovery had good copies, and no server has been seen with them. They are never given up.
@@ -139,10 +136,6 @@ class Commit(Struct, frozen=True, kw_only=True):
     @property
     def newest(self) -> Reference | None:
         return self.checkpoints[-1].reference if self.checkpoints else None
-
-    @property
-    def reign(self) -> Reign:
-        return self.generation, *self.marks[-1:]
 
     @property
     def start(self) -> Reference | None:

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from splitlap.job import FIRST_JOB, Job, JobId
 from splitlap.protocol.lifecycle.orders import Orders
-from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Position, Reign
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Position
 from splitlap.protocol.terms import Decline
 
 
@@ -61,13 +61,6 @@ def lacking(commits: Iterable[Commit], seen: Iterable[KeptJob]) -> list[Commit]:
     """Finds the jobs in `seen` that the registry has too, but has less of."""
     stored = {each.job: each for each in commits}
     return [x.commit for x in seen if is_behind(stored.get(x.commit.job, x.commit), x.commit)]
-
-
-def watched_after(watched: Reign, seen: Commit, commit: Commit, was_away: bool) -> Reign:
-    """Names the newest generation, if this server has had the registry in sight since before it."""
-    if was_away or commit.restores != seen.restores:
-        return ()
-    return watched if commit.reign == seen.reign else commit.reign
 
 
 def must_restart(began: Commit, commit: Commit, lost_settings: bool) -> bool:

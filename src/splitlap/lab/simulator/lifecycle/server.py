@@ -23,15 +23,8 @@ from splitlap.protocol.lifecycle.commands import (
     Step,
     Superseded,
 )
-from splitlap.protocol.lifecycle.state import (
-    JOB_FILE,
-    TIMELINE_FILE,
-    Commit,
-    Kept,
-    Reference,
-    Reign,
-)
-from splitlap.protocol.lifecycle.witness import report_of, watched_after
+from splitlap.protocol.lifecycle.state import JOB_FILE, TIMELINE_FILE, Commit, Kept, Reference
+from splitlap.protocol.lifecycle.witness import report_of
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Ending, Status
 from splitlap.storage.changes import change, read_state
@@ -71,7 +64,6 @@ class Server:
         self.name, self.folder, self.is_up = name, Folder(), True
         self.is_listening = False  # it has followed the registry since it started
         self.was_away = True  # from the registry, since it last followed it
-        self._watched: Reign = ()
         self.own: Commit | None = None  # while it leads
         self._tier, self._registry, self._referee, self._rng = tier, registry, referee, rng
 
@@ -101,7 +93,6 @@ class Server:
             for now in jobs if seen.recovered_at == commit.recovered_at else ():
                 self._referee.check_kept(was.commit, now.commit)
         left = retention.left_on_server(old.copies, old.jobs, jobs, self.was_away)
-        self._watched = watched_after(self._watched, seen, commit, self.was_away)
         self.was_away = False
         strays = retention.strays_after(old.strays, left, jobs)
         self.folder, self.is_listening = Folder(old.copies, jobs, strays, {}, registry.knows), True
@@ -172,8 +163,7 @@ class Server:
             if self._can_get(each) and not self._history.row(each.number).scores:
                 self._history = self._history.with_kept(each.number, self._scores(each).scores)
         self._score(start)
-        step = Open((self.name,), "m", (1, 1), True, tick, tick, watched=self._watched)
-        commit = self._apply(commit, step)
+        commit = self._apply(commit, Open((self.name,), "m", (1, 1), True, tick, tick))
         for each in filter(self._can_get, commit.awaited):
             commit = self._apply(commit, Arrive(each))
             self._referee.brought.discard(each)
