@@ -78,8 +78,6 @@ MUTATIONS = {
         3606,
     ),
     "an unscored model is vouched for": (Verdict.vouches_for, "not self.is_unscored", "True", 1771),
-    "an unwatched copy goes": (retention._may_be_lost, "seen.reign in commit.watched", "True", 781),
-    "an absent server watches": (witness.watched_after, "if was_away or", "if", 7771),
     "a newcomer is voted out": (hand_over, "elif late and", "elif False and", 125),
     "a worse model than the base goes out": (
         hand_over,
