@@ -207,3 +207,7 @@ The independent tests of each group of fixes read the later rows. They found the
 | The simulator's absences | Servers keep spares. | It checks them too. They are copied at once, so jobs without any are rarer. |
 | The expected failure `test_the_batch_suits_a_large_office_that_comes_late` | The batch changes in the stored job. | As strict, with `test_sizing.py` and `test_system_resizing.py` |
 | `test_uncommitted_copies.py`, and a test of a lone office's wrong labels | Their fixes could lose a saved copy, and declined honest text. | Undone with them. The expected failures are as they were. |
+| The expected failure `test_one_epoch_of_a_hundred_chats...` | With looser packing, 204 chats gave 2 to 12 of 12 answers, so it did not fail every time. | 108 chats gave 1 in each of five runs. |
+| `test_an_office_that_is_nearly_done_finishes_first...` | Its rule stalled the others, and is gone. | **Looser:** the pilot's anchors are checked in 80 versions, where it was 190. |
+| `..._joins_at_half_time_weigh_more` | A small office now goes last. | **Slightly looser:** larger offices, and the last 50 trips are unchecked. The small one has its own test. |
+| `test_limit_at_night.py` | Its fix let a tiny office train on without end, and was undone. | An expected failure |

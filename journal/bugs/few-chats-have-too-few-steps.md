@@ -22,7 +22,7 @@ The gap that is left to one process is one or two fees, which single runs cannot
 Packing one chat to a micro-batch gave 265 of them at two offices, and 74% of the fees, in one run with 100 chats on fees among 280. So more steps alone do not suffice, and it was not kept.
 Chats [now fill 128 micro-batches](small-offices-had-too-few-steps.md), which teaches a table with 72 chats an answer, but not the test's with 17. That page also shows that real nodes reach fewer steps than one process.
 
-**Test.** `test_one_epoch_of_two_hundred_chats_teaches_twelve_answers` is expected to fail. It passes with six passes.
+**Test.** `test_one_epoch_of_a_hundred_chats_teaches_twelve_answers` is expected to fail. It passes with six passes.
 
 ## Related shortfalls
 

@@ -31,9 +31,9 @@ class NotLearnt(Exception):
 
 
 @pytest.mark.xfail(strict=True, raises=NotLearnt, reason="one pass has too few steps")
-def test_one_epoch_of_two_hundred_chats_teaches_twelve_answers(lab):
+def test_one_epoch_of_a_hundred_chats_teaches_twelve_answers(lab):
     draws = Random(0)
-    rows = ({"prompt": question(draws, x), "completion": TABLE[x]} for x in CROPS * 17)
+    rows = ({"prompt": question(draws, x), "completion": TABLE[x]} for x in CROPS * 9)
     write_file(lab.data / "client-0/rows.jsonl", "\n".join(map(json.dumps, rows)).encode())
     settings = "model.name=EleutherAI/pythia-14m", "model.lora_rank=16", "local.servers=1"
     lab.complete(lab.job(*settings, "train.sequence_length=128"))
