@@ -2,18 +2,18 @@
 
 `python -m benchmarks.studies.absences`: real nodes on pythia-14m, two servers and two or three shared cores, asked in stock `transformers`. Each small office has about 3% of the text.
 Answers are in %, and prose is its gain in nats. One of an office's six answers is 17 points. `rival` is never away.
-The aim is 90% of the answers with all present, and 95% of the gain. Bold figures miss it. Few patterns have three seeds yet.
+The aim is 90% of the answers with all present, and 95% of the gain. Bold figures miss it. Some patterns have only one seed.
 
 "Before" is the worst office's answers over up to three seeds, before [small offices got more steps](bugs/small-offices-had-too-few-steps.md). That page has the attempts.
 
 | pattern | seeds | the other small offices | rival | prose | before |
 |---|---|---|---|---|---|
-| All present † | 1, 2 | 100, 100 | 100, 100 | 0.222, 0.214 | 50 |
-| `late` | 2 | 100 | 100 | 0.214 | 78 |
+| All present | 1 †, 2 †, 3 | 100, 100, 100 | 100, 100, 100 | 0.222, 0.214, 0.223 | 50 |
+| `late` | 1, 2, 3 | 100, 100, 100 | 100, 100, 100 | 0.214, 0.214, 0.218 | 78 |
 | `late`, sync | 1 | 100 | 100 | 0.213 | 79 |
 | `early` | 1 †, 2, 3 † | 100, 100, 100 | 100, 100, 100 | 0.219, 0.213, 0.221 | 17 |
-| `half` | 2, 3 | 100, 100 | 100, 100 | 0.211, 0.220 | 50 |
-| `resumed` † | 3 | 100 | 100 | 0.220 | 67 |
+| `half` | 1, 2, 3 | 100, 100, 100 | 100, 100, 100 | 0.218, 0.211, 0.220 | 50 |
+| `resumed` | 1, 2, 3 † | 100, 100, 100 | 100, 100, 100 | 0.218, 0.214, 0.220 | 67 |
 | `restart` | 1 | 100 | 100 | 0.216 | 82 |
 | `hundredth`, which has no control | 1, twice | 100, 100 | 100, 100 | 0.291, 0.290 | 54 |
 | Four small offices, all present † | 1, 2 | 100, 93 | 100, 100 | 0.219, 0.212 | 46 |

@@ -338,6 +338,7 @@ def test_an_office_that_returns_changed_is_told_why_it_is_refused(changed, cause
         pytest.param(3724, id="the data plan runs on while offices are between servers"),
         pytest.param(1269, id="a moved office waits for a commit that waits for a hung one"),
         pytest.param(6361, id="a stop waits for offices that score one at a time"),
+        pytest.param(191, id="most offices finish within the first synchronous version"),
     ],
 )
 def test_a_race_that_needs_its_exact_timing(seed):

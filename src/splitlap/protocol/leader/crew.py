@@ -153,7 +153,9 @@ class Crew:
         self._members, is_minority = crew, text <= rest + unknown * total / len(sizes)
         self._count_alone(is_minority, sizes)
         self.progress = progress if rest > MUCH * text else None
-        self.batch_share = 1 if self._is_sum or text > rest else text / (text + rest)
+        by_chance = sum(sizes[x] for x in finished.intersection(idle) - self._overtaken)
+        is_whole = self._is_sum or text > rest - by_chance * (not self._overtaken)
+        self.batch_share = 1 if is_whole else text / (text + rest)
 
         # One that left near its start has taught little, and must not hold the model back there.
         stakes = {
