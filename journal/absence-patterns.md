@@ -29,5 +29,6 @@ In `zones` (seeds 1 †, 2 † and 3) and `groups` (seed 1), all six offices gav
 
 ## Open
 
-**At a deep cut a laggard still costs another small office an answer or so.** Only two layers are left to hold both tables.
+**At a deep cut a small office can still lack a quarter of its answers,** after a laggard's turn and also with all present. The cause is not known, and no test shows it.
+A quick one with no prose, no codec and the offices' layers fixed kept at least 95% in each of 11 runs, so the office may never have learnt them.
 In one process, giving the offices' layers the anchors' gradient, at the crew's own rate, left the laggard at the same 75%. So [that they hardly learn in its turn](offices-layers-in-absences.md) was not mended.
