@@ -6,6 +6,8 @@ import shutil
 import signal
 import sqlite3
 import time
+from contextlib import closing
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -13,7 +15,8 @@ import pytest
 from splitlap.errors import UserError
 from splitlap.storage import sqlite
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable, open_registry
-from splitlap.storage.sqlite import SqliteRegistry
+from splitlap.storage.sqlite import LEASES, SqliteRegistry
+from splitlap.storage.sqlite_keeper import connect
 
 fork = multiprocessing.get_context("fork")
 
@@ -201,3 +204,15 @@ def test_leases_need_no_more_of_the_disk_than_the_first_one_took(registry, path,
     for turn in range(2000):
         registry.hold(f"alive/{turn % 50}", "a long place" * 10, 600)
     assert sizes() == taken
+
+
+def test_old_leases_take_their_room_only_once_the_disk_can_spare_it(tmp_path, monkeypatch):
+    def taken_with(free):
+        monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(free=free))
+        with closing(connect(str(tmp_path / "leases"), LEASES)) as database:
+            assert not database.execute("SELECT key FROM leases").fetchall()
+            return sum(each.stat().st_size for each in tmp_path.iterdir())
+
+    connect(str(tmp_path / "leases"), "PRAGMA page_size = 4096; PRAGMA journal_mode = WAL").close()
+    assert taken_with(free=6e6) < 1e5
+    assert taken_with(free=1e9) > 2 * 1000 * 4096

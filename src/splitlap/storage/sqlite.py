@@ -34,14 +34,17 @@ CREATE TABLE IF NOT EXISTS entries (
     revision INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT UNIQUE NOT NULL, base64 TEXT NOT NULL);
 """
 # Leases have a file of their own, so that a renewal never waits for a commit's fsync.
-# Nor does it need free disk: the log is reused after 1,000 pages, and `room` takes more at once.
+# Nor does it need free disk: the log is reused after 1,000 pages, and a passing row takes more
+# at once, in the log and in the file, unless that would be over half of the free disk.
 LEASES = """
 PRAGMA page_size = 512;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS room AS SELECT zeroblob(1200 * page_size) FROM pragma_page_size;
-DELETE FROM room;
 CREATE TABLE IF NOT EXISTS leases (key TEXT PRIMARY KEY, holder TEXT, renewed REAL, ttl REAL);
+REPLACE INTO leases SELECT '', zeroblob(1200 * page_size), 0, 0
+    FROM pragma_page_size, pragma_page_count
+    WHERE page_count < 1200 AND free_bytes() > 4 * 1200 * page_size;
+DELETE FROM leases WHERE key = '';
 DELETE FROM leases WHERE renewed > now();  -- from before the machine restarted
 """
 LIVE = "now() - renewed < ttl"

@@ -7,6 +7,7 @@ It runs as a script, without site-packages: one JSON request a line, one JSON an
 
 import json
 import os
+import shutil
 import sqlite3
 import sys
 import time
@@ -19,6 +20,7 @@ def connect(path: str, setup: str) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=BUSY_SECONDS, isolation_level=None)
     # All processes of a machine share the monotonic clock, and setting the date does not move it.
     database.create_function("now", 0, time.monotonic)
+    database.create_function("free_bytes", 0, lambda: shutil.disk_usage(path).free)
     deadline = time.monotonic() + BUSY_SECONDS
     while True:
         try:
