@@ -287,3 +287,13 @@ def test_a_scans_sum_is_not_learnt_without_its_misread_label():
 def test_a_bare_number_or_name_that_is_too_wide_for_its_cell_stays_whole(whole):
     add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", f"a|b|c|d|e|f|g|{whole}"])
     assert whole in printed(document)
+
+
+@needs_libreoffice
+def test_a_row_with_a_square_or_an_arrow_for_a_bullet_is_kept():
+    add_table(document := docx.Document(), ["Roof|", "Gate|", "Wall|"])
+    for row, bullet in enumerate("\uf0a7\uf0d8\uf076"):
+        (cell,) = document.tables[0].cell(row, 1).paragraphs
+        cell.add_run(bullet).font.name = "Wingdings"
+        cell.add_run(" Mend")
+    assert printed(document) == "Roof\t• Mend\nGate\t• Mend\nWall\t• Mend"

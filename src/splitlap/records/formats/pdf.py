@@ -64,7 +64,7 @@ LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0x
 # PDFium follows a font's map of all codes to themselves only up to 255, and then gives the bare
 # code. That is the letter in Tesseract's font. These lie beyond any Latin font's glyph numbers.
 TESSERACT_FONT = b"GlyphLessFont"
-SYMBOL_BULLET = 0xF0B7  # as Word's lists have it
+SYMBOL_BULLETS = {0xF0B7, 0xF0A7, 0xF0D8, 0xF076}  # those of Word's lists that are no ticks
 OWN_CODES = {*range(0x2002, 0x2027), *range(0x2610, 0x2613), *map(ord, "€™\u2212"), *LIGATURES}
 
 
@@ -435,7 +435,7 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
             letter = pair.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
         elif 0xDC00 <= code < 0xE000:
             continue
-        elif code == SYMBOL_BULLET:
+        elif code in SYMBOL_BULLETS:
             letter = "•"
         elif unnamed or code > 0x10FFFF or unicodedata.category(chr(code)) in ("Cc", "Co", "Cn"):
             letter = "\ufffd"

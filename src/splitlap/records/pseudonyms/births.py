@@ -17,7 +17,10 @@ ASKS_BIRTH = compiled(r"""
         |(?:can|could|may)\ (?:i|we)\ (?:\w+\ )?(?:have|get|take|ask))\b[^.?!\d]{0,160}
     |\A(?:\S+\s){0,2}
     |(?:\bQ\W+(?:\w+[.,]\ ){0,2}(?:and\ )?|\bwhen(?:\ is|\ was|'s)\ )
-        (?:(?:your|his|her|their)\ )?(?:\w+['\u2019]s\ )?)
+        # Any few words, but for those that make an occasion of a birthday.
+        (?:(?!(?:next|last|(?:was|were|did|a|at|on|before|after)(?:\ \S+){0,2})\ birthday)
+            \S+\s){0,3}
+        (?!birthday\ (?:part|dinner|celebration|cake|card|gift|present)))
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
     |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
@@ -35,10 +38,13 @@ ANSWER = re.compile(
 LONGEST_QUESTION, LONGEST_COLLOQUY = 400, 2000  # characters
 SPEAKER = r"(?:(?:BY )?(?:M[RSX]|MRS|MISS|DR|ATTORNEY|JUDGE)\.?|THE)(?: [A-Z][\w'\u2019-]*){1,3}:"
 TURN = re.compile(rf"(?<!\S){SPEAKER}|^[ \t]*[QA][.:\s]", re.M)
+OFFICER = "COURT|REPORTER|CLERK|VIDEOGRAPHER"
 ASIDE = re.compile(
-    rf"(?!THE (?!COURT|REPORTER)){SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S
+    rf"(?!THE (?!{OFFICER}|INTERPRETER)){SPEAKER}|\s*Q\b(?i:.*\b(?:answer|go\s+ahead)\b)", re.S
 )
-WITNESS = re.compile(r"\s*(?:A\b|THE WITNESS)")
+WITNESS = re.compile(rf"\s*(?:A\b|THE (?!{OFFICER}))")
+ASKS_OF_EVENT = compiled(r"""\b(?:when|(?:what|which)\ (?:is\ the\ )?(?:date|day|year)|how\ long
+    |did|was|were|happened|ha(?:ve|d)\ you)\b(?:(?!question|objection)[^.?!]){0,200}\?""")
 FOLLOW_UP = compiled(r"""\s*Q\W+(?:and|(?:what|how)\ about)\ (?:\w+\ ){0,2}
     (?:\w+['\u2019]s|yours|his|hers)\?[\W\d]*""")
 LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\)?\t)")
@@ -66,8 +72,11 @@ BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
     (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
 OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
-    |date\ (?:signed|filed|issued|received|served|hired)|[a-z ]*\b(?:deadline|expires)
-    |(?:accident|expiration|expiry|filing|hearing|hire|incident|injury|trial)\ date)""")
+    |date\ (?:signed|filed|issued|received|served|hired|married|separated|divorced)
+    |[a-z ]*\b(?:deadline|expires)
+    |(?:accident|arrest|closing|court|effective|end|expiration|expiry|filing|hearing|hire|incident
+        |injury|issue|marriage|separation|start|termination|today['\u2019]?s|trial)\ date)
+    (?:\ \([mdy/.-]+\))?:?""")
 IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
 FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
@@ -113,7 +122,7 @@ def _questions(text: str, end: int) -> Iterator[str]:
     turns = TURN.finditer(text, max(0, end - LONGEST_COLLOQUY), end)
     for at, turn in enumerate(reversed([*turns]) if WITNESS.match(text, end) else ()):
         said = text[turn.start() : end]
-        asks_more = not at and "?" in said and "answer" not in said
+        asks_more = not at and ASKS_OF_EVENT.search(UNSPOKEN.sub("", said)) and "answer" not in said
         is_aside = ASIDE.match(said) and not (asks_more or ANY_DATE.search(said))
         if not (is_aside or is_follow_up or FOLLOW_UP.fullmatch(text, turn.start(), end)):
             return
@@ -206,6 +215,7 @@ def _birth_columns(text: str) -> Iterator[Span]:
     """
     others: set[int] | None = None  # the columns with other headings, within such a table
     follows_prose, labelled = False, set[int]()  # a form has a label above each value
+    follows_date = False  # otherwise a bare "Date" may be the rest of the heading
     for line in LINE.finditer(text):
         cells = list(CELL.finditer(line[0]))
         for at, cell in enumerate(cells):
@@ -214,11 +224,13 @@ def _birth_columns(text: str) -> Iterator[Span]:
                 yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
             if is_birth and (parts := IN_THREE_CELLS.match(line[0], cell.start())):
                 yield Span(line.start() + parts.start(1), line.start() + parts.end(), Kind.BIRTH)
-        labelled = {at for at, cell in enumerate(cells) if OTHER_LABEL.fullmatch(cell[0][:40])}
+        said = {at: cell[0].strip() for at, cell in enumerate(cells) if cell[0].strip()}
+        labelled = {at for at in said if OTHER_LABEL.fullmatch(said[at][:40])}
+        labelled |= {at for at in said if follows_date and said[at].lower() in ("date", "date:")}
+        has_date = len(cells) > 1 and bool(ANY_DATE.search(line[0]))
         if not line[0].strip():
             others = None
-        elif len(cells) > 1 and not ANY_DATE.search(line[0]):
-            said = {at: cell[0].strip() for at, cell in enumerate(cells) if cell[0].strip()}
+        elif len(cells) > 1 and not has_date:
             headed = {at for at in said if BIRTH_HEADING.search(said[at])}
             if not headed and SPACED_HEADING.fullmatch(" ".join(said.values())):
                 headed = {at for at in said if NAMES_BIRTH.search(said[at])}
@@ -226,4 +238,4 @@ def _birth_columns(text: str) -> Iterator[Span]:
                 others = said.keys() - headed
             elif follows_prose and not any(map(str.isdigit, line[0])):
                 others = None
-        follows_prose = len(cells) == 1
+        follows_prose, follows_date = len(cells) == 1, has_date
