@@ -20,7 +20,7 @@
 - Any three words could open a question of birth, such as "Was it a birthday party?".
 - Every speaker but the witness was passed over like an objection, so a defendant's later dates were replaced.
 
-**Open,** with expected failures. Births stay real where a PDF's heading has "Birth" on one line and "Date" on another, and no cell joins them. Taking the next "Date" below "Birth" for that heading was tried, and replaced the date of a signature under "Birth Mother".
+**Fixed later.** Births stayed real where a PDF's heading has "Birth" on one line and "Date" on another, and no cell joins them. Taking the next "Date" below "Birth" for that heading was tried, and replaced the date of a signature under "Birth Mother". Now "Birth" must be alone above a cell "Date", or two lines of headings with a "Name" must line up word for word. Births under other split headings still stay.
 
 **Not chosen.** A semicolon after every paragraph, which would part a label from its value and break headings such as "Date of / birth".
 

@@ -80,6 +80,11 @@ OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
 IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
 FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
+# A merged "Birth" above "Date" and "Place". The other headings may lie between their lines.
+UNDER_BIRTH = re.compile(
+    r"^(\t*birth\t*\n(?:[a-z \t]{1,200}\n)?(?=.*\t)(?:[a-z ]*\t)*?)date(?=\t|$)", re.M | re.I
+)
+HEADINGS = re.compile(r"(?!.*\b(?i:of birth|birth (?:mother|father|parent)))(?:[A-Z][^\W\d]*+ ?)+")
 
 
 def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
@@ -193,8 +198,28 @@ def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
     return [date for date, year in zip(dates, years, strict=True) if year <= first]
 
 
+def _unstacked(text: str) -> str:
+    """Has "Born", which is as long, for a heading's "Date" that stands under its "Birth"."""
+    lines = UNDER_BIRTH.sub(r"\1Born", text).split("\n")
+    for at, pair in enumerate(pairwise(lines.copy()), 1):
+        if "birth" not in pair[0].lower() or not all(map(HEADINGS.fullmatch, pair)):
+            continue
+        upper, lower = (line.lower().split(" ") for line in pair)
+        # Otherwise the upper line may be a title, such as "Birth Records".
+        is_heading = len(upper) == len(lower) or lower.count("date") > 1
+        if is_heading and "name" in lower and "birth" in upper:
+            column = upper.index("birth") + len(lower) - len(upper)
+            if column >= 0 and lower[column] == "date":
+                words = pair[1].split(" ")
+                lines[at] = " ".join([*words[:column], "Born", *words[column + 1 :]])
+    return "\n".join(lines)
+
+
 def in_tables(text: str) -> Iterator[Span]:
     """The dates below a heading such as Date of birth, however the cells are parted."""
+    if (unstacked := _unstacked(text)) != text:
+        yield from _birth_columns(unstacked)
+        yield from spaced_birth_columns(unstacked)
     yield from _birth_columns(text)
     yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
     yield from spaced_birth_columns(text)
