@@ -22,7 +22,7 @@ Three older leaks went too: a birth after a long label, the later children in on
 **What failed.** A limit on a cell's height missed short pages of prose. Sparing all round figures left a firm's phone real. Letting every label reach the next cell replaced the sum beside "Invoice".
 
 **Open,** each with an expected failure. A short date just before "Alder Street" is replaced as a flat's number; undoing that would leave such addresses real.
-The rest is older. Another date close behind a word of birth is replaced. A birth stays if an objection parts it from its question.
+The rest is older. Another date close behind a word of birth is replaced.
 Two sides of a frame with as many lines, none wrapped, are read across. Of two short numbered pages side by side, the right one keeps its line numbers.
 
 **Tests.** `test_printed_forms.py`, `test_pages_of_forms.py`, `test_shown_text.py` and `pseudonyms/test_planted.py`, in `tests/records/`. **Cost.** Not timed.

@@ -17,4 +17,7 @@
 **Open.** A label or a sum that the first recognition got wrong is left out, and the rest of its line stays: 3 of 6 labels on one page. The report names the page. A page whose only drawn boxes are ticked gives no ticks.
 A bare number that is [too wide for its cell](framed-columns-and-cut-names.md) stays in pieces, since two of them would be drawn the same. Each piece is judged by itself.
 
+**An attempt at the sum without its label** left out each figure to the right of a word that the check refused. It was tried on three made scans, each with one misread word. The bare "$95.00" went, as it should.
+But two sums that were right and still made sense went too: "The rent is $950.00 a month." became "The rent is a month.", and "insurance $95.00" became "insurance". So it was dropped. Taking the check's own reading of the label was not tried.
+
 **Tests.** `tests/records/test_printed_forms.py`, and `test_a_cell_is_read_through_its_format`. **Cost.** Not timed.

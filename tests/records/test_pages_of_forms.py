@@ -3,6 +3,8 @@
 import pytest
 from making_files import read_back
 
+from splitlap.records.pseudonyms.births import in_tables
+
 
 def shown(page):
     return read_back("a.html", page.encode())[0]
@@ -68,6 +70,25 @@ def test_a_grid_is_read_in_rows():
     page = "<p style='display: grid; grid-template-columns: 9em repeat(2, 1fr)'>"
     page += "<i>Item</i><i>Asked</i><i>Paid</i><i>Roof</i><i>$90</i><i>$40</i>"
     assert shown(page) == "Item\tAsked\tPaid\nRoof\t$90\t$40"
+
+
+def grid(tag, cells):
+    boxes = "".join(f"<{tag}>{cell}</{tag}>" for cell in cells.split("|"))
+    return shown(f"<div style='display: grid; grid-template-columns: 1fr 1fr 1fr'>{boxes}</div>")
+
+
+AS_LINES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each div is a line")
+
+
+@pytest.mark.parametrize("tag", ["span", pytest.param("div", marks=AS_LINES)])
+def test_a_birth_is_found_in_a_grid(tag):
+    text = grid(tag, "Child|Date of birth|Grade|Eldest|03/17/2011|Sixth")
+    assert {text[start:end] for start, end, _ in in_tables(text)} == {"03/17/2011"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty box gets no cell")
+def test_an_empty_box_keeps_its_column_in_a_grid():
+    assert grid("span", "Item|Asked|Paid|Roof||$40") == "Item\tAsked\tPaid\nRoof\t\t$40"
 
 
 def test_an_inline_flex_box_stays_in_its_sentence():
