@@ -699,3 +699,18 @@ def test_a_first_job_awaits_a_share_that_a_waiting_client_has_seen(site, cure):
     whole = site.open(Privacy(True, exclude=("share",) * (cure == "is excluded")))
     assert site.taught(whole) == Counter(LOCAL + SHARED * (cure == "comes back"))
     assert not whole.manifest.pending
+
+
+AWAITS_QUOTATIONS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first epoch waits for what the share may quote"
+)
+
+
+@pytest.mark.parametrize("excluded", ["0.txt", pytest.param("in.eml", marks=AWAITS_QUOTATIONS)])
+def test_an_exclusion_makes_no_office_wait_for_a_share(site, excluded):
+    head = "From: a@example.com\nTo: b@example.com\nSubject: Repairs\n\n"
+    for name, matter in ("in.eml", LATER[0]), ("share/other.eml", LATER[1]):
+        (site.data / name).write_text(f"{head}We told Orla about the {matter} last week.")
+    site.join(site.open(KEEP_NAMES))
+    site.toggle_share()
+    assert not site.open(Privacy(True, exclude=(excluded,))).manifest.pending
