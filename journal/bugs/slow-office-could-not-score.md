@@ -19,3 +19,5 @@ save may wait long for a poor link. So rounds before that save keep the short de
 Silent computing is still bounded by `clients.patience_seconds`, as it is for trips.
 
 **Test.** `tests/protocol/test_slow_scorers.py`.
+
+**A second find.** Each server guessed from its first commit that no save waited any more. The independent retest showed a commit with no new step, after which a poor link held up every save for minutes. The leader now says in its order whether a save waits.

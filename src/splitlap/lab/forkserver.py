@@ -10,14 +10,13 @@ import gc
 import importlib
 import os
 import pkgutil
-import select
 import signal
 import socket
 import sys
 import time
 import traceback
 from contextlib import suppress
-from multiprocessing.connection import Connection
+from multiprocessing.connection import Connection, wait
 from typing import NoReturn
 
 import msgspec
@@ -68,14 +67,14 @@ def serve(link: Connection) -> None:
     gc.disable()  # collecting only slows the imports down
     try:
         while True:
-            ready, _, _ = select.select([link.fileno(), wakeups.fileno()], [], [])
-            if wakeups.fileno() in ready:
+            ready = wait([link, wakeups])
+            if wakeups in ready:
                 wakeups.recv(4096)
             while children and (exited := os.waitpid(-1, os.WNOHANG))[0]:
                 children.discard(exited[0])
                 reply = Exited(exited[0], os.waitstatus_to_exitcode(exited[1]))
                 link.send_bytes(msgspec.msgpack.encode(reply))
-            if link.fileno() not in ready:
+            if link not in ready:
                 continue
             request = requests.decode(link.recv_bytes())
             if isinstance(request, Preload):

@@ -318,6 +318,7 @@ class Evaluator:
     def _ask(self, record: Record) -> None:
         """Begins a round for the offices that are there and have not scored."""
         order = replace(self._order, done=self._done(record), is_untrained=not record.trained)
+        order = replace(order, spares_saves=not self.is_at_scored_start)
         if record.trained != self.measures.record.trained:
             order = replace(order, latecomers=tuple(sorted(self._present() | self._testers())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()

@@ -28,7 +28,6 @@ BUDGET_SHARE = 0.25  # the rest stays with training
 class Scoring:
     def __init__(self, core: Core, budget: Budget, costs: Costs, train: Train, feed: Feed) -> None:
         self.feed, self._block = feed, feed.saved
-        self._saved_at_start = feed.saved
         self.core, self.budget, self.costs = core, budget, costs
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.longest
         self.due: dict[Session, None] = {}  # these wait for room in the budget
@@ -51,9 +50,7 @@ class Scoring:
 
     @property
     def _may_hold_up_save(self) -> bool:
-        """A generation's first save waits for the scores of the checkpoint that it began from."""
-        is_last = self._order is not None and self._order.last
-        return self.feed.saved is self._saved_at_start and not is_last
+        return not (self._order and (self._order.last or self._order.spares_saves))
 
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
