@@ -1,5 +1,7 @@
 """An office that is slow to score is heard, and one that hangs is not awaited. Time is virtual."""
 
+from copy import copy
+
 import pytest
 from test_crew import WEEK, widened_pilot
 
@@ -21,7 +23,7 @@ def round_outlasts(seconds, rate=0, last=True, spares_saves=False, **hello):
     shard.from_client(0, "office", m.Hello(0, None, (), "digest", 9, 1, "model", **hello), 0)
     shard.from_leader(t.Admit("office", 0, 1, Account("digest", 9)), 0)
     shard.from_client(0, "office", m.Want(9), 0)
-    shard.scoring.feed.saved = b"of a commit, which may have no new step"
+    shard.scoring.feed.saved = copy(shard.scoring.feed.saved)  # as a commit with no new step does
     shard.from_leader(t.StartEvaluation(last, spares_saves=spares_saves), 0)
     effects = []
     for now in range(seconds):
