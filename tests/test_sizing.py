@@ -1,12 +1,18 @@
 """A job that has outgrown its first offices gets the pace that it would have had with all."""
 
+from types import SimpleNamespace
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from splitlap.job import Job, Model, require_resumable, with_settings
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
+from splitlap.server.resizing import _resize
 from splitlap.sizing import PACE, resized, sizing_of
+from splitlap.storage.profiles import JOB_KEY, store_resolved
+from splitlap.storage.registry import RegistrySettings, open_registry
 
 ALL = {"pilot": 50} | {f"office-{n}": 5000 for n in range(399)}
 
@@ -40,3 +46,17 @@ def test_a_key_that_the_operator_has_set_at_any_time_stays():
 def test_a_narrow_models_rank_suits_them_too():
     (pilot, sizing), (whole, _) = begun({"pilot": 50}, width=128), begun(ALL, width=128)
     assert resized(pilot, sizing, ALL)[0].model.rank == whole.model.rank
+
+
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its batch may be set")
+
+
+@pytest.mark.parametrize("has_sizing", [True, pytest.param(False, marks=UNKNOWN, id="of 0.3.0")])
+def test_the_leader_stores_a_larger_batch(tmp_path, has_sizing):
+    pilot, sizing = begun({"pilot": 50})
+    registry = open_registry(RegistrySettings(path=str(tmp_path / "registry")))
+    registry.put(JOB_KEY, msgspec.json.encode(pilot))
+    store_resolved(registry, pilot, pilot, sizing if has_sizing else None)
+    _resize(SimpleNamespace(job=pilot, registry=registry), ALL)
+    stored = msgspec.json.decode(registry.get(JOB_KEY).value, type=Job)
+    assert stored.train.batch > pilot.train.batch

@@ -17,3 +17,16 @@ A lender refuses a backward pass on a version that it has not kept. With room fo
 They are now spliced as the orders are, and that cache is gone.
 
 **Measured** before the third fix, with one cut: a real server with a budget of 32 MiB and a block of 1.5 MiB took in 213 late light offices in 135 s, on links of 0.5 Mbit/s. Its anonymous memory went from 463 MiB to a peak of 507, and it reported 31 held.
+
+The independent retest let more offices join one real server late, with `adapter = "full"`. Each row is one run, in MiB. "Before" is the peak of 10 s with four offices, which had nearly filled the budget.
+
+| late offices | block | budget | reported | anonymous memory, before and at its peak | with a probe of malloc |
+|---|---|---|---|---|---|
+| 300 | 1.5 | 32 | 31 | 444 to 555 | |
+| 300 | 6 | 96 | 95 | 734 to 977. It fell as low as 548, and was 668 with all in. | |
+| 300 | 1.5 | 32 | 31 | 459 to 515 | in use 235 to 255, free 100 to 145 |
+| 150 | 6 | 96 | 95 | 813 to 959 | in use 340 to at most 393, free 330 to 456 |
+
+Live bytes, sampled every 12 s, rose by less than the budget. Blocks that were being sent took at most 7.5 and 51 MiB, so offices have no copy each. A connected office costs about 0.1 MiB. The kernel's socket buffers were not measured, nor was 0.3.0.
+
+**Still open.** The process grew by more than its budget in every run. The excess is mostly freed heap, which `keep_freed_memory` keeps.

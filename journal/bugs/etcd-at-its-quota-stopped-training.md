@@ -6,7 +6,7 @@
 
 **Fix.** etcd names this failure, and it holds for every server. The leader then stays, since it can still read the roster and renew its lease, and its commit waits.
 
-**Still open.** A generation that ends meanwhile has no successor until there is room.
+**Still open.** A generation that ends meanwhile has no successor until there is room. `test_a_leader_that_dies_while_the_registry_is_full_has_a_successor` is expected to fail.
 
 **Other causes,** such as a full disk or a held lock under SQLite, have no name of their own. So a leader whose commit fails asks the others to try a write, and stays if none can.
 `test_a_leader_that_cannot_commit_makes_way_only_if_another_could` shows that. A registry that refuses leases too is an outage.

@@ -10,9 +10,8 @@
 
 ## An office that really is late
 
-It too lost the chats that were longer than the gathered offices needed. A job that begins without an invited office now takes the longest length that its memory has room for.
+It too lost the chats that were longer than the gathered offices needed. At first, a job that began without an invited office took the longest length that its memory had room for.
 `test_a_late_offices_long_chats_are_learnt` shows that on real nodes.
 
-**Left.** Each trip reserves the room of the longest: at width 2,048 that is 6.1 MiB for 2,048 tokens, against 1.5 for 512. So with 25 offices a server, or a deep cut, the length rises little or not at all.
-Nor does it for an office that is invited later, or left out of a pilot. `status` counts the skipped chats. A cure needs credit by each trip's own length.
-`test_a_late_offices_long_chats_fit_on_full_servers_too` is expected to fail.
+That did little on full servers or at a deep cut, since each trip reserved the room of the longest. The length now follows from the model and the memory alone, and only an office with long chats reserves room for them.
+`test_a_late_offices_long_chats_fit_whoever_has_gathered` checks the length.

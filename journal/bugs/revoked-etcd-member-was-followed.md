@@ -12,4 +12,4 @@ And a server takes every signed revocation that it is told of.
 **Still open.** A server with an empty folder and an older invite has no list, nor has a folder that was restored from before the revocation, nor a cluster with an authority of the operator's own.
 Asking the other servers for it would let the revoked one bar the real members.
 
-**Test.** `test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed`, whose case of an empty disk is expected to fail.
+**Test.** `test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed`, whose cases of an empty disk, a restored folder and an own authority are expected to fail.

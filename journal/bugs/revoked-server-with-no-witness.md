@@ -9,7 +9,7 @@ A leader that is alone counts no absence.
 
 **Cost.** The last server of three or more trains nothing. It could not have saved either. An office whose firewall lets it reach only one server stops, and says why. The simulator's offices do not ask for a second server.
 
-**Still open** with one or two servers, where the same rule would end training at the first death. Two revoked servers can also vouch for each other to an office that reaches no third.
+**Still open** with one or two servers, where the same rule would end training at the first death. Two revoked servers can also vouch for each other to an office that reaches no third: `test_two_revoked_servers_cannot_vouch_for_each_other` is expected to fail.
 
 **Tests.** `tests/client/test_revoked_servers.py`.
 

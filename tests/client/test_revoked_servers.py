@@ -277,3 +277,19 @@ def test_an_office_brings_back_a_revocation_that_every_roster_has_lost(site, mon
         assert Roster(site.cluster.shared).read().members[name].state == "revoked"
 
     story(test)(site, monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one witness is enough")
+@story
+async def test_two_revoked_servers_cannot_vouch_for_each_other(site, _, one, other):
+    site.cluster.invite_server("third", reserved_address(), site.folder / "third.invite")
+    for server in one, other:
+        server.roster.read()
+    for server in one, other:
+        site.cluster.revoke(server.name)
+    async with listening(site, one, other):
+        office = await Dialler.open(site.options)
+        channel, _ = await office.connect()
+        if len(office.servers) != 3:
+            pytest.fail("an office that knows of two servers asks for no witness")
+        assert not office.trusts(channel)

@@ -175,10 +175,11 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
 
 
-NO_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its invite is older")
+NO_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no list")
+UNTOLD = [pytest.param(x, marks=NO_LIST) for x in ("empty disk", "restored", "own authority")]
 
 
-@pytest.mark.parametrize("who", ["operator", "server", pytest.param("empty disk", marks=NO_LIST)])
+@pytest.mark.parametrize("who", ["operator", "server", *UNTOLD])
 def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(site, who):
     def start_server():
         server, disk = open_server(Path("s.invite")), ThreadPoolExecutor(1)
@@ -198,14 +199,20 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
         cluster = init_cluster(site.cluster, load_job(Path("job.toml")), settings)
         cluster.invite_server("s", reserved_address(), Path("s.invite"))
         old_data = cluster.shared.scan("")
-        cluster.shared.put(f"etcd/revoked/{serial(certificate)}", b"revoked")
+        if who == "restored":
+            start_server()
+            shutil.copytree("s", "backup")
+        if who != "own authority":  # whose list only etcd's members are given
+            cluster.shared.put(f"etcd/revoked/{serial(certificate)}", b"revoked")
         cluster.refresh()
         start_server()
     with stolen:
         for key, entry in old_data.items():
             open_registry(stolen.settings).put(key, entry.value)
-        if who == "empty disk":
+        if who in ("empty disk", "restored"):
             shutil.rmtree("s")
+        if who == "restored":
+            shutil.copytree("backup", "s")
         refusal = ""
         try:
             Cluster.open(site.cluster).refresh() if who == "operator" else start_server()

@@ -114,3 +114,9 @@ def test_an_ending_names_an_office_that_was_there_and_taught_nothing(monkeypatch
     final = ended(30).tier.final
     assert final.ending == "limit" and not final.clients[-1].saved
     assert "was learnt: poor-0." in final.notice
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open trips are waited for")
+def test_its_last_trips_do_not_take_a_job_past_its_limit():
+    steps = times(ended(90), "apply")
+    assert steps[-1] - steps[0] < 90 + 3  # the others' last trips take less

@@ -53,3 +53,12 @@ def test_held_out_scores_overrule_those_of_taught_text_unless_they_are_of_earlie
 def test_a_model_is_in_doubt_if_all_who_score_taught_text_were_away():
     last = Candidate(1, steps={"a": 9})
     assert hand_over(taught(taught(NO_SCORES, 0, a=3), 1), last).at_ending().is_doubted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="taught text cannot show it")
+def test_a_model_that_has_learnt_its_text_by_heart_is_not_handed_over_as_sound():
+    history = NO_SCORES
+    for number, loss in enumerate([3, 2.5, 1, 0.01]):
+        history = taught(history, number, a=loss, b=loss, c=loss)
+    chosen = hand_over(history, Candidate(3, steps=dict.fromkeys("abc", 90))).at_ending()
+    assert chosen.number != 3 or chosen.is_doubted

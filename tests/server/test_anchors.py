@@ -193,3 +193,13 @@ def test_a_member_takes_anchors_of_text_unknown_to_it_only_from_its_own_generati
     with pytest.raises(ChannelClosed):
         asyncio.run(inherit(Mock(receive=AsyncMock(side_effect=said)), kept, watch, lambda: True))
     assert ("a" in kept.offices) == (generation == 2)
+
+
+NO_ROOM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they get only a quarter")
+
+
+@pytest.mark.parametrize("budget", [48, pytest.param(32, marks=NO_ROOM)])
+def test_each_of_ten_idle_offices_keeps_an_anchor(budget):
+    offices = "abcdefghij"
+    held = version(anchors_within(budget), zip(offices, range(10), strict=True), offices)
+    assert sorted(texts(held)) == list(range(10))

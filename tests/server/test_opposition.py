@@ -44,3 +44,9 @@ def test_anchors_at_another_server_oppose_this_ones_trips():
         other.note([], [Term(checksum(-lesson))], [StandIn("a", 1, ())])
         this.note([Term(checksum(lesson))], [], [])
     assert this.share == LEAST_SHARE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no anchor holds an office's layers")
+@pytest.mark.parametrize(("cancelled", "at"), [(0, 0), (1, -1)], ids=["newly idle", "contradicted"])
+def test_the_offices_layers_get_more_than_a_64th_of_their_rate(cancelled, at):
+    assert shares(Opposition(list), cancelled)[at] > 1 / 64
