@@ -28,3 +28,8 @@ That table is from before a step was kept in hand. The first row was run again f
 | 0.0903, 0.0903 | 0.0886, 0.0882 | 0.0857, 0.0857 | 0.0851, 0.0844 |
 
 So where A needs more merges than K allows, both fixes together cost 5% of the gain, which is most of what A added. Where it needs fewer, B's steps are not spaced.
+
+## What merges show
+
+`merge_leak.py` with `model.learns_a=true`, three layers, a batch of 16 and 1,536 trips of 128 tokens prints the same as 0.3.0, digit for digit. Its best attacks put 1.4% of the rare tokens in the top hundredth for B (control 1.0%), and 0.9% for A (1.4%).
+That is one run, with 40 merges and two steps of A. The study has no late offices, so it does not meet merges that wait.
