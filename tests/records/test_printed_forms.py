@@ -297,3 +297,12 @@ def test_a_row_with_a_square_or_an_arrow_for_a_bullet_is_kept():
         cell.add_run(bullet).font.name = "Wingdings"
         cell.add_run(" Mend")
     assert printed(document) == "Roof\t• Mend\nGate\t• Mend\nWall\t• Mend"
+
+
+@needs_libreoffice
+def test_a_not_sign_in_the_symbol_font_is_no_bullet():
+    (document := docx.Document()).add_paragraph("The rule is set out below.")
+    line = document.add_paragraph("It follows that ")
+    line.add_run("\uf0d8").font.name = "Symbol"
+    line.add_run("A holds.")
+    assert printed(document) == "The rule is set out below."

@@ -64,7 +64,8 @@ LIGATURES = {code: unicodedata.normalize("NFKC", chr(code)) for code in range(0x
 # PDFium follows a font's map of all codes to themselves only up to 255, and then gives the bare
 # code. That is the letter in Tesseract's font. These lie beyond any Latin font's glyph numbers.
 TESSERACT_FONT = b"GlyphLessFont"
-SYMBOL_BULLETS = {0xF0B7, 0xF0A7, 0xF0D8, 0xF076}  # those of Word's lists that are no ticks
+SYMBOL_BULLET = 0xF0B7  # as Word's lists have it
+WINGDINGS_BULLETS = {0xF0A7, 0xF0D8, 0xF076}  # those of its lists that are no ticks
 OWN_CODES = {*range(0x2002, 0x2027), *range(0x2610, 0x2613), *map(ord, "€™\u2212"), *LIGATURES}
 
 
@@ -411,6 +412,12 @@ def _apart(one: Letter, next_one: Letter) -> bool:
     return one.run.angle != next_one.run.angle or gap > size / 2 or abs(rise) > size * 0.7
 
 
+def _is_sign(text: Any, at: int) -> bool:
+    """Symbol has "¬" where Wingdings has an arrow. LibreOffice may draw both in OpenSymbol."""
+    is_symbol = _font(text, at).split(b"+")[-1].startswith((b"Symbol", b"StandardSym"))
+    return is_symbol or raw.FPDFText_GetUnicode(text, at + 1) not in b"\0\t\n\r \xa0"
+
+
 def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
     """None stands for a space."""
     text_page = page.get_textpage()
@@ -435,7 +442,7 @@ def _letters(page: Any, marks: Marks) -> Iterator[Letter | None]:
             letter = pair.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
         elif 0xDC00 <= code < 0xE000:
             continue
-        elif code in SYMBOL_BULLETS:
+        elif code == SYMBOL_BULLET or (code in WINGDINGS_BULLETS and not _is_sign(text, at)):
             letter = "•"
         elif unnamed or code > 0x10FFFF or unicodedata.category(chr(code)) in ("Cc", "Co", "Cn"):
             letter = "\ufffd"

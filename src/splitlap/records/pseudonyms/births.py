@@ -20,7 +20,8 @@ ASKS_BIRTH = compiled(r"""
         # Any few words, but for those that make an occasion of a birthday.
         (?:(?!(?:next|last|(?:was|were|did|a|at|on|before|after)(?:\ \S+){0,2})\ birthday)
             \S+\s){0,3}
-        (?!birthday\ (?:part|dinner|celebration|cake|card|gift|present)))
+        (?!birthday\ (?:part|dinner|celebration|cake|card|gift|present
+            |trip|lunch|barbecue|weekend)))
     \b(?:dates?\ (?:and\ place\ )?of\ (?:\w+\ )?birth|birth\s?(?:date|day)s?|d[./]?o[./]?b)\b
         (?:[^.?!\d]{0,40}|(?:[,;]|\ and|\ of)\ [^.?!\d]{0,160})
     |(?:when|what\ (?:date|day|year))\ (?:and\ where\ )?(?:was|were)\b
@@ -44,7 +45,8 @@ ASIDE = re.compile(
 )
 WITNESS = re.compile(rf"\s*(?:A\b|THE (?!{OFFICER}))")
 ASKS_OF_EVENT = compiled(r"""\b(?:when|(?:what|which)\ (?:is\ the\ )?(?:date|day|year)|how\ long
-    |did|was|were|happened|ha(?:ve|d)\ you)\b(?:(?!question|objection)[^.?!]){0,200}\?""")
+    |did|was|were|happened|ha(?:ve|d)\ you)\b(?:(?!question|objection)[^.?!]){0,200}\?
+    |\bdate\ of\ (?:(?!birth|born)[^.?!]){1,60}\?|\btell\ \w+\ what\ (?:you\ did|happened)\b""")
 FOLLOW_UP = compiled(r"""\s*Q\W+(?:and|(?:what|how)\ about)\ (?:\w+\ ){0,2}
     (?:\w+['\u2019]s|yours|his|hers)\?[\W\d]*""")
 LEADS_TO_LIST = compiled(rf"(?<![a-z])(?:{BORN})s?\b(?:[^\d.:?!]{{0,120}}:|\)?\t)")
@@ -82,9 +84,14 @@ FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 # A merged "Birth" above "Date" and "Place". The other headings may lie between their lines.
 UNDER_BIRTH = re.compile(
-    r"^(\t*birth\t*\n(?:[a-z \t]{1,200}\n)?(?=.*\t)(?:[a-z ]*\t)*?)date(?=\t|$)", re.M | re.I
+    # Not a section's title above a chronology.
+    r"^(?!birth\ndate\t.*\b(?:event|description|treatment|summary|finding)s?\b)"
+    r"(\t*birth\t*\n(?:[a-z \t]{1,200}\n)?(?=.*\t)(?:[a-z ]*\t)*?)date(?=\t|$)",
+    re.M | re.I,
 )
-HEADINGS = re.compile(r"(?!.*\b(?i:of birth|birth (?:mother|father|parent)))(?:[A-Z][^\W\d]*+ ?)+")
+HEADINGS = re.compile(
+    r"(?!.*\b(?i:of birth|birth (?:mother|father|parent|center|centre)))(?:[A-Z][^\W\d]*+ ?)+"
+)
 
 
 def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
@@ -241,8 +248,12 @@ def _birth_columns(text: str) -> Iterator[Span]:
     others: set[int] | None = None  # the columns with other headings, within such a table
     follows_prose, labelled = False, set[int]()  # a form has a label above each value
     follows_date = False  # otherwise a bare "Date" may be the rest of the heading
+    bare = set[int]()  # a "Date" may belong to the row above, so it spares no person's row below
     for line in LINE.finditer(text):
         cells = list(CELL.finditer(line[0]))
+        if bare and not _is_name(ANY_DATE.sub("", line[0])):
+            below = LINE.match(text, line.end() + 1)
+            labelled |= set() if below and NAMES_BIRTH.search(below[0]) else bare
         for at, cell in enumerate(cells):
             is_birth = others is not None and at not in others | labelled and len(cells) > 1
             for date in ANY_DATE.finditer(line[0], *cell.span()) if is_birth else ():
@@ -251,7 +262,7 @@ def _birth_columns(text: str) -> Iterator[Span]:
                 yield Span(line.start() + parts.start(1), line.start() + parts.end(), Kind.BIRTH)
         said = {at: cell[0].strip() for at, cell in enumerate(cells) if cell[0].strip()}
         labelled = {at for at in said if OTHER_LABEL.fullmatch(said[at][:40])}
-        labelled |= {at for at in said if follows_date and said[at].lower() in ("date", "date:")}
+        bare = {at for at in said if follows_date and said[at].lower() in ("date", "date:")}
         has_date = len(cells) > 1 and bool(ANY_DATE.search(line[0]))
         if not line[0].strip():
             others = None
