@@ -12,7 +12,4 @@
 
 **Cost.** 14 bytes for each digest of what a file quotes.
 
-**Open.** If kept mail quotes only part of a paragraph, that part goes with the rest: `test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph`. So can a list without full stops that is quoted from HTML as wrapped text: 4 of the retest's 54 sentences.
-
-**An attempt at that** wrote the quoted sentences into the new share, as a line of their own. On that test's mail, the share had the quoted sentence and not the other. So had the snapshot of a client that read its share only afterwards.
-But a client that had already prepared its text lost both: it erases whole lines, and adds none unasked. The attempt was dropped, since it would pass the test, which reads only the share, and still lose the text. A fix must also make a running client add the line. That was not tried, nor was the list.
+[A later fix](dealt-mail-quoted-in-part.md) keeps what is quoted only in part.

@@ -98,7 +98,6 @@ def test_a_quotation_keeps_its_message_however_it_is_wrapped(data):
     assert "Ann" not in dealt(data, "in.eml\nother.eml\nsealed.eml")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run deals no text again")
 def test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph(data):
     (data / "in.eml").write_text(MESSAGE.replace(".\n\nNobody", ". Nobody"))
     (data / "re.eml").write_text(REPLY)
@@ -106,7 +105,6 @@ def test_a_sentence_stays_that_kept_mail_has_cut_from_a_paragraph(data):
     assert SECRET in dealt(data, "in.eml")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run deals no text again")
 def test_a_list_stays_that_kept_mail_lays_out_otherwise(data):
     (data / "in.eml").write_text(f"{HEAD}{SECRET}\n{SECRET.upper()} too\nAnn")
     wrapped = SECRET.replace(" of ", "\n> of ")

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.lab.dealt_files import FILES, SHARE, SHARES, SOURCES, DealtFiles
+from splitlap.lab.dealt_files import FILES, QUOTATIONS, SHARE, SHARES, SOURCES, DealtFiles
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.learning.card import earlier_run
 from splitlap.records.contents import Contents, differences, stamps
@@ -37,7 +37,7 @@ from splitlap.records.folder import (
 from splitlap.records.formats.found import Mail
 from splitlap.records.lines import lines_of
 from splitlap.records.presence import Stamp
-from splitlap.records.quotations import quoted_by
+from splitlap.records.quotations import quotation_digest, quoted_by
 from splitlap.records.report import Report
 from splitlap.records.tree import marks_of
 from splitlap.storage.files import replacing, write_file
@@ -239,10 +239,11 @@ def _deal(
     """
     report, lengths, families = Report(), array("q"), Families()
     seen: dict[bytes, list[int]] = {}
-    held = defaultdict[str, set[bytes]](set)
+    held, quotations = defaultdict[str, set[bytes]](set), dict[bytes, str]()
 
     def note(file: str, mail: Mail) -> None:
         held[file] |= quoted_by(mail)
+        quotations.update((quotation_digest(text), text) for text in mail.quoted)
 
     dealt.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
@@ -285,4 +286,5 @@ def _deal(
             with replacing(dealt / f"client-{client}" / SHARE) as share:
                 for each in np.flatnonzero(owners == client):
                     share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
+    write_file(dealt / QUOTATIONS, msgspec.msgpack.encode(quotations))
     return dict(held)

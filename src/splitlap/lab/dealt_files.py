@@ -2,6 +2,7 @@
 
 A client sees only its share. So the rest of that is written under a new name, and the old one is
 excluded in its turn. The client then withdraws what no kept file holds, as any office does.
+What kept mail quotes of the lines that go is added to the new share, and the client prepares it.
 From the first doubt until the last share is written, the clients are held, and send nothing.
 """
 
@@ -9,10 +10,11 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from itertools import accumulate
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from itertools import accumulate, repeat
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,17 +22,25 @@ from splitlap.errors import UserError
 from splitlap.records.contents import Contents, Listing, Withdrawal
 from splitlap.records.documents import Chat, Text
 from splitlap.records.edited_chats import answers
-from splitlap.records.excluded_later import HOLD_FILE, REST_A_LOOK, excluded_among, follower
+from splitlap.records.excluded_later import (
+    DEALT_AGAIN,
+    HOLD_FILE,
+    REST_A_LOOK,
+    excluded_among,
+    follower,
+)
 from splitlap.records.exclusions import IGNORE_FILE
+from splitlap.records.formats.threads import quoted_losses
 from splitlap.records.lines import lines_of
 from splitlap.records.presence import Look, Stamp, is_stale_link, path_of, size_and_time
-from splitlap.records.quotations import quoted_ends
+from splitlap.records.quotations import quotation_digest, quoted_ends
 from splitlap.records.report import some
 from splitlap.storage.files import replacing, write_file
 from splitlap.text import counted
 
 SHARE, SHARES, FILES = "documents.jsonl", "client-*/documents*.jsonl", "files.json"
 SOURCES = "sources.msgpack"  # the corpus's `Contents`
+QUOTATIONS = "quotations.msgpack"  # those of the kept mail by digest, since its share may go down
 CUT = "cut"  # a folder: for each rewritten share, the `Lines` of its rows that have lost some
 LOOK_SECONDS, LAST_LOOK_SECONDS = 0.1, 5
 
@@ -38,6 +48,12 @@ LOOK_SECONDS, LAST_LOOK_SECONDS = 0.1, 5
 Lines = list[tuple[int, set[bytes]]]
 
 log = logging.getLogger(__name__)
+
+
+class Edit(NamedTuple):
+    row: bytes
+    left: bytes
+    lines: Lines
 
 
 class DealtFiles:
@@ -62,9 +78,7 @@ class DealtFiles:
             log.warning("Withdrawing %s (%s).", files, some(change.files))
             contents = msgspec.msgpack.decode(record.read_bytes(), type=Contents)
             contents.withdraw(self._decided(change, contents))
-            present = contents.present
-            for share in sorted(self._dealt.glob(SHARES)):
-                _keep_only(share, present)
+            _keep_only(self._dealt, contents.present)
             write_file(record, msgspec.msgpack.encode(contents))
             self._look = None
             self.withdrawals += 1
@@ -118,27 +132,64 @@ def _rest_of(row: bytes, lines: Lines, present: set[bytes]) -> tuple[bytes, Line
     return msgspec.json.encode(Text(rest)) + b"\n" if rest else b"", list(kept.values())
 
 
-def _keep_only(share: Path, present: set[bytes]) -> None:
-    def record(number: int) -> Path:
-        return share.parents[1] / CUT / f"{share.parent.name}-{number}.msgpack"
+def _keep_only(dealt: Path, present: set[bytes]) -> None:
+    edits = {x: own for x in sorted(dealt.glob(SHARES)) if (own := _edits(x, present))}
+    stored = dict[bytes, str]()
+    with suppress(FileNotFoundError):
+        stored = msgspec.msgpack.decode((dealt / QUOTATIONS).read_bytes(), type=dict[bytes, str])
+    kept = {name: text for name, text in stored.items() if name in present}
+    # All shares at once, so that each is compared only with the few that matter.
+    quoting = _still_quoted((x for own in edits.values() for x in own.values()), kept.values())
+    for share, own in edits.items():
+        _rewrite(share, own, _still_quoted(own.values(), quoting))
+    write_file(dealt / QUOTATIONS, msgspec.msgpack.encode(kept))
 
-    def rows() -> Iterator[tuple[bytes, bytes, Lines]]:
-        with share.open("rb") as file:
-            for at, row in enumerate(file):
-                yield row, *_rest_of(row, before[at] if before else [], present)
 
-    number = int(share.stem.partition("-")[2] or 0) + 1
-    before, after = list[Lines](), list[Lines]()
-    if number > 1:
-        before = msgspec.msgpack.decode(record(number - 1).read_bytes(), type=list[Lines])
-    if all(row == left for row, left, _ in rows()):
-        return
+def _number(share: Path) -> int:
+    return int(share.stem.partition("-")[2] or 0)
+
+
+def _cuts(share: Path, number: int) -> Path:
+    return share.parents[1] / CUT / f"{share.parent.name}-{number}.msgpack"
+
+
+def _rows(share: Path) -> Iterator[tuple[bytes, Lines]]:
+    cuts = list[Lines]()
+    if number := _number(share):
+        cuts = msgspec.msgpack.decode(_cuts(share, number).read_bytes(), type=list[Lines])
+    with share.open("rb") as file:
+        yield from zip(file, cuts or repeat([]), strict=False)
+
+
+def _edits(share: Path, present: set[bytes]) -> dict[int, Edit]:
+    every = (Edit(row, *_rest_of(row, lines, present)) for row, lines in _rows(share))
+    return {at: each for at, each in enumerate(every) if each.left != each.row}
+
+
+def _still_quoted(edits: Iterable[Edit], quotations: Collection[str]) -> dict[str, str]:
+    def text(row: bytes) -> str:
+        return str(msgspec.json.decode(row or b"{}").get("text", ""))
+
+    texts = ((text(each.row), text(each.left)) for each in edits)
+    return quoted_losses(texts, quotations) if quotations else {}
+
+
+def _rewrite(share: Path, edits: dict[int, Edit], quoted: dict[str, str]) -> None:
+    """Adds a row for the part of each quotation in `quoted`, which stays for as long as that."""
+    number, cuts = _number(share) + 1, list[Lines]()
     with replacing(share.with_stem(f"documents-{number}")) as rest:
-        for _, left, lines in rows():
-            if left:
-                rest.write(left)
-                after.append(lines)
-        write_file(record(number), msgspec.msgpack.encode(after))
+        for at, unchanged in enumerate(_rows(share)):
+            row, lines = edits[at][1:] if at in edits else unchanged
+            if row:
+                rest.write(row)
+                cuts.append(lines)
+        for quotation, part in quoted.items():
+            rest.write(msgspec.json.encode(Text(part)) + b"\n")
+            whole = {quotation_digest(quotation)}
+            cuts.append([(line.size, line.piece.digests | whole) for line in lines_of(part)])
+        write_file(_cuts(share, number), msgspec.msgpack.encode(cuts))
+    if quoted:
+        write_file(share.with_name(DEALT_AGAIN), b"")
     earlier = [SHARE, *(f"documents-{each}.jsonl" for each in range(1, number))]
     write_file(share.with_name(IGNORE_FILE), "\n".join(earlier).encode())
     write_file(share, b"")

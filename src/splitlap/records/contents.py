@@ -80,6 +80,7 @@ class Withdrawal(NamedTuple):
     kept: dict[str, tuple[Stamp, set[bytes]]]  # the new and changed files that hold the others
     unsure: Set[bytes] = frozenset()  # those that only files out of sight may hold
     settled: Set[bytes] = frozenset()  # the places of the closed files whose coming it answers
+    dealt: Sequence[tuple[str, Stamp]] = ()  # a run's new shares, all of which is to be taught
 
 
 class Source(msgspec.Struct, array_like=True):
@@ -212,6 +213,9 @@ class Contents(msgspec.Struct):
                 self._unstamp(name)
         for name, (stamp, own) in change.kept.items():
             self._add_home(name, stamp, own & staying)
+        for name, stamp in change.dealt:
+            self.held.setdefault(name, set())
+            self.files[name] = stamp
         if self.marks is not None:
             self.marks |= change.settled
         self.strayed = self.strayed - change.lost | change.unsure - self.present

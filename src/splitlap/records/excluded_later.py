@@ -20,7 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
-from splitlap.records.contents import Contents, Listing, Withdrawal
+from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
 from splitlap.records.formats.readers import reader
@@ -36,6 +36,7 @@ from splitlap.text import printable
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
 REST_A_LOOK = 50  # a slower one takes a fiftieth of the time
 HOLD_FILE = ".splitlap-dealing"  # in the folder of a run's client, while the run may rewrite it
+DEALT_AGAIN = ".splitlap-dealt-again"  # likewise, once the run has put text there in a new shape
 HOLD_SECONDS = 0.05
 UNTRACED = "Gone from the folder, and still trained on: %s. To withdraw that, give --reread."
 
@@ -60,6 +61,9 @@ def withdrawal(
     search = _search_of(manifest, data, patterns)
     search.follow(dict(search.seen))
     found = search.judge(search.named | search.left_unseen()) if before_reread else search.settle()
+    if found and os.path.exists(search.top / DEALT_AGAIN):
+        shares = ((name, stamp_of(path, None)) for name, path in list_files(data, Report(), None))
+        return found._replace(dealt=[(name, stamp) for name, stamp in shares if stamp])
     mail = search.mail_beside(found) if found else {}
     if not (found and mail and (homes := quoters(found.unsure, mail))):
         return found

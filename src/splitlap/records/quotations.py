@@ -9,10 +9,15 @@ from splitlap.records.rewrapping import Sentences
 
 
 def quoted_by(mail: Mail) -> set[bytes]:
-    """Digests each sentence and line that it quotes. A reply also repeats the subject."""
+    """Digests each quotation, and its sentences and lines. A reply also repeats the subject."""
     subject = mail.own.partition("\n")[0] if mail.quoted else ""
     lines = (digests_of(lines_of(text)) for text in mail.quoted)
-    return _sentences(subject).union(*map(_sentences, mail.quoted), *lines)
+    whole = map(quotation_digest, mail.quoted)
+    return _sentences(subject).union(whole, *map(_sentences, mail.quoted), *lines)
+
+
+def quotation_digest(text: str) -> bytes:
+    return digest(b">>" + words_of(text)[0])
 
 
 def quoted_ends(text: str, quoted: Set[bytes]) -> Iterator[int]:

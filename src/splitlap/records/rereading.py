@@ -157,7 +157,7 @@ class Earlier:
         new = replace(
             old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report
         )
-        if self.contents.recalled:
+        if self.contents.recalled or change.dealt:
             had, left = (sum(x.tokens for x in (m.training, *m.later)) for m in (old, copied))
             steps = (had - left) // (old.recipe.sequence_length * old.recipe.micro_batch)
             new = replace(new, pending=max(1, old.pending + steps * bool(self.recalled)))

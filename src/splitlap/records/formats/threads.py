@@ -8,7 +8,7 @@ Sentences are compared by their letters and digits, as mail programs wrap and ma
 import hashlib
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby, pairwise
 
 from splitlap.records.documents import Text, Unusable, tidy
@@ -135,29 +135,17 @@ class Threads:
     def unsaid(self) -> Iterator[tuple[str, Text]]:
         """What only quotations say, each with a file that has it. File names decide nothing."""
         for text, file in sorted(self._quoted.values(), key=lambda pair: (-len(pair[0]), pair)):
-            new = "".join(self._new_sentences(SENTENCE.findall(text)))
+            sentences = SENTENCE.findall(text)
+            new = "".join(_in_context(sentences, self._are_new(sentences)))
             self._note(text)
             if _words(new):
                 yield file, Text(tidy(new))
 
-    def _new_sentences(self, sentences: list[str]) -> Iterator[str]:
-        """An answer that was typed into the quotation comes with what it answers.
-
-        A short sentence also stays with a new one beside it.
-        """
-        replies = list(_replies(sentences))
-        is_new = [
+    def _are_new(self, sentences: list[str]) -> list[bool]:
+        return [
             key not in self._sentences if key else bool(_words(each)) and not self._was_said(each)
-            for each, key in zip(sentences, replies, strict=True)
+            for each, key in zip(sentences, _replies(sentences), strict=True)
         ]
-        for at, key in enumerate(replies):
-            if key and is_new[at]:
-                is_new[at - 1] = True
-        judged = zip(sentences, is_new, strict=True)
-        for _, group in groupby(judged, lambda x: x[1] or len(_words(x[0])) < OWN_WORDS):
-            run = list(group)
-            if any(new for _, new in run):
-                yield from (each for each, _ in run)
 
     def _note_sentences(self, text: str) -> None:
         sentences = SENTENCE.findall(text)
@@ -173,8 +161,39 @@ class Threads:
         words = _words(sentence)
         if _key(words) in self._sentences:
             return True
-        known = [self._phrases[byte] & bits == bits for byte, bits in _phrases(words)]
+        phrases = _phrases(words) if self._phrases else ()
+        known = [self._phrases[byte] & bits == bits for byte, bits in phrases]
         return bool(known) and all(known)
+
+
+def quoted_losses(edits: Iterable[tuple[str, str]], quotations: Iterable[str]) -> dict[str, str]:
+    """Returns what each quotation says that some texts said before their edits, and not after."""
+    before, after, found = Threads(), Threads(), {}
+    for had, left in edits:
+        before.add("", Mail(had, ()))
+        after.add("", Mail(left, ()))
+    for text in sorted(quotations, key=lambda each: (-len(each), each)):
+        sentences = SENTENCE.findall(text)
+        both = zip(before._are_new(sentences), after._are_new(sentences), strict=True)
+        if lost := "".join(_in_context(sentences, [now and not then for then, now in both])):
+            found[text] = tidy(lost)
+            after._note(text)
+    return found
+
+
+def _in_context(sentences: list[str], is_new: list[bool]) -> Iterator[str]:
+    """Yields the new ones. An answer that was typed into a quotation comes with what it answers.
+
+    A short sentence also stays with a new one beside it.
+    """
+    for at, key in enumerate(_replies(sentences) if any(is_new) else ()):
+        if key and is_new[at]:
+            is_new[at - 1] = True
+    judged = zip(sentences, is_new, strict=True)
+    for _, group in groupby(judged, lambda x: x[1] or len(_words(x[0])) < OWN_WORDS):
+        run = list(group)
+        if any(new for _, new in run):
+            yield from (each for each, _ in run)
 
 
 def _replies(sentences: list[str]) -> Iterator[bytes | None]:

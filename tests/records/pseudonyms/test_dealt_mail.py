@@ -1,0 +1,56 @@
+"""A run's clients go on teaching what kept mail quotes of excluded messages, and only that."""
+
+import random
+import re
+from textwrap import fill
+
+import pytest
+from msgspec.structs import replace
+
+from splitlap.job import Local
+from splitlap.lab.deal import prepare_offices
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+from splitlap.storage.files import write_file
+
+FACT = re.compile(r"fact\d+x")
+
+
+def mailbox(draw):
+    """Each message has paragraphs or lists, and may quote a stretch of an earlier one's."""
+    lines = (f"The tenant says that fact{n}x is all that is still owed" for n in range(999))
+    files, blocks = {}, []
+    for n in range(8):
+        stop, gap = draw.choice([(".", " "), (".", "\n"), ("", "\n")])
+        own = [[next(lines) + stop for _ in range(3)] for _ in range(2)]
+        body = "\n\n".join(map(gap.join, own))
+        if blocks:
+            part = draw.choice(blocks)[(first := draw.randrange(3)) : draw.randint(first + 1, 3)]
+            marks = {"initial_indent": "> ", "subsequent_indent": "> "}
+            body += "\n\n" + "\n".join(fill(x, draw.choice([30, 72]), **marks) for x in part)
+        files[f"{n}.eml"] = f"From: a@example.com\nSubject: Rent {n}\n\n{body}\n"
+        blocks += own
+    return files
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_clients_that_have_prepared_their_shares_teach_just_the_kept_mail(office, seed):
+    files, data = mailbox(draw := random.Random(seed)), office.folder / "data"
+    for name, text in (files | {f"{n}.txt": f"Note {n}. " * 999 for n in (1, 2)}).items():
+        write_file(data / name, text.encode())
+    job = replace(office.job, local=Local(data=str(data), clients=1 + seed % 2))
+    run, excluded = office.folder / "run", []
+
+    def taught(name, share):
+        how = share, run / "nodes" / name, office.model, job, 1, office._tokeniser, KEEP_NAMES
+        (first := open_snapshot(*how)).note_ledger(how[1], first.account(1))
+        assert not (whole := open_snapshot(*how)).manifest.pending
+        return "".join(office.texts(whole))
+
+    for gone in [[], *([name] for name in draw.sample(sorted(files), 6))]:
+        write_file(data / ".splitlapignore", "\n".join(excluded := excluded + gone).encode())
+        kept = {x for name in files.keys() - excluded for x in FACT.findall(files[name])}
+        texts = "".join(taught(*each) for each in prepare_offices(job, run).items())
+        assert set(FACT.findall(texts)) == kept
+        stored = (x.read_text("latin-1") for x in run.glob("dealt/**/*") if x.is_file())
+        assert set(FACT.findall("".join(stored))) == kept
