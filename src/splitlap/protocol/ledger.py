@@ -41,6 +41,7 @@ class Rereads(Struct, frozen=True):
     withdrawn: Ranges = Ranges()
     parts: Parts = Parts()
     pending: Added = 0  # roughly, of text that it is still preparing; they have no numbers yet
+    overflow: Added = 0  # withdrawals since `digests` has been full
 
     @property
     def was_reread(self) -> bool:
@@ -113,6 +114,7 @@ class Account(Struct, frozen=True, dict=True):
         """Tells whether each number in this account means the same to an office with that text."""
         own = self.rereads
         follows = rereads.digests[: len(own.digests)] == own.digests and rereads.added >= own.added
+        follows = follows and rereads.overflow >= own.overflow
         return (digest, per_epoch) == (self.digest, self.per_epoch) and follows
 
     def precedes(self, later: "Account") -> bool:

@@ -161,7 +161,9 @@ class Snapshot:
             first += manifest.micro_batches(part)
         withdrawn = gone | Ranges(Ranges.of(emptied).edges[-2 * MOST_GAPS :])
         added = first - per_epoch
-        rereads = Rereads(manifest.rereads, added, withdrawn, manifest.parts, manifest.pending)
+        rereads = Rereads(
+            manifest.rereads, added, withdrawn, manifest.parts, manifest.pending, manifest.overflow
+        )
         return Account(self.digest, per_epoch, rereads=rereads)
 
     def batch(self, epoch: int, index: int) -> Batch:

@@ -153,6 +153,10 @@ class Earlier:
             excluded=[*report.excluded, *sorted(files)],
             replaced=report.replaced and {},
         )
+        if len(old.rereads) == MOST_REREADS:  # text can still go, though none can be added
+            full = replace(copied, report=report, erasures=old.erasures, overflow=old.overflow + 1)
+            writer.finish(full, self.contents)
+            return
         nothing = Part(0, 0, 0)
         new = replace(
             old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report

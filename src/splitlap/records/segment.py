@@ -227,7 +227,7 @@ class Segment:
 
         def replaced(part: list[Entry]) -> Iterator[tuple[Entry, Document]]:
             for entry in part:
-                texts, own = _in_context(document := self.read(entry))
+                texts, own = in_context(document := self.read(entry))
                 texts = names.replace(texts, own if entry.is_chat else [entry.new], entry.digest)
                 for why in names.doubts:
                     self._doubt(entry, why)
@@ -327,7 +327,7 @@ class Segment:
             del self._report.read[entry.file]
 
     def _texts(self, entries: Iterable[Entry]) -> Iterator[str]:
-        return (text for entry in entries for text in _in_context(self.read(entry))[0])
+        return (text for entry in entries for text in in_context(self.read(entry))[0])
 
     def chats(self) -> Iterator[tuple[bytes, Chat]]:
         chats = ((entry.digest, self.read(entry)) for entry in self.searched if entry.is_chat)
@@ -378,7 +378,7 @@ def _new_part(entry: Entry, document: Document) -> Document:
     return Text("".join(document.text[start:end] for start, end in entry.new))
 
 
-def _in_context(document: Document) -> tuple[list[str], list[Sequence[tuple[int, int]]]]:
+def in_context(document: Document) -> tuple[list[str], list[Sequence[tuple[int, int]]]]:
     """Its strings, and each one's own stretch. A tool's argument is read after its name."""
     texts, label = [], ""
     own: list[Sequence[tuple[int, int]]] = []

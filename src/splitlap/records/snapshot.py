@@ -131,7 +131,8 @@ def open_snapshot(
                     listed = partial(list_files, data, Report(), node_dir, privacy.exclude)
                     kept = _without_tested(kept, tested, data, listed, path, loaded(), keep)
                 if kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)) and privacy.names:
-                    kept = _without_names(kept, privacy, path, loaded(), keep)
+                    sources = data if can_look else None, node_dir / TAGS
+                    kept = _without_names(kept, privacy, *sources, path, loaded(), keep)
             elif not reread and (
                 named := excluded_among(dict.fromkeys(kept.report.read), data, privacy.exclude)
             ):
@@ -249,15 +250,22 @@ def _without_tested(
 
 
 def _without_names(
-    kept: Snapshot, privacy: Privacy, path: Path, tokeniser: Tokeniser, keep: bool
+    kept: Snapshot,
+    privacy: Privacy,
+    data: Path | None,
+    tags: Path,
+    path: Path,
+    tokeniser: Tokeniser,
+    keep: bool,
 ) -> Snapshot:
     earlier, names = kept.as_earlier(), listed_names(privacy)
-    earlier.recalled = showing_new_names(earlier, names, tokeniser)
+    earlier.recalled = showing_new_names(earlier, privacy, tokeniser, data, tags)
     if keep and earlier.recalled:
         log.warning(NEW_NAMES, counted(len(earlier.recalled), "document"))
+    is_new = not earlier.contents.names.issuperset(name_keys(names))
     earlier.contents.names = set(name_keys(names))
     write = partial(earlier.write_without, Withdrawal(set(), set(), {}), tokeniser=tokeniser)
-    return _written(path, tokeniser, lambda _: keep, write) if earlier.recalled else kept
+    return _written(path, tokeniser, lambda _: keep, write) if is_new else kept
 
 
 def find_names_ahead(

@@ -114,6 +114,7 @@ class Manifest(msgspec.Struct, frozen=True):
     breaks: bytes = b""  # the line breaks in each span, as uint32s; release 0.2.0 kept none
     erasures: tuple[int, ...] = ()  # the places in `rereads` of those that erased text
     forerunners: tuple[Forerunner, ...] = ()
+    overflow: int = 0  # as in `Rereads`
 
     @property
     def rows(self) -> int:

@@ -20,7 +20,8 @@ from splitlap.client import parts
 from splitlap.errors import UserError
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
-from splitlap.records import excluded_later, reading, saves
+from splitlap.protocol.shard.kept import text_of
+from splitlap.records import excluded_later, reading, rereading, saves
 from splitlap.records.contents import Contents, stamps
 from splitlap.records.early import EarlyReading
 from splitlap.records.formats import readers
@@ -298,6 +299,25 @@ def test_a_name_that_is_listed_later_is_no_longer_sent(site):
     assert "zqpember" not in site.read(whole) and not whole.manifest.pending
     assert site.taught(whole) == Counter(LOCAL + SHARED)
     assert whole.manifest.held_out.documents == first.manifest.held_out.documents
+
+
+def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site):
+    site.write("local/0.txt", LOCAL[0], who="Garden")
+    assert "Garden" in site.read(site.open())
+    (names := site.data.with_name("names.txt")).write_text(
+        "Ada Garden\nZqpember Roof Ltd\nAda and Ivo Zqpember"
+    )
+    for _ in "share is up", "share is down":
+        assert site.taught(site.open(Privacy(names=names))) == Counter(LOCAL[1:] + SHARED)
+        site.toggle_share()
+
+
+def test_a_later_name_is_withdrawn_if_its_file_cannot_clear_it(site):
+    site.write("share/10.txt", SHARED[0], who="Garden")
+    site.open()
+    (names := site.data.with_name("names.txt")).write_text("Ada Garden")
+    site.toggle_share()
+    assert "Garden" not in site.read(site.open(Privacy(names=names)))
 
 
 def test_parts_are_tried_again_after_a_full_disk(site, monkeypatch):
@@ -714,3 +734,17 @@ def test_an_exclusion_makes_no_office_wait_for_a_share(site, excluded):
     site.join(site.open(KEEP_NAMES))
     site.toggle_share()
     assert not site.open(Privacy(True, exclude=(excluded,))).manifest.pending
+
+
+def test_an_office_that_has_used_up_its_rereads_still_withdraws_and_trains(site, monkeypatch):
+    monkeypatch.setattr(rereading, "MOST_REREADS", 1)
+    then = site.open(KEEP_NAMES).account(1)
+    for count in 1, 2, 3:
+        snapshot = site.open(Privacy(True, exclude=(f"local/[0-{count - 1}].txt",)))
+        site.join(snapshot)
+        assert site.taught(snapshot) == Counter(LOCAL[count:] + SHARED)
+        now = snapshot.account(1)
+        assert then.leads_to(now.digest, now.per_epoch, now.rereads)
+        assert not now.leads_to(then.digest, then.per_epoch, then.rereads)
+        assert text_of(now) != text_of(then), "the servers would keep its anchors"
+        then = now

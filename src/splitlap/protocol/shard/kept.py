@@ -37,7 +37,8 @@ class Spare(NamedTuple):
 
 def text_of(account: Account) -> tuple[str, int]:
     """Changes whenever the office may have taken text back."""
-    return account.digest, len(account.rereads.digests) - account.rereads.parts.digests
+    rereads = account.rereads
+    return account.digest, len(rereads.digests) - rereads.parts.digests + rereads.overflow
 
 
 def _length(anchor: Anchor) -> int:
