@@ -7,4 +7,4 @@
 **What failed.** Reading a grid's `div` as a `span`, if it has no children, gave that grid its rows. But an empty box gets no cell. Under "Item, Asked, Paid", the row "Roof, (empty), $40" then had its sum under "Asked". That trades a leak for a wrong answer, so it was dropped.
 
 **Open.** A fix must keep the places of empty boxes too. The expected failure is `test_a_birth_is_found_in_a_grid`, in `tests/records/test_pages_of_forms.py`.
-A grid of `span`s already has that shift: `test_an_empty_box_keeps_its_column_in_a_grid`.
+A grid of `span`s [no longer has that shift](empty-box-shifted-a-grid.md).

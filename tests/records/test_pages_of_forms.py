@@ -86,9 +86,16 @@ def test_a_birth_is_found_in_a_grid(tag):
     assert {text[start:end] for start, end, _ in in_tables(text)} == {"03/17/2011"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty box gets no cell")
-def test_an_empty_box_keeps_its_column_in_a_grid():
-    assert grid("span", "Item|Asked|Paid|Roof||$40") == "Item\tAsked\tPaid\nRoof\t\t$40"
+@pytest.mark.parametrize("row", ["Roof||$40", "|$90|$40", "||$40"])
+@pytest.mark.parametrize("paid", ["$40", "<b style='float: right'>$40</b>"])
+def test_an_empty_box_keeps_its_column_in_a_grid(row, paid):
+    text = grid("span", f"Item|Asked|Paid|{row}".replace("$40", paid))
+    assert text.replace("\t", "|") == f"Item|Asked|Paid\n{row}"
+
+
+def test_a_field_of_a_grid_has_its_own_column():
+    page = "<p style='display: grid; grid-template-columns: 1fr 1fr 1fr'>"
+    assert shown(f"{page}<i>Roof</i><input value=$90><i>$40</i>") == "Roof\t$90\t$40"
 
 
 def test_an_inline_flex_box_stays_in_its_sentence():

@@ -71,6 +71,25 @@ def test_two_entries_in_one_ruled_row_stay_apart(label):
 
 
 @needs_libreoffice
+def test_labels_in_one_cell_keep_their_values_though_one_has_more_lines():
+    row = "Born:\nHome:\n\nPIN:|03/11/1971\n4 High Road,\nOtley\n7302"
+    add_table(document := docx.Document(), [row])
+    assert printed(document) == "Born:\t03/11/1971\nHome:\t4 High Road, Otley\nPIN:\t7302"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each cell is set on one line")
+def test_labels_in_one_cell_of_a_word_file_keep_their_values():
+    add_table(document := docx.Document(), ["Born:\nPIN:|03/11/1971\n7302"])
+    assert read_back("a.docx", saved(document.save))[0] == "Born:\t03/11/1971\nPIN:\t7302"
+
+
+@pytest.mark.parametrize("name", ["Helen Marsh", "Orla Garzoni", "Helen T. Marsh"])
+def test_a_name_in_a_cell_does_not_run_into_the_next_line(name):
+    add_table(document := docx.Document(), [f"Re:|{name}\nClaims Adjuster"])
+    assert read_back("a.docx", saved(document.save))[0] == f"Re:\t{name}; Claims Adjuster"
+
+
+@needs_libreoffice
 def test_a_forms_plain_labels_head_their_values():
     add_table(document := docx.Document(), ["Work\nNurse|Born\n03/11/1971|PIN\n7302"])
     assert printed(document) == "Work\tBorn\tPIN\nNurse\t03/11/1971\t7302"
@@ -305,4 +324,6 @@ def test_a_not_sign_in_the_symbol_font_is_no_bullet():
     line = document.add_paragraph("It follows that ")
     line.add_run("\uf0d8").font.name = "Symbol"
     line.add_run("A holds.")
-    assert printed(document) == "The rule is set out below."
+    if b"StandardSymbolsPS" in (page := converted(saved(document.save), "docx", "pdf")):
+        pytest.skip("LibreOffice prints no sign at all with this machine's symbol font")
+    assert read_back("a.pdf", page)[0] == "The rule is set out below."

@@ -44,7 +44,8 @@ def test_clients_that_have_prepared_their_shares_teach_just_the_kept_mail(office
     def taught(name, share):
         how = share, run / "nodes" / name, office.model, job, 1, office._tokeniser, KEEP_NAMES
         (first := open_snapshot(*how)).note_ledger(how[1], first.account(1))
-        assert not (whole := open_snapshot(*how)).manifest.pending
+        whole = open_snapshot(*how)
+        assert not whole.manifest.pending
         return "".join(office.texts(whole))
 
     for gone in [[], *([name] for name in draw.sample(sorted(files), 6))]:

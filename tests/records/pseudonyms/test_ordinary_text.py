@@ -119,3 +119,16 @@ def test_a_briefs_short_names_stay_in_any_phrase(replace):
 @pytest.mark.parametrize("use", ["Our client Roe rang.", "Orla Roe rang.", "Roe lost her job."])
 def test_a_namesake_of_a_briefs_case_goes(replace, use):
     assert "Roe" not in replace(f"{BRIEF}\n{use} Roe kept the letters.").split("\n")[-1]
+
+
+def test_a_short_name_stays_in_the_paragraph_that_cites_its_case(replace):
+    cited = "See Roe v. Wade, 410 U.S. 113 (1973)."
+    assert replace(f"{cited} As Wade explains, it fails.").endswith("As Wade explains, it fails.")
+    for use in " Wade rang.", " Mr Wade owes rent.", "\nWade owes rent.":
+        assert "Wade" not in replace(cited + use).removeprefix(cited)
+
+
+def test_a_label_or_a_court_is_no_part_of_the_name_beside_it(office):
+    cells = ["RE:\tName Alexis Schacht", "RE:\tSamuel Sanderson; Family Court"]
+    said = "".join(office.texts(office.prepare(cells)))
+    assert "RE:\tName " in said and "; Family Court" in said

@@ -19,3 +19,9 @@ def may_be_name(word: str) -> bool:
     name = word.title()
     is_rare = dictionary()[word] <= RAREST and not word.endswith("ly")
     return is_rare or name in Provider.first_names or name in Provider.last_names
+
+
+def is_given_name(word: str) -> bool:
+    from faker.providers.person.en_US import Provider
+
+    return word in Provider.first_names

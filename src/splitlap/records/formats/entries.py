@@ -1,20 +1,19 @@
-"""Sets a cell's paragraphs on one line, so that two figures or names do not read as one."""
+"""Sets a cell's paragraphs on one line, so that no figure or name runs into the next."""
 
 import re
 from itertools import pairwise
 
-from splitlap.records.formats.english import may_be_name
+from splitlap.records.formats.english import is_given_name, may_be_name
 
 FIGURES = re.compile(r"\d\n\d")
-NAMES = re.compile(r"[A-Z]\w* ([A-Z][a-z]+)\n([A-Z][a-z]+) [A-Z]")
+NAME = re.compile(r"([A-Z]\w*)(?: [A-Z]\.)? ([A-Z][a-z]+)\n[A-Z](?![\w/-]*\d)")
 
 
 def parting(above: str, below: str) -> str:
     seam = f"{above[-80:]}\n{below[:80]}"
-    names = NAMES.search(seam)
-    return (
-        "; " if FIGURES.search(seam) or (names and all(map(may_be_name, names.groups()))) else " "
-    )
+    name = NAME.search(seam)
+    ends_name = name and (is_given_name(name[1]) or may_be_name(name[2]))
+    return "; " if FIGURES.search(seam) or ends_name else " "
 
 
 def on_one_line(cell: str) -> str:

@@ -89,6 +89,7 @@ class Look(NamedTuple):
     in_row: bool = False  # of a table, which is one line
     sets: Literal["", "across", "down"] = ""  # its children, each as a box of its own
     across: int = 0  # children in each row of a grid
+    column: int = 0  # the places before this child in its line of that grid
 
 
 def read(file: IO[bytes]) -> Iterator[Found]:
@@ -156,7 +157,7 @@ class Page:
         tag = element.tag
         if not isinstance(tag, str) or tag in NOT_PROSE - PICTURES:
             return
-        style = self._style(element)
+        style, row = self._style(element), len(self._lines)
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
             is_laid_out = style.get("display") != "none" and "hidden" not in element.attrib
@@ -177,7 +178,8 @@ class Page:
             return
         look, block = _look(element, style, around), _is_block(tag, style, around)
         is_beside = not block and _is_beside(tag, style, around)
-        if is_beside and element.text_content().strip():
+        is_typed = tag == "input" and around.column and element.type not in NOT_TYPED
+        if is_beside and (is_typed or element.text_content().strip()):
             self._part(around)
         if tag == "table":
             look = look._replace(in_row=_has_columns(element))
@@ -218,8 +220,10 @@ class Page:
                 filled = 0
                 if not look.in_row and not self._is_label():
                     self._end_line(look)
+                row = len(self._lines)
+            column = (filled if look.across else look.column) * (row == len(self._lines))
+            self._visit(child, look._replace(column=column))
             filled += width
-            self._visit(child, look)
             self._add(child.tail, look)
         if tag in ("td", "th") and (
             is_inside or self._line.strip() or not element.text_content().strip()
@@ -239,8 +243,10 @@ class Page:
         """Boxes side by side are like cells, unless they are inside one."""
         if look.in_row:
             self._add(" ", look)
-        elif self._line.strip() and not self._is_label():
+            return
+        if self._line.strip() and not self._is_label():
             self._line = self._line.rstrip() + "\t"
+        self._line += "\t" * (look.column - self._line.count("\t"))
 
     def _end_entry(self, look: Look) -> None:
         self._add(" ", look)

@@ -5,6 +5,7 @@ its first row counts as its headings. A cell under no single one gets a column w
 """
 
 import re
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cache
@@ -111,11 +112,26 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         if (has_entries and not is_broken) or len(parts) > len(own):
             placed += box
             continue
-        entries = list(map(_paragraphs, parts))
-        are_paired = len(parts) == 2 and len(set(map(len, entries))) == 1
-        for entry in zip(*entries, strict=True) if are_paired else [tuple(parts)]:
+        for entry in _entries(parts):
             placed += _on_one_line(entry)
     return rows(placed) if boxes else lines
+
+
+def _entries(parts: list[list[Row]]) -> Sequence[Sequence[list[Row]]]:
+    """Pairs two cells' paragraphs, or else each label of the first with the lines beside it."""
+    paragraphs = list(map(_paragraphs, parts))
+    if len(parts) == 2 and len(set(map(len, paragraphs))) == 1:
+        return list(zip(*paragraphs, strict=True))
+    if len(parts) != 2 or not all(each[-1][-1].text.endswith(":") for each in paragraphs[0]):
+        return [parts]
+    labels = (line[0] for above, line in pairwise(parts[0]) if above[-1].text.endswith(":"))
+    tops, fields = [-x.y - x.size / 2 for x in labels], defaultdict[int, list[list[Row]]](list)
+    for part in parts:
+        for at, lines in groupby(part, lambda line: bisect(tops, -line[0].y)):
+            fields[at].append(list(lines))
+    values = (cell for field in fields.values() for cell in field[1:])
+    cuts = ([a[-1], b[0]] for a, b in pairwise(values) if len(b[0]) > 1)
+    return [parts] if any(map(is_prose, cuts)) else list(fields.values())
 
 
 def _is_broken(cell: list[Row]) -> bool:

@@ -76,6 +76,7 @@ OTHER_REPORTS = re.compile(
 MAY_CITE = re.compile(r"\d\s[A-Z][^\n\d]{0,25}\d|§")
 COURT = r"""(?:County|Crown|District|Superior|Supreme|Circuit|Family|High|Regional|Assize|Security
     |Administrative|Criminal|Civil|Probate|Municipal|Magistrates?['\u2019]?s?)\sCourt"""
+KIND_OF_COURT = re.compile(rf"(?<=;\ ){COURT}\b", re.VERBOSE)  # the detector runs a name on into it
 # A line may end with a client's name. Only "the" shows that a word there leads on to the next.
 INSTITUTION = re.compile(
     rf"""\b(?:{CAPITAL}\ ){{1,4}}
@@ -187,7 +188,7 @@ def institutions(text: str) -> Iterator[tuple[int, int]]:
 
 
 def laws_and_terms(text: str) -> Iterator[tuple[int, int]]:
-    for pattern in (SHORT_LAW, TERMS, BARE_TERMS):
+    for pattern in (SHORT_LAW, KIND_OF_COURT, TERMS, BARE_TERMS):
         yield from (match.span() for match in pattern.finditer(text))
 
 

@@ -10,7 +10,9 @@ from splitlap.records.pseudonyms.words import is_common, is_known_name, keys_of
 
 ANY_DATE = compiled(DATE)
 ONLY_YEAR = compiled(rf"\W*(?:in\ )?({YEAR})(?![-/.]?\d)")
-BIRTH_HEADING = compiled(rf"(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z")
+BIRTH_HEADING = compiled(rf"""(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z
+    |\A(?:\S+\ )?(?:date\ of\ birth|birth\ ?date|d\.?o\.?b\.?)[,;:]?
+        \ (?:(?:if|and|or|mm?|dd?|yyyy|month|day)\b|&).{{0,30}}\Z""")
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
     (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify
