@@ -1,4 +1,4 @@
-"""Short visits to the servers. They take no lock, so they work beside a running client."""
+"""Short visits to the servers. They work beside a running client."""
 
 import asyncio
 import io
@@ -22,6 +22,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
 from splitlap.records.report import NoUsableText, Report
 from splitlap.selection import NOT_INCLUDED
+from splitlap.storage.files import locked
 from splitlap.storage.jobs import job_path
 from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.transfer import FILES_PATH, STALL_SECONDS, Stalled, Wanted, receive_folder
@@ -84,7 +85,13 @@ async def ask_folder(
         channel.send(Wanted(key))
         await receive_folder(channel, folder, is_right, stall_seconds)
 
-    await ask_for_files(options, receive, folder.with_suffix(".partial").exists, patience)
+    try:
+        folder.parent.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise UserError(f"cannot write to {folder.parent}: {error.strerror}.") from error
+    with locked(folder.parent):  # the offices of one box share a cache, and so does `check`
+        if not (folder.is_dir() and is_right(folder)):
+            await ask_for_files(options, receive, folder.with_suffix(".partial").exists, patience)
 
 
 async def ask_for_files(

@@ -266,6 +266,7 @@ class StartEvaluation(Message, frozen=True):
     latecomers: tuple[str, ...] = ()  # if any, only they score, and the weights before training
     kept: int = 0  # or those of this kept checkpoint
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
+    blend: Retired = None
     spares_saves: bool = False  # no checkpoint waits for the end of this round
 
 
