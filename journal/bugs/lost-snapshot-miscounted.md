@@ -10,6 +10,8 @@
 
 **Cost.** The manifest grows by each lost one. An office that lost its whole disk still added nothing: only digests of its text at the servers could tell what is new, and those would let them test guesses.
 
-**A failed attempt at that.** Such an office added the files whose time of birth was after its last reading, a time that the servers could keep.
+**What the next job still teaches** is right. In two runs it called 26 and 60 lines new, after 5 and 11 steps had reached the server block but not the shared one when the snapshot was lost. None of those lines was wholly in saved steps, or had been added again.
+
+**A failed attempt at the lost disk.** Such an office added the files whose time of birth was after its last reading, a time that the servers could keep.
 Two histories of `test_reread_histories.py` then taught a passage twice in one epoch, since a file that is restored or saved anew is born again.
 [A later fix](lost-disk-added-nothing.md) accepts that.
