@@ -31,7 +31,7 @@ from splitlap.records.layouts import (
     NO_PROSE,
     ODD_WEIGHT,
 )
-from splitlap.records.lines import KEY_BYTES, Piece, settings
+from splitlap.records.lines import DIGEST_BYTES, KEY_BYTES, Piece, settings
 from splitlap.records.presence import (
     TOP,
     Look,
@@ -199,6 +199,15 @@ class Contents(msgspec.Struct):
         pieces = (piece.digests for source in self.sources for piece in source.pieces)
         answers = (answer.piece for each in self.chats.values() for answer in each)
         return self.present.difference(self.withdrawn, answers, *pieces)
+
+    def sealed_files(self) -> set[str]:
+        """Finds those that release 0.3.0 prepared whole. They may be read otherwise today."""
+        if self.marks is not None or self.withdrawn:  # kept mail may then have more to give
+            return set()
+        sealed = {source.digest for source in self.sources}
+        due = {x for x in self.owed or () if len(x) > DIGEST_BYTES} - sealed  # documents, not lines
+        whole = (x for x, own in self.held.items() if own & sealed and own.isdisjoint(due))
+        return {name for name in whole if not is_within(name, self.unread)}
 
     def withdraw(self, change: Withdrawal) -> None:
         """Notes the new homes of the text that stays. Those count as changed until a reread."""

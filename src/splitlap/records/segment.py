@@ -176,7 +176,8 @@ class Segment:
         just = EditedChats((said, name not in staying) for name, said in last.items())
         only = self._listed = None
         if is_as_listed:
-            whole = set[bytes]().union(*(x for file, x in self.held.items() if is_as_listed(file)))
+            giving = filter(is_as_listed, self.held.keys() - earlier.sealed_files())
+            whole = set[bytes]().union(*(self.held[file] for file in giving))
             only, self._listed = owed & present | whole - present, present | whole
         self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
         homes = dict(strays.found(lines))

@@ -21,7 +21,7 @@ from splitlap.errors import UserError
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.kept import text_of
-from splitlap.records import excluded_later, reading, rereading, saves
+from splitlap.records import excluded_later, intake, reading, rereading, saves
 from splitlap.records.contents import Contents, stamps
 from splitlap.records.early import EarlyReading
 from splitlap.records.formats import readers
@@ -748,3 +748,16 @@ def test_an_office_that_has_used_up_its_rereads_still_withdraws_and_trains(site,
         assert not now.leads_to(then.digest, then.per_epoch, then.rereads)
         assert text_of(now) != text_of(then), "the servers would keep its anchors"
         then = now
+
+
+def test_what_the_third_release_prepared_is_not_added_again_as_it_is_read_today(site, monkeypatch):
+    def otherwise(*given, read=intake.read_listed):
+        for name, place, found in read(*given):
+            yield name, place, replace(found, text=found.text.replace("owed", "due"))
+
+    monkeypatch.setattr(intake, "read_listed", otherwise)
+    shutil.copytree(Path(__file__).parent / "half-prepared", site.node / "snapshot")
+    site.toggle_share()
+    site.open()
+    site.toggle_share()
+    assert site.taught(site.open()) == Counter(LOCAL + SHARED)
