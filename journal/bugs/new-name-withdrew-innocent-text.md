@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word` and the next.
 
-**Cost.** That start reads those files on one core. A document that has changed since, or whose share is down, is still withdrawn.
+**Cost.** That start reads those files on one core. A document that has changed since, or whose share is down, is still withdrawn. A snapshot of 0.3.0 has no record of its list, so at the first change all names count as new. That costs a document which has an old one both as a name and as an ordinary word.

@@ -8,6 +8,7 @@ from test_office_client import in_turn, with_servers
 from splitlap.client import checkup
 from splitlap.client.preparation import office_snapshot
 from splitlap.protocol.ledger import Rereads
+from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec
 
 
@@ -59,3 +60,22 @@ def test_the_files_are_reported_outside_a_pilot_of_the_operators_own_model(site,
     examined = checkup.examine(replace(site.options, model=None))
     found = with_servers(site, in_turn(), lambda: checkup.asyncio.to_thread(list, examined))
     assert "scan.tiff" in found[-1].details
+
+
+def test_servers_that_are_restarting_for_a_new_job_are_waited_for(site, monkeypatch):
+    tries = []
+
+    async def opening(options, real=checkup.open_dialler):
+        tries.append(options)
+        if len(tries) == 1:
+            raise ChannelClosed("refused")
+        return await real(options)
+
+    async def greeting(dialler, real=checkup._greet_all):
+        return dict.fromkeys(dialler.servers, "refused") if len(tries) == 2 else await real(dialler)
+
+    monkeypatch.setattr(checkup, "open_dialler", opening)
+    monkeypatch.setattr(checkup, "_greet_all", greeting)
+    examined = checkup.examine(site.options)
+    first = with_servers(site, in_turn(), lambda: checkup.asyncio.to_thread(next, examined))
+    assert (first.verdict, first.subject) == ("ok", "credentials")

@@ -61,7 +61,8 @@ def test_a_wrong_folder_is_named_before_anything_is_dialled(site, capsys, comman
     assert not site.options.folder.exists()
 
 
-def test_with_no_server_up_each_command_ends_and_names_the_cure(site, capsys):
+def test_with_no_server_up_each_command_ends_and_names_the_cure(site, capsys, monkeypatch):
+    monkeypatch.setattr("splitlap.client.checkup.RESTART_SECONDS", 0)
     assert main(site.words("check", "--data", str(site.options.data))) == 1
     assert "firewall" in capsys.readouterr().out
     for words in (site.words("leave"), site.words("fetch", "--out", str(site.folder / "out"))):

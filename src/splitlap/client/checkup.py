@@ -45,6 +45,7 @@ MEMORY_HEADROOM = 1.2
 LOG_BYTES = 2**28  # the event log with all its compressed parts
 GIB = 2**30
 MOST_REPLACED = 30  # of each kind; `preview` lists them all
+RESTART_SECONDS = 30.0
 WATCH_SECONDS = 0.5  # to see how busy the box is
 
 Verdict = Literal["ok", "note", "STALE", "FAILED"]
@@ -61,8 +62,7 @@ class Finding:
 def examine(options: OfficeOptions) -> Iterator[Finding]:
     """Yields each finding once it is known. It ends early where the rest depends on a failure."""
     try:
-        dialler = asyncio.run(open_dialler(options))
-        answers = asyncio.run(_greet_all(dialler))
+        dialler, answers = asyncio.run(_reach(options))
     except UserError as error:
         yield Finding("FAILED", "credentials", str(error))
         return
@@ -127,6 +127,22 @@ def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Findi
         files, snapshot_bytes = Finding("FAILED", "files", summary, details), 0
     yield _disk(options.folder, LOG_BYTES + snapshot_bytes)
     yield files
+
+
+async def _reach(options: OfficeOptions) -> tuple[Dialler, dict[str, Settings | str]]:
+    """Tries again for a while if no server answers, since all restart for a new job."""
+    until, was_silent = time.monotonic() + RESTART_SECONDS, False
+    while True:
+        try:
+            answers = await _greet_all(dialler := await open_dialler(options))
+            are_up = [isinstance(each, Settings) for each in answers.values()]
+            if (all if was_silent else any)(are_up) or time.monotonic() >= until:
+                return dialler, answers
+        except ChannelClosed:
+            if time.monotonic() >= until:
+                raise
+        was_silent = True
+        await asyncio.sleep(1)
 
 
 async def _greet_all(dialler: Dialler) -> dict[str, Settings | str]:

@@ -312,6 +312,15 @@ def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site):
         site.toggle_share()
 
 
+def test_a_longer_list_withdraws_nothing_for_names_that_the_third_release_had(site, monkeypatch):
+    (names := site.data.with_name("names.txt")).write_text("Orla Garden\nBank of Roof\n")
+    with monkeypatch.context() as then:
+        then.setattr(reading, "name_keys", lambda _: {})
+        site.open(Privacy(names=names))
+    names.write_text(f"{names.read_text()}Ada Zqpember")
+    assert site.taught(site.open(Privacy(names=names))) == Counter(LOCAL + SHARED)
+
+
 def test_a_later_name_is_withdrawn_if_its_file_cannot_clear_it(site):
     site.write("share/10.txt", SHARED[0], who="Garden")
     site.open()
