@@ -6,6 +6,8 @@
 
 **Fix.** Beyond 500 a withdrawal is only counted, in `Rereads.overflow`. So the servers still drop that office's anchors, and refuse an older snapshot.
 
+**Measured.** In the same case the client had exited at the 501st save. It now trains on after 520. Each save is still a withdrawal.
+
 **Test.** `test_an_office_that_has_used_up_its_rereads_still_withdraws_and_trains`.
 
 **Cost.** One trailing field. Such an office can add no text until the next job.

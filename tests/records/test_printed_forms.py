@@ -1,5 +1,7 @@
 """Tables, forms and pleadings as word processors, browsers and scanners print them."""
 
+from pathlib import Path
+
 import docx
 import pytest
 from docx.oxml import parse_xml
@@ -83,7 +85,13 @@ def test_labels_in_one_cell_of_a_word_file_keep_their_values():
     assert read_back("a.docx", saved(document.save))[0] == "Born:\t03/11/1971\nPIN:\t7302"
 
 
-@pytest.mark.parametrize("name", ["Helen Marsh", "Orla Garzoni", "Helen T. Marsh"])
+@pytest.mark.parametrize("cell", ["220 Martin Garzoni\nBoulevard", "Sarbanes Oxley\nAct"])
+def test_a_street_or_a_law_runs_on_over_a_cells_lines(cell):
+    add_table(document := docx.Document(), [f"Re:|{cell}"])
+    assert ";" not in read_back("a.docx", saved(document.save))[0]
+
+
+@pytest.mark.parametrize("name", ["Helen Marsh", "Carl Garzoni", "Helen T. Marsh"])
 def test_a_name_in_a_cell_does_not_run_into_the_next_line(name):
     add_table(document := docx.Document(), [f"Re:|{name}\nClaims Adjuster"])
     assert read_back("a.docx", saved(document.save))[0] == f"Re:\t{name}; Claims Adjuster"
@@ -318,12 +326,7 @@ def test_a_row_with_a_square_or_an_arrow_for_a_bullet_is_kept():
     assert printed(document) == "Roof\t• Mend\nGate\t• Mend\nWall\t• Mend"
 
 
-@needs_libreoffice
 def test_a_not_sign_in_the_symbol_font_is_no_bullet():
-    (document := docx.Document()).add_paragraph("The rule is set out below.")
-    line = document.add_paragraph("It follows that ")
-    line.add_run("\uf0d8").font.name = "Symbol"
-    line.add_run("A holds.")
-    if b"StandardSymbolsPS" in (page := converted(saved(document.save), "docx", "pdf")):
-        pytest.skip("LibreOffice prints no sign at all with this machine's symbol font")
+    """LibreOffice printed it. Its second line is "It follows that ¬A holds.", with U+F0D8."""
+    page = (Path(__file__).parent / "samples/negated.pdf").read_bytes()
     assert read_back("a.pdf", page)[0] == "The rule is set out below."

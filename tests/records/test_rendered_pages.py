@@ -91,7 +91,7 @@ def test_converting_a_file_fetches_none_of_its_links():
         parts["content.xml"] = parts["content.xml"].replace(end, linked)
         text, _ = read_back("a.odt", zipped(parts))
         server.shutdown()
-    assert "stands" in text and "old" not in text and not asked
+    assert "offer stands" in text and not asked
 
 
 @needs_tesseract

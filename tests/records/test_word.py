@@ -384,9 +384,7 @@ def test_a_page_with_a_line_that_may_cross_its_text_is_read_and_named(ink):
 @pytest.mark.parametrize("ending", ["docx", "doc", "odt", "rtf"])
 def test_the_words_that_a_drawn_line_crosses_in_a_word_processor_are_left_out(ending):
     content = (SAMPLES / f"lined.{ending}").read_bytes()
-    text, problems = read_back("a.doc", content)
-    assert text in ("offer stands.", "The stands.")  # set in DejaVu, or in the narrower Liberation
-    assert problems == [(None, LINED), (None, CONCEALED)]
+    assert read_back("a.doc", content) == ("offer stands.", [(None, LINED), (None, CONCEALED)])
     assert (None, LINED) not in read_back("a.doc", (SAMPLES / f"lease.{ending}").read_bytes())[1]
 
 

@@ -121,10 +121,10 @@ def test_a_namesake_of_a_briefs_case_goes(replace, use):
     assert "Roe" not in replace(f"{BRIEF}\n{use} Roe kept the letters.").split("\n")[-1]
 
 
-def test_a_short_name_stays_in_the_paragraph_that_cites_its_case(replace):
+def test_a_citation_alone_shields_no_namesake(replace):
     cited = "See Roe v. Wade, 410 U.S. 113 (1973)."
-    assert replace(f"{cited} As Wade explains, it fails.").endswith("As Wade explains, it fails.")
-    for use in " Wade rang.", " Mr Wade owes rent.", "\nWade owes rent.":
+    assert replace(f"{cited} We meet the Wade criteria.").endswith("the Wade criteria.")
+    for use in " Wade remains in custody.", "\n- get bail money from Wade":
         assert "Wade" not in replace(cited + use).removeprefix(cited)
 
 

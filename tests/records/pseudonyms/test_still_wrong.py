@@ -60,6 +60,11 @@ def test_a_term_that_looks_like_a_name_stays(office, text, term):
     assert term in office.texts(office.prepare([text]))[0]
 
 
+@known("a client of that name could do so too")
+def test_a_cited_case_keeps_its_name_in_any_phrase(replace):
+    assert "As Wade" in replace("See Roe v. Wade, 410 U.S. 113 (1973). As Wade explains, it fails.")
+
+
 @known("a listed surname always goes")
 @pytest.mark.parametrize(
     ("name", "end"), [("BILL Smith", " paid the Bills."), ("Denise Friday", " is heard on Friday.")]

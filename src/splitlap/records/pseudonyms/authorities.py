@@ -58,6 +58,7 @@ FOLLOWS_CASE = re.compile(
     r""",?\s(?:supra|ante)\b|,?\sat\s\d{3,4}[-\u2013.;)]
     |(?:['\u2019]s(?:\s[a-z-]+)?|\s[a-z]+-[a-z]+)?\s(?:standard|framework|prong|progeny|holding)s?\b
     |\s(?:[Cc]ourt|majority|plurality|dissent|decision|opinion|rule|test|factors|doctrine|analysis
+    |criteria|principles
     |(?:holds?|held)\sthat|requires?|applies|governs?|controls?|teach(?:es)?|overruled
     |stands\sfor|and\s(?:its|their)\sprogeny|does\snot\s(?:apply|require|control)
     |(?:is|was)\s(?:decided|overruled|distinguishable|controlling|binding|(?:still\s)?good\slaw))\b""",

@@ -22,7 +22,6 @@ SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
 NO_TAG = Tag(0, 0, 0, 0, 0, False)
 JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
 AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
-ENDS_PARAGRAPH = re.compile(r"[.?!\n][^\n]{0,3}\n")
 IN_FIRM = re.compile(r"[-'\u2019]|,? |\. | ?& ?")
 # These are names far less often than they are words, so they need the detector's word for it.
 MOSTLY_WORDS = (
@@ -176,9 +175,8 @@ def _note_short_names(texts: list[str], strings: Sequence[list[Word]]) -> None:
     cited = {word.key for string in strings for word in string if word.state == CITED}
     cases: set[str] = set()
     people: set[str] = set()
-    unclear: list[tuple[Word, bool]] = []
+    unclear: list[Word] = []
     for text, string in zip(texts, strings, strict=True):
-        discussed = set(_after_their_citations(string))
         for run in _runs_of_parties(string, cited):
             keys = {word.key for word in run}
             if _is_introduced(run[0]):
@@ -190,22 +188,10 @@ def _note_short_names(texts: list[str], strings: Sequence[list[Word]]) -> None:
             elif names_person(text, run[-1].end):
                 people |= keys
             else:
-                unclear += [(word, word.start in discussed) for word in run]
-    for word, is_discussed in unclear:
+                unclear += run
+    for word in unclear:
         is_rare = not (is_known_name(word.key) or is_common(word.key))
-        word.names_case = word.key not in people and (word.key in cases or is_rare or is_discussed)
-
-
-def _after_their_citations(string: list[Word]) -> Iterator[int]:
-    """Yields the starts of the names that their paragraph has cited, and no note's verb follows."""
-    cited: set[str] = set()
-    for word, after in zip_longest(string, string[1:]):
-        if ENDS_PARAGRAPH.search(word.gap):
-            cited.clear()
-        if word.state == CITED:
-            cited.add(word.key)
-        elif word.key in cited and not (after and after.gap == " " and after.key in words.VERBS):
-            yield word.start
+        word.names_case = word.key not in people and (word.key in cases or is_rare)
 
 
 def _runs_of_parties(string: list[Word], cited: set[str]) -> Iterator[list[Word]]:

@@ -3,7 +3,6 @@
 import re
 from collections.abc import Iterator
 from enum import StrEnum
-from itertools import filterfalse
 from typing import NamedTuple
 
 from faker.providers.address.en_US import Provider as Addresses
@@ -59,9 +58,8 @@ SUFFIX = "|".join(
         {*Addresses.street_suffixes, *f"{STREETS} {ALSO_WORDS} {SHORT_SUFFIXES} bend bluff".split()}
     )
 )
-# These suffixes more often end a term, such as Real Estate.
-ENDS_TERM = """branch|club|common|course|estate|extensions?|keys?|land|lights?|locks?|pass|points
-    |unions?|views|wall|ways|(?<=safe\\ )harbor"""
+TERM_LIKE_STREET = r"""(?:(?:real|trust|residuary|personal)\ estate|(?:basis|key|percentage)\ points
+    |safe\ harbor|ordinary\ course|trade\ union|adjoining\ land)\b"""
 DIRECTION = r"(?:(?:north|south)(?:east|west)?|east|west|(?-i:[NS]\.?[EW]|[NSEW]))\b\.?"
 NAME_IN_STREET = rf"""(?:(?:st|mt|ft|dr|jr)\.|\d{{1,3}}(?:st|nd|rd|th)
     |(?={CAPITALISED}){STREET_WORD}(?<!\.))"""
@@ -97,7 +95,7 @@ MONEY = """offer|sum|award|damages|compensation|arrears|rent|salary|wage|fee|cos
 # By name, since "I.D. 4417-2" has the same shape.
 CODES = """ARS CCP CCR CFR CGS CPLR CRS DCMR HRS ILCS KAR KRS KSA MCA MCL MCLA MCR MGL MRSA NAC NCGS
     NDCC NJAC NJSA NMSA NRS NYCRR OAC OAR OCGA ORC ORS RC RCW RPAPL RSA RSMo SDCL TAC TCA USC USCA
-    VAC VSA WAC FAR IRC UCC USCS"""
+    VAC VSA WAC IRC UCC USCS"""
 CODES_OF_LAW = "|".join(map(r"\.?".join, CODES.split()))
 LAW_NUMBER = r"\d{1,5}[a-z]{0,2}(?:[-/:.]\d{1,5}[a-z]{0,2}){0,4}(?![/:.-]?\w)(?:\(\w{1,4}\)){0,4}"
 BETWEEN_GROUPS = r"(?:[ .]|\ ?[-•·]\s?)"
@@ -170,7 +168,8 @@ CERTAIN = [
             \ (?={CAPITALISED})(?:{STREET}|(?<=the\ )(?!court|dr\b)(?:{MAYBE_STREET}))\b""",
         # Many suffixes are surnames too, and a person may follow a date, which is passed over.
         rf"""\b(?:{MONTH}\s(?:{DAY},?\s)?|(?:by|before|after)\ ){YEAR}\b
-            |(?=\d){IS_HOUSE}{HOUSE}(?:{DIRECTION}\ )?
+            |(?=\d){IS_HOUSE}{HOUSE}(?!{TERM_LIKE_STREET}(?!\ (?:{SUFFIX})\b|,\s{CAPITALISED}))
+            (?:{DIRECTION}\ )?
             (?P<STREET>{NAME_IN_STREET}(?:\ {NAME_IN_STREET}){{0,3}})
             \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
         # A postcode shows an address, whatever its street is called.
@@ -274,9 +273,9 @@ LIKELY = [
     for pattern in (
         rf"""(?<![\w$£€.,/-])(?!{YEAR}\b)(?=(?:\ ?\d){{8}})
             (?P<NUMBER>\d{{2,6}}(?>(?:\ \d{{3,7}}){{1,6}}))(?<!\ 000)(?![.,/-]?\w)""",  # in groups
-        # A court's number: the year, the type of case and a serial. After "a" it is a model's.
+        # A court's number: the year, the type of case and a serial.
         r"\b(?P<NUMBER>\d{2,4}\ (?:cv|cr|civ)\.?\ \d{2,6})\b",
-        rf"""(?<![\w$£€.,/-])(?<!\b(?-i:a)\ )(?P<NUMBER>(?:{YEAR}|\d\d)[ -]
+        rf"""(?<![\w$£€.,/-])(?P<NUMBER>(?:{YEAR}|\d\d)[ -]
             (?!(?:{CODES_OF_LAW}|{CURRENCY}|[ap]m|and|at|by|for|in|of|on|or|to|x
                 |[ahs]b|irs|q[1-4])\b)  # nor a bill, a tax form or a quarter
             (?-i:[A-Z]{{1,4}}\d?)\ ?\d{{2,7}})\b(?![,.]\d)""",
@@ -291,26 +290,8 @@ LIKELY = [
 ]
 
 
-TERM = compiled(rf"""\ (?:{ENDS_TERM})\b
-    (?!,\s{CAPITALISED}|\W{{1,2}}(?:{PART_OF_HOUSE})\b
-        |(?s:.){{1,40}}\b(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}))""")
-LEADS_TO_ADDRESS = compiled(r"\b(?:at|address|property|premises|known\ as)(?:\ is)?\W{1,3}\Z")
-
-
-def _is_term(match: re.Match[str]) -> bool:
-    """Whether its street is made of ordinary words, and nothing around it shows an address."""
-    street, text, start = match.groupdict().get("STREET"), match.string, match.start()
-    return bool(
-        street
-        and text[start].isdigit()
-        and TERM.match(text, match.end("STREET"))
-        and all(map(words.is_common, words.keys_of(street)))
-        and not LEADS_TO_ADDRESS.search(text, max(0, start - 20), start)
-    )
-
-
 def matches(patterns: list[re.Pattern[str]], text: str) -> Iterator[Span]:
     for pattern in patterns:
-        for match in filterfalse(_is_term, pattern.finditer(text)):
+        for match in pattern.finditer(text):
             for name in filter(match.group, pattern.groupindex):
                 yield Span(*match.span(name), Kind[name.removesuffix("_2")])
