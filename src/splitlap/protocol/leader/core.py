@@ -350,7 +350,8 @@ class Leader(Core):
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not (is_halted or self.measures.crew.owing_anchors)
-        self.measures.run_clock(bool(self.directory.owners) and may_train, paused)
+        may_train &= self.measures.are_enough(self.directory.owners)
+        self.measures.run_clock(may_train, paused)
         self._take_attendance(0 if is_halted or self.excuses_absence else elapsed - paused)
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit

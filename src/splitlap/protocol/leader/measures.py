@@ -16,7 +16,7 @@ from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
-from splitlap.protocol.turns import Reach, Turns, in_doubt
+from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
@@ -75,7 +75,7 @@ class Measures:
 
     @property
     def seconds(self) -> float:
-        """The time trained: from the first update, while some office is here and may train."""
+        """The time trained: from the first update, while enough offices are here and may train."""
         running = 0 if self._running_since is None else self.now - self._running_since
         return self._seconds_before + running
 
@@ -152,6 +152,13 @@ class Measures:
     def load_of(self, client: str) -> float:
         """Returns its relative load on a server, which is more with fewer layers of its own."""
         return self.share_of(client) * self._cut_of(client).cost
+
+    def are_enough(self, present: Collection[str]) -> bool:
+        """Tells whether time counts. It does not for offices too small to train by themselves."""
+        work, _ = self.work_in_hand()
+        sizes = {office: size for office, (_, size) in work.items()}
+        are_few = sum(sizes.get(office, 0) for office in present) < LITTLE * sum(sizes.values())
+        return bool(present) and not (are_few and self.attendance.keep)
 
     def run_clock(self, has_offices: bool, paused: float) -> None:
         if self._running_since is not None:
