@@ -10,7 +10,7 @@ from test_packed_neighbours import Office
 from tiny_models import relative_error
 
 from splitlap.job import Job, Model, OwnCut, continued, with_settings
-from splitlap.learning.answer_weights import answer_weights
+from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol import client as c
@@ -52,9 +52,35 @@ def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(
         return answer.tokens, returned, *done.gradient.tensor_split([-len(office.upper)])
 
     tokens, *plain = trip(0)
-    for is_late, factors in (False, (1, 1, 3)), (True, (1, 1, 6)):
-        for ours, theirs, factor in zip(trip(9 * tokens, is_late)[1:], plain, factors, strict=True):
+    # The last job is mostly prose, so its deep cut doubles the weight.
+    for times, is_late, weight in (9, False, 3), (9, True, 6), (36, False, 12):
+        weighted = trip(times * tokens, is_late)[1:]
+        for ours, theirs, factor in zip(weighted, plain, (1, 1, weight), strict=True):
             assert relative_error(ours, factor * theirs) < 1e-3
+
+
+@pytest.mark.parametrize(
+    ("settings", "due"),
+    [
+        ([], 1),
+        (["train.batch=16"], 2),
+        (["model.client_layers=3"], 1.5),
+        (["model.client_layers=6"], 2),
+        (["model.client_layers=6", "train.batch=128"], 4),
+        (["train.batch=128", "train.answer_tokens=400"], 2),  # a fifth are chats
+        (["train.batch=128", "train.answer_tokens=200"], 1),
+        (["train.batch=128", "train.max_seconds=60"], 1),
+    ],
+)
+def test_answers_stand_out_more_in_a_large_batch_of_prose_or_at_a_deep_cut(settings, due):
+    usual = "train.sequence_length=500", "train.answer_tokens=500", "train.batch=8"
+    assert prominence(with_settings(Job(Model("unused")), [*usual, *settings]), 7) == due
+
+
+@pytest.mark.parametrize(("learnt", "due"), [(1, 8 * 3), (16, 2 * 2), (64, 1), (100, 1)])
+def test_prominence_gives_no_chat_more_than_its_share_of_the_tokens(learnt, due):
+    places = torch.arange(128)[None]
+    assert answer_weights(places >= 128 - learnt, places == 0, 64, prominence=3).max() == due
 
 
 def test_a_new_job_derives_its_mean_micro_batch_and_one_that_has_begun_stays_unweighted():

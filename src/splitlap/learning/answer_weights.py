@@ -2,25 +2,50 @@
 
 A sum of n tokens' gradients is about √n long. A micro-batch of one-word answers has 5 to 30 tokens
 to learn, and one of prose has 512, so the optimizer's step would follow the prose's noise. The
-weights make the first as long as the job's mean micro-batch, and never longer. So whatever
-screening lets through can do no more harm than prose could. See journal/exact-answers.md.
+weights make the first as long as the job's mean micro-batch, times the job's `prominence`.
 An office that joins late gets twice that length, for the steps that it has missed.
+See journal/exact-answers.md and journal/bugs/answers-drowned-in-a-step.md.
 """
+
+from math import sqrt
 
 from torch import Tensor
 
+from splitlap.job import Job
+from splitlap.recipe import trip_tokens
+
 LATE_WEIGHT = 2
+AUDIBLE_BATCH = 8  # micro-batches, among which one of the mean length is learnt
+MOST_FOR_DEPTH, MOST_PROMINENCE = 2, 4
 
 
-def answer_weights(mask: Tensor, opens: Tensor, tokens: int, is_late: bool = False) -> Tensor:
+def prominence(job: Job, layers: int) -> float:
+    """Makes up for much prose, and for a deep cut, which leaves the weights fewer layers.
+
+    A job's noise grows with the root of its tokens, as its batch does. All of its short answers
+    together never get more than its other text, and a limit leaves their share unknown.
+    """
+    if job.train.has_limit:
+        return 1
+    for_noise = max(1, (job.train.batch or 1) / AUDIBLE_BATCH)
+    for_depth = min(MOST_FOR_DEPTH, (layers - 1) / (layers - job.model.cut))
+    learnt = job.train.answer_tokens or 0
+    parity = sqrt(learnt / max(1, trip_tokens(job) - learnt))
+    return max(1, min(for_noise * for_depth, parity, MOST_PROMINENCE))
+
+
+def answer_weights(
+    mask: Tensor, opens: Tensor, tokens: int, is_late: bool = False, prominence: float = 1
+) -> Tensor:
     """Returns a weight for each place of one micro-batch: 1 for prose, and at least 1 for a chat.
 
-    Its chats get equal shares of `tokens`. One with fewer to learn is weighted by the ratio's root.
+    Its chats get equal shares of `tokens`. One with fewer to learn is weighted by the ratio's root,
+    and by at most that again for `prominence`. So long answers stay like prose.
     """
-    tokens *= LATE_WEIGHT**2 if is_late else 1
     in_chat = opens.cumsum(1) > 0
     chats = opens.flatten().cumsum(0).view_as(opens) * in_chat
     learnt = chats[mask].bincount(minlength=int(opens.sum()) + 1)
     share = tokens * in_chat.any(1).float().mean() / opens.sum().clamp_min(1)
-    weights = (share / learnt.clamp_min(1)).clamp_min(1).sqrt()
+    roots = (share / learnt.clamp_min(1)).sqrt()
+    weights = (roots * (LATE_WEIGHT if is_late else 1)).clamp_min(1) * roots.clamp(1, prominence)
     return weights[chats].where(in_chat, 1)

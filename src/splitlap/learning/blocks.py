@@ -114,6 +114,7 @@ class ServerBlock:
     ) -> None:
         base = Base(folder, job, depth)
         self.layout, self.width = base.layouts()[1], base.width
+        self.model_layers = len(base.layers)
         self.learnt = Learnt(base.layouts()[0], job)  # of the client block
         self._device = torch.device(device)
         stem, self._stack, self.head = _load(base, True, self._device)

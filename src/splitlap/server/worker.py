@@ -11,7 +11,7 @@ from torch import Tensor
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.learning.answer_weights import answer_weights
+from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
 from splitlap.learning.rehearsal import Rehearsal
@@ -358,7 +358,10 @@ class Worker(Sizes):
         if not (tokens and opens.any()):
             return None
         each = zip(self._host_mask(items).chunk(len(items)), opens.chunk(len(items)), strict=True)
-        weights = [answer_weights(*x, tokens, y.is_late) for x, y in zip(each, items, strict=True)]
+        more = prominence(self.job, self.block.model_layers)
+        weights = [
+            answer_weights(*x, tokens, y.is_late, more) for x, y in zip(each, items, strict=True)
+        ]
         return torch.cat(weights).unsqueeze(2).to(self.device)
 
     def _objection(
