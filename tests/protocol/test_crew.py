@@ -50,8 +50,8 @@ def versions(monkeypatch):
         version(anchors).trained |= set() if trip.replay else {trip.session.client}
         note(anchors, trip)
 
-    def closing(anchors, close):
-        idle, version(anchors).close = close_version(anchors, close), close
+    def closing(anchors, close, at):
+        idle, version(anchors).close = close_version(anchors, close, at), close
         version(anchors).held |= {each.office for each in idle}
         version(anchors).weights |= {each.office: each.weight for each in idle}
         return idle

@@ -13,6 +13,7 @@ from splitlap.protocol.ledger import Account, Record, Rereads
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.anchors import Anchors
+from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.effects import Anchor
 from splitlap.protocol.shard.kept import Kept, Sample
 from splitlap.protocol.tier_messages import Anchored
@@ -37,6 +38,13 @@ def test_a_pilot_that_never_returns_is_held_after_any_one_death(
     status = widened_pilot([20, 60, 1], *faults, servers=4, grace_seconds=WEEK)
     assert (status.ending, status.is_doubted) == ("complete", False)
     assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
+
+
+def test_a_generation_forgets_targets_of_weights_later_than_its_own():
+    held = Sample(("text", 0), [Anchor(b"1", b"", b"ruined")], version=9)
+    record = Record(version=4, accounts={"a": Account("text", 9)})
+    Shard(JOB, Costs(1, 1, 1, 1, 1), 2, record, b"", {}, Kept({"a": held}))
+    assert held.anchors == [Anchor(b"1", b"")]
 
 
 def test_only_spares_of_all_that_an_office_has_taught_stand_by():

@@ -2,6 +2,7 @@
 
 import asyncio
 from concurrent.futures import Future
+from copy import deepcopy
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -36,14 +37,14 @@ def anchors_within(total=2**20):
     return Anchors(Core(), Budget(total), Costs(1, 1, 1, 1, 1), JOB, Kept())
 
 
-def version(anchors, trips, idle="", withdrawn=()):
+def version(anchors, trips, idle="", withdrawn=(), at=0):
     for office, text in trips:
         session = SimpleNamespace(client=office, account=Account("text", 9), server_set=())
         anchors.note(SimpleNamespace(session=session, activation=bytes([text]), mask=b""))
         total, needed = anchors.budget.total, ENOUGH * len(anchors.kept.samples)
         assert len(anchors.kept) <= anchors.budget.held <= min(total / 4, max(total / 16, needed))
     close = Close(8, 0, False, None, trips=8, withdrawn=withdrawn, anchored=dict.fromkeys(idle, 1))
-    return [anchor for each in anchors.close_version(close) for anchor in each.anchors]
+    return [anchor for each in anchors.close_version(close, at) for anchor in each.anchors]
 
 
 def texts(anchors):
@@ -193,6 +194,29 @@ def test_a_member_takes_anchors_of_text_unknown_to_it_only_from_its_own_generati
     with pytest.raises(ChannelClosed):
         asyncio.run(inherit(Mock(receive=AsyncMock(side_effect=said)), kept, watch, lambda: True))
     assert ("a" in kept.offices) == (generation == 2)
+
+
+@pytest.mark.parametrize(("start", "due"), [(4, b""), (5, b"then")])
+def test_targets_outlive_a_step_back_only_if_their_weights_do(start, due):
+    anchors = anchors_within()
+    version(anchors, [("a", 0)], "a", at=5)[0].target = b"then"
+    version(anchors, [], "a", at=9)
+    kept, offer = anchors.kept, anchors.kept.offer(())
+    kept.take_spare("giver", "a", deepcopy(kept.samples["a"]), 99)
+    kept.begin_at(start)
+    assert version(anchors, [], "a")[0].target == kept.spares["a"].sample.anchors[0].target == due
+    assert kept.answer("giver", offer) == ([] if due else ["a"])
+
+
+@pytest.mark.parametrize(("generation", "due"), [(1, b""), (2, b"then")])
+def test_nor_do_they_come_back_from_a_server_that_missed_it(generation, due):
+    sample = Sample(("text", 0), [Anchor(b"1", b"", b"then")], version=5)
+    kept = Kept(generation=2, version=4, texts={"a": sample.text})
+    said = [Bequest("1", generation, None, "a", sample), ChannelClosed("done")]
+    watch = SimpleNamespace(commit=SimpleNamespace(job="1"), offices={"a"}, job=JOB)
+    with pytest.raises(ChannelClosed):
+        asyncio.run(inherit(Mock(receive=AsyncMock(side_effect=said)), kept, watch, lambda: True))
+    assert kept.samples["a"].anchors[0].target == due
 
 
 NO_ROOM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they get only a quarter")

@@ -151,6 +151,8 @@ async def inherit(
         # A generation checks all anchors as it begins, and tells its members of changes.
         is_behind = is_member() and given.generation < kept.generation
         is_current = not is_behind or kept.texts.get(given.office) == given.sample.text
+        if is_behind:
+            given.sample.step_back(kept.version)
         if is_current and given.office in watch.offices:
             room = int(MOST_OF_MEMORY * watch.job.server.memory_mib * 2**20)
             if given.giver:

@@ -60,7 +60,7 @@ class Anchors:
         if has_enough and session.client not in kept.offices:
             kept.offices |= {session.client}
 
-    def close_version(self, close: t.Close) -> list[StandIn]:
+    def close_version(self, close: t.Close, version: int) -> list[StandIn]:
         """Returns the anchors from which this version draws."""
         self.kept.drop(close.withdrawn)
         for office in close.withdrawn:
@@ -70,6 +70,8 @@ class Anchors:
         for office, weight in close.anchored.items() if close.trips else ():
             if (sample := self.kept.samples.get(office)) and sample.anchors:
                 sample.was_used = True
+                if not all(each.target for each in sample.anchors):
+                    sample.version = version
                 stand_ins.append(StandIn(office, close.trips * weight, tuple(sample.anchors)))
         return stand_ins
 

@@ -82,6 +82,7 @@ class Shard(Core):
         self.collection = Collection(self, budget, costs, job.train, self.idle.awake, record)
         kept = Kept() if anchors is None else anchors
         kept.follow(record.accounts)
+        kept.begin_at(record.version)
         self.anchors = Anchors(self, budget, costs, job, kept)
         self.trips = Trips(
             self, self.pipeline, budget, costs, self.desk, self.collection, self.anchors
@@ -279,7 +280,8 @@ class Shard(Core):
             self.log("cut", checkpoint=close.cut)
         is_unmixed = close.holding == "unmixed"
         ages = self.collection.close_version(close.merge, close.cut is not None, is_unmixed)
-        self.emit(step := Step(close, ages, self.anchors.close_version(close), {}))
+        stand_ins = self.anchors.close_version(close, self.pipeline.version)
+        self.emit(step := Step(close, ages, stand_ins, {}))
         self.pipeline.version += 1
         self.trips.close_version(self.now)
         if close.settles:

@@ -5,7 +5,7 @@ of each idle office's: a *spare*. It stands in once a generation begins without 
 """
 
 from collections.abc import Collection, Container, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from splitlap.job import Wire
@@ -22,6 +22,14 @@ class Sample:
     offered: int = 0
     was_used: bool = False  # so the shell gives its anchors their targets
     steps: int = 0  # that the office had made
+    version: int = 0  # of the newest weights that gave it targets
+
+    def step_back(self, version: int) -> bool:
+        """Forgets targets from later weights, which may be ruined. Tells whether it had any."""
+        if is_later := self.version > version:
+            self.anchors = [replace(each, target=b"") for each in self.anchors]
+            self.version = version
+        return is_later
 
     @property
     def stamp(self) -> Stamp:
@@ -53,6 +61,7 @@ class Kept:
     inherited: frozenset[str] = frozenset()  # whose anchors another server may have newer
     wire: Wire | None = None  # by which they are coded
     generation: int = 0  # the last that this server took part in
+    version: int = 0  # at which that began
     # At its last generation's start, of the offices that have taken nothing back since.
     texts: dict[str, tuple[str, int]] = field(default_factory=dict)
     spares: dict[str, Spare] = field(default_factory=dict)
@@ -135,6 +144,15 @@ class Kept:
 
     def keep_only(self, offices: Collection[str]) -> None:
         self.drop([x for x in (*self.samples, *self.spares) if x not in offices])
+
+    def begin_at(self, version: int) -> None:
+        """Has targets made again if their weights were given up, as after a divergence."""
+        self.version = version
+        for sample in self.samples.values():
+            sample.step_back(version)
+        for office, spare in self.spares.items():
+            if spare.sample.step_back(version):  # so that the new ones are copied
+                self.spares[office] = spare._replace(stamp=spare.sample.stamp)
 
     def follow(self, accounts: Mapping[str, Account]) -> None:
         """Drops those of text that has changed, as it may have while this server sat out."""
