@@ -5,6 +5,7 @@
 **Cause.** That office's anchors had their targets from the ruined weights, and anchors outlive a generation.
 
 **Fix.** Anchors record the version that gave them targets. A generation that begins before it forgets those targets, in spares and in what a server that sat out hands over too. The next step makes new ones.
+The same case then fell from 4.47 to 4.40, and from 4.46 to 4.41.
 
 **Not chosen.** Dropping those anchors. Any rollback could then make the others wait for an office that has gone.
 
