@@ -211,3 +211,5 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_an_office_that_is_nearly_done_finishes_first...` | Its rule stalled the others, and is gone. | **Looser:** the pilot's anchors are checked in 80 versions, where it was 190. |
 | `..._joins_at_half_time_weigh_more` | A small office now goes last. | **Slightly looser:** larger offices, and the last 50 trips are unchecked. The small one has its own test. |
 | `test_limit_at_night.py` | Its fix let a tiny office train on without end, and was undone. | An expected failure |
+| `test_a_detector_that_nobody_supplies...` | It saw the machine's own cache, which may hold the detector. | The same assertion, with an empty cache |
+| The expected failures of mail that is quoted in part, and of a grid's empty box | They pass. | The same assertions, and more cases of the grid |

@@ -175,6 +175,7 @@ def test_a_detector_that_nobody_supplies_is_asked_for_again(site, monkeypatch):
         raise requests.ChannelClosed("refused")
 
     monkeypatch.setattr(requests, "open_dialler", unanswered)
+    monkeypatch.setattr(preparation, "detector_from_servers", lambda: site.folder / "detector")
     options = replace(site.options, privacy=replace(site.options.privacy, keep_names=False))
     with patch.object(preparation, "find_detector", side_effect=[UserError("429"), None]) as hub:
         patience.start_patiently(lambda _: preparation.require_data(options), options.folder, [])
