@@ -8,7 +8,7 @@
 That loss flatters, so it chooses no best, is on no curve, and counts for nothing for a checkpoint that any office has scored on held-out text.
 At first any held-out score silenced it. The independent retest revoked the one office that had scored the start, and a ruin went out.
 
-**Still open.** It cannot show overfitting, and a job that stops while all those offices are away is handed over unchecked. And a job with `train.held_out_batches = 0` has asked for no scores, so nothing shows its ruin. [Doubting every unscored model](unscored-model-handed-over.md) was tried. The test's last case is expected to fail.
+**Still open.** It cannot show overfitting. Jobs with scoring off, or with their offices away, were [mended later](ruin-with-scoring-off.md).
 
 **Tests.** `test_a_job_that_holds_nothing_out_is_judged_on_what_it_taught`, and `tests/protocol/test_taught_scores.py`.
 

@@ -2,13 +2,15 @@
 
 import pytest
 from msgspec.structs import replace
-from test_verdicts import scored
+from test_verdicts import leader_with, scored
 
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import hand_over
 from splitlap.protocol.marks import OfficeMarks, TaughtScore, entered
+from splitlap.protocol.messages import Texts
+from splitlap.protocol.tier_messages import Scored
 
-NO_SCORES = History(batches=1, non_scorers=tuple("abc"))
+NO_SCORES = History(batches=1, non_scorers=tuple("abc"), checkers=tuple("abc"))
 
 
 def taught(history, number, tokens=500, text="aa", **losses):
@@ -49,10 +51,41 @@ def test_held_out_scores_overrule_those_of_taught_text_unless_they_are_of_earlie
     assert is_doubted(history) and not is_doubted(scored(history, 1, 1, d=2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ending awaits such a score")
 def test_a_model_is_in_doubt_if_all_who_score_taught_text_were_away():
     last = Candidate(1, steps={"a": 9})
     assert hand_over(taught(taught(NO_SCORES, 0, a=3), 1), last).at_ending().is_doubted
+
+
+def at_its_end(batches, here):
+    leader = leader_with(NO_SCORES, 1, "abc", held_out_batches=batches)
+    leader.directory.owners = dict.fromkeys(here, "server")
+    leader.directory.texts = dict.fromkeys(here, Texts(1, taught_digest="aa"))
+    return leader
+
+
+@pytest.mark.parametrize("batches", [0, 1])
+@pytest.mark.parametrize("rounds_lost", [0, 1, 2, 99])
+@pytest.mark.parametrize("loss", [2, 9])
+def test_an_ending_asks_again_for_a_check_that_a_fault_cut_short(batches, rounds_lost, loss):
+    leader, rounds = at_its_end(batches, "a"), 0
+    while leader.evaluator.score_last(leader.measures.record, 100):
+        score = TaughtScore(500 * (loss if leader.evaluator.scoring.trained else 3), 500, "aa")
+        if (rounds := rounds + 1) > rounds_lost:
+            leader.from_shard("server", Scored(marks={"a": OfficeMarks(taught=score)}), 100)
+        leader.from_shard("server", Scored(), 100)
+    assert leader.handover.at_ending().is_doubted == (loss == 9 or rounds_lost == 99)
+
+
+@pytest.mark.parametrize("batches", [0, 1])
+def test_a_complete_job_waits_for_an_office_that_can_check_its_model(batches):
+    leader = at_its_end(batches, "")
+    assert leader.evaluator.awaits_turn(leader.measures.record, 100)
+    assert leader.measures.owing_scores == set("abc")
+
+
+def test_no_check_is_expected_of_offices_that_have_left_the_job():
+    history = replace(NO_SCORES, departed=("a",))
+    assert not hand_over(history, Candidate(1, steps={"a": 9})).at_ending().is_doubted
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="taught text cannot show it")

@@ -163,22 +163,12 @@ def test_every_point_of_the_curve_is_that_checkpoints_loss_in_stock_transformers
         assert point.loss == pytest.approx(loss, abs=0.02)
 
 
-class RuinHandedOver(Exception):
-    pass
-
-
-UNSEEN = pytest.mark.xfail(strict=True, raises=RuinHandedOver, reason="scoring is turned off")
-
-
 @pytest.mark.parametrize(
-    ("rate", "batches", "is_ruin"),
-    [(1e-3, 1, False), (3, 1, True), pytest.param(3, 0, True, marks=UNSEEN)],
+    ("rate", "batches", "is_ruin"), [(1e-3, 1, False), (3, 1, True), (3, 0, True)]
 )
 def test_a_job_that_holds_nothing_out_is_judged_on_what_it_taught(lab, rate, batches, is_ruin):
     lab.write_notes(offices=2, notes=1)
     settings = f"train.learning_rate={rate}", f"train.held_out_batches={batches}"
     summary = lab.run(lab.job("model.name=EleutherAI/pythia-14m", *settings))
     assert (summary.ending, summary.loss_before) == ("complete", None)
-    if is_ruin and not last_commit(lab.out).is_doubted:
-        raise RuinHandedOver
     assert last_commit(lab.out).is_doubted == ("was taught" in summary.notice) == is_ruin

@@ -270,7 +270,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
     learner.test = test
-    learner.texts = texts_to_score(snapshot, test, own_split(snapshot.manifest))
+    learner.texts = texts_to_score(job.train, snapshot, test, own_split(snapshot.manifest))
     if options.parts and snapshot.manifest.pending:
         require_detector(options)
         options.parts.start(finish)

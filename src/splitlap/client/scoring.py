@@ -1,6 +1,6 @@
 """One evaluation at an office: its held-out micro-batches, and then those of its test text.
 
-One that holds nothing out scores a micro-batch that it teaches, which can only show a ruin.
+One that scores no held-out text scores a micro-batch that it teaches, which can only show a ruin.
 """
 
 import hashlib
@@ -21,14 +21,15 @@ from splitlap.records.snapshot import Snapshot
 WORST_LOSS = 1e15
 
 
-def texts_to_score(snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
-    taught = _digest(_taught_batch(snapshot))
+def texts_to_score(train: Train, snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
+    taught = _digest(_taught_batch(train, snapshot, test))
     return m.Texts(test.batches + bool(taught), test.digest, split, taught)
 
 
-def _taught_batch(snapshot: Snapshot) -> Scored | None:
-    """Finds the first micro-batch that still has text, unless some text is held out."""
-    if snapshot.held_out or not snapshot.manifest.spans:
+def _taught_batch(train: Train, snapshot: Snapshot, test: FixedText) -> Scored | None:
+    """Finds the first micro-batch that still has text, unless other text takes its place."""
+    has_other = train.scored_batches and (snapshot.held_out or test.batches >= train.tested_batches)
+    if has_other or not snapshot.manifest.spans:
         return None
     account = snapshot.account(1)
     batches = (other_batch(snapshot, place(account.per_epoch, x)[1]) for x in account.due(1))
@@ -54,8 +55,8 @@ class Scoring:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
         self._held_out, self._test = Marker(head), Marker(head, test.digest)
-        has_credit = test.batches < min(texts.test_batches, train.tested_batches)
-        self._sample = _taught_batch(snapshot) if has_credit and order.with_test else None
+        is_due = texts.taught_digest and order.with_test
+        self._sample = _taught_batch(train, snapshot, test) if is_due else None
         self._taught = Marker(head)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)

@@ -66,6 +66,8 @@ class History(Ranking, frozen=True):
     ended_at: dict[str, int] = field(default_factory=dict)  # each one's steps, when it last did
     worse_at_taught: dict[str, bool] = field(default_factory=dict)  # since any held-out score
     waited_seconds: float = 0  # in the last scoring, for offices that have left
+    checkers: tuple[str, ...] = ()  # they score taught text, for want of held-out scores
+    checked_at: int = 0  # the last checkpoint that any of them compared with the job's start
 
     @property
     def first(self) -> Scores:
@@ -210,8 +212,9 @@ class History(Ranking, frozen=True):
             gathered=Gathered(),
         )
         if not (scored := history._joined(scored)).scores:
-            words = self.worse_at_taught | worse_at_taught(self.marks, scored.number)
-            return replace(history, worse_at_taught=words)._pruned()
+            words = worse_at_taught(self.marks, scored.number)
+            history = replace(history, checked_at=scored.number if words else self.checked_at)
+            return replace(history, worse_at_taught=self.worse_at_taught | words)._pruned()
         row, scores = replace(scored, scores=sane(scored.scores), left={}), _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         lows = history.lows
@@ -324,11 +327,23 @@ class History(Ranking, frozen=True):
 
     def lacks_scores(self, last: Candidate) -> bool:
         """Tells whether no office has scored those weights, though some that taught them could."""
+        return bool(self.owing_checks(last)) or (self._can_score(last) and self._is_unscored(last))
+
+    def owing_checks(self, last: Candidate) -> set[str]:
+        """Names those who could check those weights on taught text, if nothing else judges them."""
+        is_checked = self.checked_at >= (last.same_as or last.number)
+        if is_checked or self._can_score(last) or not self._is_unscored(last):
+            return set()
+        return {x for x in self.checkers if last.steps.get(x)}.difference(self.departed)
+
+    def _can_score(self, last: Candidate) -> bool:
         mute = {*self.non_scorers, *self.departed}
-        can_score = any(steps and x not in mute for x, steps in last.steps.items())
+        return bool(self.batches) and any(n and x not in mute for x, n in last.steps.items())
+
+    def _is_unscored(self, last: Candidate) -> bool:
         scored = [0, *(each.checkpoint for each in self.points[-1:])]
         scored += [number for number, row in self.table.items() if row.scores]
-        return bool(self.batches) and can_score and max(scored) < (last.same_as or last.number)
+        return max(scored) < (last.same_as or last.number)
 
     def has_unlearnt(self, checkpoint: int) -> bool:
         """Tells whether, for want of held-out scores, most find taught text harder than before."""

@@ -47,7 +47,7 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
 
 
 class TaughtScore(Struct, frozen=True, array_like=True):
-    """The loss on one training micro-batch, of an office that holds nothing out."""
+    """The loss on one training micro-batch, of an office that scores no held-out text."""
 
     loss: Sum
     tokens: Count
@@ -81,6 +81,12 @@ def without_held_out(book: MarkBook, office: str) -> MarkBook:
         number: row | {office: replace(row[office], held_out=None)} if office in row else row
         for number, row in book.items()
     }
+
+
+def without_first_taught(book: MarkBook, offices: Collection[str]) -> MarkBook:
+    """Drops their scores of taught text at the job's start, so that they are asked again."""
+    first = book.get(0, {})
+    return entered(book, 0, {x: replace(first[x], taught=None) for x in first if x in offices})
 
 
 def worse_at_taught(book: MarkBook, checkpoint: int) -> dict[str, bool]:

@@ -89,6 +89,8 @@ class Hello(Message, frozen=True):
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
+        if not train.scored_batches:
+            return int(bool(self.texts.taught_digest))
         tested = min(self.texts.test_batches, train.tested_batches)
         return min(self.held_out, train.scored_batches) + tested
 

@@ -53,6 +53,7 @@ class Evaluator:
         self._kept_tries: Counter[tuple[int, str]] = Counter()  # in this evaluation
         self.scored_last = -1  # the checkpoint that this generation has judged as the last
         self._tries: Counter[tuple[int, str]] = Counter()  # by checkpoint and office
+        self._checks: Counter[tuple[int, str]] = Counter()  # likewise, on taught text
         self._asked: set[str] = set()  # in this round, and on the connection that each has now
         self._left_at: dict[str, float] = {}
         waited = min(self.history.waited_seconds, LAST_RETURN_SECONDS - RETURN_SECONDS)
@@ -164,6 +165,8 @@ class Evaluator:
         if (client in (exiting := self.history.exiting)) != self.directory.exits.get(client, False):
             self.history = replace(self.history, exiting=tuple(sorted({*exiting} ^ {client})))
         splits, texts = self.history.splits, self.directory.texts.get(client)
+        if (client in (checkers := self.history.checkers)) != bool(texts and texts.taught_digest):
+            self.history = replace(self.history, checkers=tuple(sorted({*checkers} ^ {client})))
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})
 
@@ -183,7 +186,20 @@ class Evaluator:
             self._caught_up |= unscored
             self._catching_up = True
             self._begin(Record(), t.StartEvaluation(last=True), now)
-        return self._catching_up or self.score(newest, now, last=True)
+        is_due = self._catching_up or self.score(newest, now, last=True)
+        return is_due or self._checks_again(newest, now)
+
+    def _checks_again(self, newest: Record, now: float) -> bool:
+        """Tells whether a check on taught text may yet come after a passing fault."""
+        owing = self.history.owing_checks(newest.candidate)
+        owing = {x for x in owing if self._checks[newest.trained, x] < MOST_TRIES}
+        if not (here := owing & self.directory.owners.keys()):
+            return self._may_return(owing, now)
+        self._checks.update((newest.trained, client) for client in here)
+        self._caught_up, self.scored_last = self._caught_up - here, -1
+        book = marks.without_first_taught(self.history.marks, here)
+        self.history = replace(self.history, marks=book, latest_is_open=True)
+        return self.score_last(newest, now)
 
     def awaits_turn(self, newest: Record, now: float) -> bool:
         """Tells whether the verdict on the last checkpoint waits for offices with other hours.
@@ -200,6 +216,8 @@ class Evaluator:
         if can_ask or history.gathered_for(newest.trained):  # in a round that gave way
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
+        if checkers := history.owing_checks(newest.candidate):
+            return self._awaits(checkers & measures.roster)
         is_needed = measures.crew.takes_turns or history.lacks_scores(newest.candidate)
         if not (is_needed and history.points and history.batches):
             return False
@@ -220,7 +238,11 @@ class Evaluator:
         if owing & self._present():
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
-        away = owing - self.directory.owners.keys() - self._sent_home()
+        return self._awaits(owing)
+
+    def _awaits(self, owing: set[str]) -> bool:
+        """Tells whether any of them is away, and may yet come within its grace."""
+        measures, away = self.measures, owing - self.directory.owners.keys() - self._sent_home()
         awaited = set(filter(measures.attendance.can_wait_for_idle, away))
         measures.owing_scores = awaited or measures.owing_scores
         return bool(awaited)
@@ -278,7 +300,9 @@ class Evaluator:
 
     def _testers(self) -> set[str]:
         """Names the offices that are here and score a test text, or taught text."""
-        texts, here = self.directory.texts, self.directory.owners if self.history.batches else ()
+        texts, here = self.directory.texts, self.directory.owners
+        if not self.history.batches:
+            return here.keys() & self.history.checkers
         return {x for x in here if x in texts and texts[x].test_batches}
 
     def _untested(self) -> set[str]:
@@ -286,11 +310,12 @@ class Evaluator:
         first = self.history.marks.get(0, {})
         scored = {name: each.test.digest for name, each in first.items() if each.test}
         taught = {name: each.taught.digest for name, each in first.items() if each.taught}
-        texts, needs_taught = self.directory.texts, not self._present()
+        texts, is_on = self.directory.texts, self.history.batches
+        needs_taught = not (is_on and self._present())
         return {
             x
             for x in self._testers()
-            if scored.get(x, "") != texts[x].test_digest
+            if (is_on and scored.get(x, "") != texts[x].test_digest)
             or (needs_taught and taught.get(x, "") != texts[x].taught_digest)
         }
 

@@ -30,6 +30,7 @@ class Scoring:
         self.feed, self._block = feed, feed.saved
         self.core, self.budget, self.costs = core, budget, costs
         self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.longest
+        self._only_last = not train.scored_batches  # to check the model that is handed over
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: dict[Session, float] = {}  # when each was last asked for something
         self._most_under_way, self._largest = 1, costs.evaluation_bytes
@@ -55,7 +56,9 @@ class Scoring:
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
         able = [x for x in sessions if x.held_out and x.silent_rounds < MOST_SILENT_ROUNDS]
-        if order.latecomers:
+        if self._only_last and not order.last:
+            able = []
+        elif order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
         self._order = order
         self.due = dict.fromkeys(each for each in able if each.client not in order.done)
