@@ -96,6 +96,19 @@ def test_a_job_that_ends_keeps_the_gradients_of_a_for_a_resume(bound):
         assert ending.made.weight and not ending.made.dropped
 
 
+@pytest.mark.parametrize(("bound", "drops"), [(0, 1), (3, 1), (8, 0)])
+def test_a_resume_with_a_lower_k_drops_and_reports_a_sum_that_is_too_old_for_it(bound, drops):
+    earlier, made = shared(job_with(10)), []
+    while earlier._optimizer.rare.age < 5:
+        merge(earlier, Merging())
+    replica = shared(job_with(bound), state=earlier.optimizer_state())
+    for _ in range(50):
+        merge(replica, Merging())
+        made.append(replica.made)
+    assert max(each.age for each in made if each.age is not None) <= bound
+    assert sum(each.dropped for each in made) == drops
+
+
 def test_a_sum_of_unknown_age_from_an_earlier_release_is_dropped():
     merge(earlier := shared(job_with()), None)
     state = {key: tensor for key, tensor in earlier.optimizer_state().items() if key != AGE}

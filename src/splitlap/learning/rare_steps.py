@@ -46,7 +46,7 @@ class RareSteps:
 
     def expect(self, oldest: int | None) -> None:
         """Notes the age of a merge's oldest gradient, or None if some server cannot tell."""
-        if oldest is not None and self.age is None:
+        if oldest is not None and (self.age is None or self.age > self._bound):  # K was lowered
             self._drop()
             oldest = self._bound  # which a sum that waits for B may have reached
         self.age = None if oldest is None else max(oldest, self.age or 0)

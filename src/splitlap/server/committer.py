@@ -30,6 +30,7 @@ from splitlap.server.engine import Engine
 from splitlap.server.member import Member
 from splitlap.server.peers import CENSUS_SECONDS, READING_SECONDS, Begin, Sealed
 from splitlap.server.poller import Poller
+from splitlap.server.shared_block import holds_sum
 from splitlap.server.upkeep import find_again, find_lost, is_lost, prune_everywhere
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.server.worker import require_room
@@ -176,6 +177,7 @@ class Committer:
             watch.own_commit.was_over,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
+        self.leader.holds_sum = holds_sum(begin.job, start)
         self.poller = Poller(self._poll)
         self.finished = asyncio.Event()
         self._swapping = asyncio.Lock()
@@ -262,7 +264,7 @@ class Committer:
             self.member.unsaved.is_doubted = True
             raise GenerationOver("the servers' copies of the weights differ")
         saved = self._engine.at_cut(self.member, effect.record)
-        timeline = self.watch.own_commit.timeline
+        timeline, is_holding = self.watch.own_commit.timeline, holds_sum(self.job, saved)
         reference, files = await asyncio.to_thread(saved.sealed, timeline, self.copies.room)
         files = self.copies.share(reference, files)
         for server in self.leader.servers:
@@ -272,7 +274,7 @@ class Committer:
         holders = await self._holders
         async with self._swapping:
             await self._commit(reference, holders, effect)
-            self.leader.committed(time.monotonic())
+            self.leader.committed(time.monotonic(), is_holding)
         self.poller.now()
 
     async def _commit(

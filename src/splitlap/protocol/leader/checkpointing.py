@@ -53,6 +53,8 @@ class OpenCheckpoint:
     turns: dict[str, Turns] = field(default_factory=dict)
     digests: dict[str, str] = field(default_factory=dict)
     record: Record | None = None
+    is_last: bool = False  # its merge waits for no more text
+    steps_held_sum: bool = False  # so its weights are new, even with no new work
 
     def assemble(self, generation: int, measures: Measures, history: History) -> Record:
         merged = newly_merged(measures.record.accounts, self.accounts)
@@ -70,7 +72,7 @@ class OpenCheckpoint:
             turns=self.turns,
             missed_versions=measures.record.missed_versions,
         )
-        if self.record.work == measures.record.work:
+        if self.record.work == measures.record.work and not self.steps_held_sum:
             self.record = replace(self.record, same_as=measures.record.weights_from)
         return self.record
 

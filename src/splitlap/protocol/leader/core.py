@@ -124,6 +124,7 @@ class Leader(Core):
         self._next_checkpoint = next_checkpoint
         self._requests: set[Request] = set()
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
+        self.holds_sum = False  # the newest checkpoint has gradients that a last merge would step
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
@@ -283,12 +284,13 @@ class Leader(Core):
             return "stopped"
         return "regroup" if self._requests and not self.puts_off_regrouping else None
 
-    def committed(self, now: float) -> None:
+    def committed(self, now: float, holds_sum: bool = False) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
         self.now = self.measures.now = now
         checkpoint, self.open = self.open, None
         assert checkpoint is not None and checkpoint.record is not None
         record = self.measures.record = checkpoint.record
+        self.holds_sum = holds_sum and not checkpoint.is_last
         for client in record.merged:
             self.directory.forgive(client, record.accounts[client])
         by_server: dict[str, dict[str, Account]] = {server: {} for server in self.servers}
@@ -442,6 +444,8 @@ class Leader(Core):
         started = self.measures.started_at is not None
         has_work = batching.total("results") + batching.total("folded") > self._work_at_cut
         has_work = has_work or bool(self.measures.reread and self.open is None)
+        if self.holds_sum and self.open is None and ending in ("complete", "limit", "incomplete"):
+            has_work = True  # more text was expected at the last cut
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
         awaits_scores = self.evaluator.scoring and not (self._is_urgent and ending == "regroup")
@@ -611,6 +615,7 @@ class Leader(Core):
         self._version_seconds = self.now - self.cadence.closed_at
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
+        is_last = cut and self._is_last_merge()
         self._send_close(merge, number)
         self.batching.close(self.batch)
         if merge:
@@ -625,6 +630,8 @@ class Leader(Core):
                 accounts,
                 tokens,
                 dict(self.measures.crew.turns),
+                is_last=is_last,
+                steps_held_sum=is_last and self.holds_sum,
             )
             self._next_checkpoint, self._all_saved_at = number + 1, self.now
             self._start_unscored &= self.measures.started_at is None
@@ -659,13 +666,18 @@ class Leader(Core):
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
-            close = replace(close, holding=self.batching.holding(is_idle, self.progress >= 1))
+            close = replace(close, holding=self.batching.holding(is_idle, self._is_last_merge()))
         total = sum(crew.anchored.values())
         for server in self.servers:
             anchored, withdrawn = self.anchoring.orders_for(server)
             anchors = round(ANCHORS_A_TRIP * trips * sum(anchored.values()) / (total or 1))
             own = replace(close, anchored=anchored, anchors=anchors, withdrawn=withdrawn)
             self.emit(ToShard(server, own))
+
+    def _is_last_merge(self) -> bool:
+        """Tells whether the job has had all the text that it will get."""
+        is_idle = self.batching.is_idle(self.plan.admitting)
+        return is_idle and (self.progress >= 1 or self.measures.ending() is not None)
 
     def _merged(self, is_cut: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""

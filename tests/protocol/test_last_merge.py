@@ -1,0 +1,26 @@
+"""A job that is over makes one last merge, if its checkpoint has gradients that wait."""
+
+import pytest
+from test_protocol_scenarios import offices, train
+
+from splitlap.job import with_settings
+from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.leader.core import Leader
+
+
+@pytest.mark.parametrize("mode", ["sync", "async"])
+def test_it_comes_once_the_wait_for_an_absent_office_has_ended(monkeypatch, mode):
+    cuts = []
+
+    def committed(self, now, real=Leader.committed):
+        cuts.append(self.open)
+        real(self, now, holds_sum=True)
+
+    monkeypatch.setattr(Leader, "committed", committed)
+    job = with_settings(make_job(train(mode=mode)), ["clients.grace_seconds=200"])
+    never_back = Fault("vanish", 3, target=2)
+    result = simulate(Scenario(job, offices(200, 200, 8), 2, (never_back,)))
+    *earlier, last = cuts
+    assert result.status.ending == "incomplete" and last.record.work == earlier[-1].record.work
+    assert last.is_last and not last.record.same_as and not any(x.is_last for x in earlier)
