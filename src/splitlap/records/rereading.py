@@ -153,11 +153,15 @@ class Earlier:
             excluded=[*report.excluded, *sorted(files)],
             replaced=report.replaced and {},
         )
+        if len(old.rereads) == MOST_REREADS:  # text can still go, though none can be added
+            full = replace(copied, report=report, erasures=old.erasures, overflow=old.overflow + 1)
+            writer.finish(full, self.contents)
+            return
         nothing = Part(0, 0, 0)
         new = replace(
             old, digest=writer.digest(old.recipe, nothing), training=nothing, report=report
         )
-        if self.contents.recalled:
+        if self.contents.recalled or change.dealt:
             had, left = (sum(x.tokens for x in (m.training, *m.later)) for m in (old, copied))
             steps = (had - left) // (old.recipe.sequence_length * old.recipe.micro_batch)
             new = replace(new, pending=max(1, old.pending + steps * bool(self.recalled)))
