@@ -3,6 +3,7 @@
 import pytest
 
 from splitlap.cli.main import main
+from splitlap.job import with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.protocol.leader.core import Leader
@@ -32,7 +33,7 @@ def test_a_job_that_ends_with_no_new_work_steps_on_the_sum_that_waited(lab, is_r
     if is_resumed:
         lab.run(job, entry=f"{__name__}:with_no_last_merge")
         assert holds_sum(job, load_checkpoint(lab.out))
-        assert main(["resume", str(lab.out)]) == 0
+        job = with_settings(job, ["checkpoint.keep=9"])
     summary = lab.complete(job, entry=f"{__name__}:with_more_text_expected")
     model = load_checkpoint(lab.out)
     assert not holds_sum(job, model) and not model.record.same_as

@@ -20,7 +20,7 @@ LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
 
 def holds_sum(job: Job, saved: Contents) -> bool:
     """Tells whether enough gradients for a step wait in that checkpoint."""
-    state = saved.client_optimizer or {}
+    state = saved.client_optimizer
     padding = sum(float(state.get(key, 0)) for key in WAITING_PADDINGS)
     return WAITING in state and float(state[WAITING][1]) - round(padding) >= job.fewest_merged
 
