@@ -213,3 +213,5 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_limit_at_night.py` | Its fix let a tiny office train on without end, and was undone. | An expected failure |
 | `test_a_detector_that_nobody_supplies...` | It saw the machine's own cache, which may hold the detector. | The same assertion, with an empty cache |
 | The expected failures of mail that is quoted in part, and of a grid's empty box | They pass. | The same assertions, and more cases of the grid |
+| `test_limit_at_night.py` | Fixed for offices with under a sixteenth of the text. | The same two cases, which pass, two more, and an expected failure for a larger office |
+| The expected failures of a ruin with scoring off, or with the offices away | They pass. | The same assertions. The second's history names its `checkers`. |
