@@ -20,6 +20,6 @@ Wider rules passed all five scripts, but the retest showed that four leaked, so 
 
 **Tests.** New cases in `test_printed_forms.py`, `test_planted.py` and `test_ordinary_text.py`.
 
-**Cost.** A heading such as "Grant Date" can get a semicolon. A street that is named just as a listed term stays, unless a comma and a town follow.
+**Cost.** A person with a rarer given name can still swallow the next line's first word. A heading such as "Grant Date" can get a semicolon. A street that is named just as a listed term stays, unless a comma and a town follow.
 
 **Left,** with expected failures. "As Graham explains", "8 Lost Keys" and the car are still replaced. The same form in Word or on a web page keeps its birth, as in 0.3.0: `test_labels_in_one_cell_of_a_word_file_keep_their_values`.

@@ -13,3 +13,5 @@
 **Tests.** `test_dealt_mail.py` checks the clients' snapshots over random exclusions. It passed 80 seeds, and CI runs four.
 
 **Cost.** `dealt/` holds one copy of each quotation, and each withdrawal searches them. Once a client has been dealt such a row, it reads its share again after each withdrawal. Not timed.
+
+**Open,** from the retest. A birth that is quoted without its question stays real in that row, as at any office that has only the reply. The question is excluded text, and must go. It is an expected failure.

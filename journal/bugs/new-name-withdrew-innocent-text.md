@@ -6,6 +6,8 @@
 
 **Fix.** If a document shows only ordinary words of the name, its file is read again and judged as a new reading would, with the detector's kept tags. It stays if none of those words would be replaced. In the same case, all 186 now get three epochs.
 
+The retest found that "the Gardens" had never been withdrawn for "Ada Garden". A plural is now judged in the same way.
+
 **Not chosen.** Judging by capitals, which would leave a name in notes that have none.
 
 **Tests.** `test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word` and the next.

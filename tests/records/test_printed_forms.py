@@ -91,7 +91,15 @@ def test_a_street_or_a_law_runs_on_over_a_cells_lines(cell):
     assert ";" not in read_back("a.docx", saved(document.save))[0]
 
 
-@pytest.mark.parametrize("name", ["Helen Marsh", "Carl Garzoni", "Helen T. Marsh"])
+RARER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it may be a law's or a firm's"
+)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["Helen Marsh", "Carl Garzoni", "Helen T. Marsh", pytest.param("Orla Garzoni", marks=RARER)],
+)
 def test_a_name_in_a_cell_does_not_run_into_the_next_line(name):
     add_table(document := docx.Document(), [f"Re:|{name}\nClaims Adjuster"])
     assert read_back("a.docx", saved(document.save))[0] == f"Re:\t{name}; Claims Adjuster"

@@ -32,7 +32,7 @@ def showing_new_names(
         return set()
     # These take seconds to import.
     from splitlap.records.pseudonyms.pseudonymiser import known_names
-    from splitlap.records.pseudonyms.words import is_common, keys_of
+    from splitlap.records.pseudonyms.words import is_common, keys_of, singulars
 
     known, found, doubtful = known_names(new), set(), dict[bytes, set[str]]()
     sought = {*known.phrases, *((word,) for word in (*known.words, *known.seldom))}
@@ -40,10 +40,11 @@ def showing_new_names(
     for source, text in earlier.texts(tokeniser):
         keys = keys_of(text)
         shown = sought.intersection(keys[at : at + n] for n in sizes for at in range(len(keys)))
+        plurals = {key for key in keys if not known.listed.isdisjoint(singulars(key))}
         if known.codes_in(text) or any(each[1:] or not is_common(each[0]) for each in shown):
             found.add(source.digest)
-        elif shown:
-            doubtful.setdefault(source.digest, set()).update(*shown)
+        elif shown or plurals:
+            doubtful.setdefault(source.digest, set()).update(plurals, *shown)
     innocent = set[bytes]()
     if data and doubtful:
         with suppress(UserError, OSError, sqlite3.Error):  # the withdrawal must not wait

@@ -301,8 +301,9 @@ def test_a_name_that_is_listed_later_is_no_longer_sent(site):
     assert whole.manifest.held_out.documents == first.manifest.held_out.documents
 
 
-def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site):
-    site.write("local/0.txt", LOCAL[0], who="Garden")
+@pytest.mark.parametrize("who", ["Garden", "the Gardens"])
+def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site, who):
+    site.write("local/0.txt", LOCAL[0], who=who)
     assert "Garden" in site.read(site.open())
     (names := site.data.with_name("names.txt")).write_text(
         "Ada Garden\nZqpember Roof Ltd\nAda and Ivo Zqpember"

@@ -55,3 +55,18 @@ def test_clients_that_have_prepared_their_shares_teach_just_the_kept_mail(office
         assert set(FACT.findall(texts)) == kept
         stored = (x.read_text("latin-1") for x in run.glob("dealt/**/*") if x.is_file())
         assert set(FACT.findall("".join(stored))) == kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its question is excluded")
+def test_a_birth_goes_that_kept_mail_quotes_without_its_question(office, tagged):
+    data, head = office.folder / "data", b"From: a@example.com\nSubject: Form\n\n"
+    answer = b"It is 03/10/1971, as the form shows."
+    write_file(data / "in.eml", head + b"You asked for her date of birth? " + answer)
+    write_file(data / "re.eml", head + b"Thank you for this.\n\n> " + answer)
+    job = replace(office.job, local=Local(data=str(data), clients=1))
+    prepare_offices(job, run := office.folder / "run")
+    (node := run / "nodes/client-0").mkdir(parents=True)
+    write_file(data / ".splitlapignore", b"in.eml")
+    (share,) = prepare_offices(job, run).values()
+    snapshot = open_snapshot(share, node, office.model, job, 1, office._tokeniser)
+    assert "03/10/1971" not in "".join(office.texts(snapshot))
