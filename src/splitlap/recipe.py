@@ -249,7 +249,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
     A lone server waits for no other. A lag may halve every step. That costs prose a few percent of
     its gain, but an answer that is half learnt is wrong.
     """
-    if any(_teaches_answers(job, office) for office in facts.offices):
+    if any(teaches_answers(job, office) for office in facts.offices):
         return 0
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
     borne = LAG_HEADROOM * (1 + _depth(job, facts)) * _harmless_lag(job)
@@ -260,7 +260,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
 
 
-def _teaches_answers(job: Job, office: OfficeProfile) -> bool:
+def teaches_answers(job: Job, office: OfficeProfile) -> bool:
     """Tells whether its micro-batches are mostly prompts and padding. Prose pads only its last."""
     return 0 < 2 * office.tokens < (office.per_epoch - 1) * trip_tokens(job)
 

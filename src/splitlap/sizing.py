@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.profiles import Facts
-from splitlap.recipe import resolve
+from splitlap.recipe import resolve, teaches_answers
 
 PACE = ("batch", "learning_rate", "max_lag", "merge_every", "window")  # of `train`
 GROWTH = 2  # less is within the error of an office's estimate
@@ -29,6 +29,8 @@ class Sizing(Struct, frozen=True):
 def sizing_of(asked: Job, resolved: Job, facts: Facts) -> Sizing:
     unset = (key for key in PACE if getattr(asked.train, key) is None)
     sample = facts.offices[:: ceil(len(facts.offices) / SAMPLED)]
+    teaching = [each for each in facts.offices if teaches_answers(resolved, each)]
+    sample += tuple(each for each in teaching[:1] if each not in sample)  # it rules out a lag
     per_epoch = sum(each.per_epoch for each in facts.offices)
     derived = {key: getattr(resolved.train, key) for key in unset}
     return Sizing(replace(facts, offices=sample), per_epoch, derived)
