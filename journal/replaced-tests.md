@@ -215,3 +215,6 @@ The independent tests of each group of fixes read the later rows. They found the
 | The expected failures of mail that is quoted in part, and of a grid's empty box | They pass. | The same assertions, and more cases of the grid |
 | `test_limit_at_night.py` | Fixed for offices with under a sixteenth of the text. | The same two cases, which pass, two more, and an expected failure for a larger office |
 | The expected failures of a ruin with scoring off, or with the offices away | They pass. | The same assertions. The second's history names its `checkers`. |
+| The expected failure `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | It was deleted with no fix, as the independent check found. | Restored as it was |
+| `test_a_server_whose_disk_proves_full_only_after_its_return...` | The server must return before its save is late. | It crashes, where it restarted, and only that failure is allowed. Checked independently. |
+| The life cycle's referee | It follows the new rules. | As strict or stricter, by an independent reading |

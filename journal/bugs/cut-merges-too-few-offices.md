@@ -8,7 +8,7 @@
 
 **Tests.** `test_a_cut_with_too_few_offices_leaves_its_sum_for_the_next_merge` and `test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cuts`.
 
-The first case takes any sum of four micro-batches for a step, so it can still report one that waited. An independent check went by the optimizer's own count of steps: none of 89 had under four offices.
+The first case takes any sum of four micro-batches for a step, so it can still report one that waited. An independent check went by the optimizer's own count of steps: none of 89 had under four offices. A second one, which carried each held sum on, held in two runs, and found 4 of 97 and 6 of 110 in release 0.3.0.
 
 **Cost.** Fewer and larger steps of the shared block where checkpoints are frequent. Neither rule holds while a server of 0.3.0 is a member.
 

@@ -12,6 +12,7 @@ from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_j
 from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.generation import Failover
+from splitlap.protocol.outage import Outage
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.standstill import Standstill
@@ -105,6 +106,14 @@ def test_a_resume_lifts_a_stop_that_cannot_be_saved():
     run(world, 30).tier.stop_requested = True
     run(world, 40).tier.stop_requested = False
     assert times(run(world, 90), "apply")[-1] > 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only etcd's quota is seen as shared")
+def test_a_registry_that_takes_no_servers_writes_is_ridden_out():
+    view = replace(elected("a", "abc").view, seen_at=20, unwritten_since=0)
+    outage = Outage()
+    outage.leased_at = 0
+    assert outage.may_ride(view, 3, 20)
 
 
 def test_training_goes_on_while_the_registry_is_full_and_nothing_is_undone(monkeypatch):
