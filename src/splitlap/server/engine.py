@@ -22,6 +22,7 @@ from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
+from splitlap.server.remains import Remains
 from splitlap.server.replica import Replica
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.storage.commit import Commit
@@ -52,7 +53,7 @@ class Engine:
         self.shape = describe(folder, job)
         self._loaded_for = job
         self._took_part_in = 0
-        self.anchors = Kept()
+        self.anchors, self.remains = Kept(), Remains()
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -110,6 +111,7 @@ class Engine:
         if begin.generation != self._took_part_in + 1:
             self.lanes.forget_pace()  # it was paused or slow then, and may not be now
         self._took_part_in = begin.generation
+        self.remains.free()
         replica = await asyncio.to_thread(
             Replica, self.shape.server, job, collective, start.server, start.optimizer
         )

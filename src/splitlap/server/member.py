@@ -125,6 +125,7 @@ class Member:
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
         self._hang_ups: dict[int, s.HangUp] = {}
         self._releases: dict[Channel, Release] = {}
+        self._ends: dict[int, asyncio.Timeout] = {}
         self._links = itertools.count()
         self._stand_ins = StandIns(
             lanes,
@@ -151,47 +152,56 @@ class Member:
     def link_to_others(self, credentials: Credentials, job: str) -> None:
         self.loans = LoanLinks(self.shard, self.poller, credentials, job, self._answered)
 
-    async def serve(self, channel: Channel, hello: m.Hello) -> s.HangUp | None:
-        """Returns why, if it was this server that ended the session."""
-        link, name = next(self._links), channel.peer.name
+    async def serve(self, channel: Channel, hello: m.Hello) -> s.HangUp | Release | None:
+        """Returns why, if it was this server that ended the session.
+
+        It returns as the generation ends, lest one slow office keep all its tensors in memory.
+        """
+        link = next(self._links)
         self._channels[link] = channel
         self._set_limit(link)
-        message: m.Message = hello
         try:
-            while link in self._channels:
-                if isinstance(message, m.Contribution):
-                    await self._take_contribution(link, name, message)
-                    self._set_limit(link)
-                elif isinstance(message, m.Hello):
-                    right = self.lanes.known_answer.accepts(
-                        message.known_answer, self._cut_of(name).layers
-                    )
-                    message, refusal = (
-                        replace(message, known_answer=b""),
-                        WRONG_ANSWER * (not right),
-                    )
-                    self.shard.from_client(link, name, message, time.monotonic(), refusal)
-                elif self._is_well_formed(link, message):
-                    refusal = "" if self._is_finite(message) else OVERFLOW
-                    self.shard.from_client(link, name, message, time.monotonic(), refusal)
-                else:
-                    self.shard.expel(link, MALFORMED)
-                # A tensor can wait for the end of a pass, which a poll would only slow down.
-                busy = len(self.shard.running) == self.shard.desk.workload.lanes
-                if not (busy and isinstance(message, m.Activation | m.Gradient)):
-                    self.poller.soon()
-                del message  # its bytes are no longer in the budget
-                message = await channel.receive(FROM_CLIENT)
-            if release := self._releases.pop(channel, None):
-                await release.skip_to_answer(message, FROM_CLIENT)
-                return s.HangUp(link, "the servers are regrouping", m.Regroup())
+            async with asyncio.timeout(None) as end:
+                self._ends[link] = end
+                await self._take_messages(link, channel, hello)
         except ChannelClosed:
             pass
+        except TimeoutError:
+            if not end.expired():
+                raise
         finally:
+            del self._ends[link]
             self._channels.pop(link, None)
             self.shard.disconnected(link)
             self.poller.soon()
-        return self._hang_ups.pop(link, None)
+        return self._releases.pop(channel, None) or self._hang_ups.pop(link, None)
+
+    async def _take_messages(self, link: int, channel: Channel, message: m.Message) -> None:
+        name = channel.peer.name
+        while link in self._channels:
+            if isinstance(message, m.Contribution):
+                await self._take_contribution(link, name, message)
+                self._set_limit(link)
+            elif isinstance(message, m.Hello):
+                right = self.lanes.known_answer.accepts(
+                    message.known_answer, self._cut_of(name).layers
+                )
+                message, refusal = (
+                    replace(message, known_answer=b""),
+                    WRONG_ANSWER * (not right),
+                )
+                self.shard.from_client(link, name, message, time.monotonic(), refusal)
+            elif self._is_well_formed(link, message):
+                refusal = "" if self._is_finite(message) else OVERFLOW
+                self.shard.from_client(link, name, message, time.monotonic(), refusal)
+            else:
+                self.shard.expel(link, MALFORMED)
+            # A tensor can wait for the end of a pass, which a poll would only slow down.
+            busy = len(self.shard.running) == self.shard.desk.workload.lanes
+            if not (busy and isinstance(message, m.Activation | m.Gradient)):
+                self.poller.soon()
+            del message  # its bytes are no longer in the budget
+            message = await channel.receive(FROM_CLIENT)
 
     def from_leader(self, message: m.Message) -> None:
         if isinstance(message, t.Merged):
@@ -268,8 +278,9 @@ class Member:
             if isinstance(effect, Log):
                 self._carry_out(effect)
         self.log.flush()
-        for channel in self._channels.values():
+        for link, channel in self._channels.items():
             self._releases[channel] = Release(channel)
+            self._ends[link].reschedule(0)
         self._channels.clear()
         self.loans.close()
         self._tier.shutdown(wait=False, cancel_futures=True)

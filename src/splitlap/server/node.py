@@ -5,7 +5,7 @@ import gc
 import logging
 import random
 import time
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,10 +43,10 @@ from splitlap.server.health import Health
 from splitlap.server.lanes import Lanes, PassHung
 from splitlap.server.loans import LOANS_PATH
 from splitlap.server.member import FROM_CLIENT
-from splitlap.server.member import Member as TierMember
 from splitlap.server.model_check import require_checked
 from splitlap.server.poller import first_of
 from splitlap.server.reasons import Reasons
+from splitlap.server.release import Release
 from splitlap.server.resizing import keep_sized
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
@@ -462,22 +462,27 @@ class Node:
         elif came_early and hello.home in self.tier.other_addresses:
             # After an outage, the offices wait at whichever servers were first to listen.
             channel.send(m.Redirect(hello.home))
-        elif member.job == job and (hang_up := await self._train(member, channel, hello)):
-            if isinstance(hang_up.last_words, m.Regroup):
-                return True
-            if isinstance(hang_up.last_words, m.Refused):
-                self._arrived.pop(channel, None)
-                self.watch.server.note_refusal(channel.peer, channel.address, hang_up.reason)
-            elif channel in self._arrived:
-                self._arrived[channel] = hang_up.reason
+        elif member.job == job:
+            session = member.serve(channel, hello)
+            del member  # its memory must not wait for the office's answer to a regrouping
+            return await self._train(channel, session)
         return False
 
-    async def _train(self, member: TierMember, channel: Channel, hello: m.Hello) -> HangUp | None:
+    async def _train(self, channel: Channel, session: Awaitable[HangUp | Release | None]) -> bool:
         self._training.add(channel)
         try:
-            return await member.serve(channel, hello)
+            end = await session
+            if isinstance(end, Release):
+                await end.skip_to_answer(FROM_CLIENT)
+                return True
         finally:
             self._training.remove(channel)
+        if end and isinstance(end.last_words, m.Refused):
+            self._arrived.pop(channel, None)
+            self.watch.server.note_refusal(channel.peer, channel.address, end.reason)
+        elif end and channel in self._arrived:
+            self._arrived[channel] = end.reason
+        return False
 
     async def _tell_ending(self, channel: Channel, hello: m.Hello, job: Job) -> None:
         commit = await self.watch.confirmed_commit()  # it will exit, and a resume may be new

@@ -15,11 +15,9 @@ class Release:
         channel.send(m.Regroup())
         self._timer = loop.call_later(ANSWER_SECONDS, channel.close, "the servers are regrouping")
 
-    async def skip_to_answer(
-        self, message: m.Message, decoder: msgspec.msgpack.Decoder[m.Message]
-    ) -> None:
-        """Discards the old session's messages, from this one on. Raises `ChannelClosed`."""
-        while not isinstance(message, m.Regroup):
-            message = await self._channel.receive(decoder)
+    async def skip_to_answer(self, decoder: msgspec.msgpack.Decoder[m.Message]) -> None:
+        """Discards the old session's messages. Raises `ChannelClosed`."""
+        while not isinstance(await self._channel.receive(decoder), m.Regroup):
+            pass
         self._timer.cancel()
         self._channel.limit = DEFAULT_LIMIT

@@ -583,6 +583,7 @@ class Tier:
         member = await engine.member(begin, start, met, self.log, to_leader, earlier, room)
         self.member, self._unsaved = member, member.unsaved
         member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
+        self._cleanup.callback(engine.remains.add, member)
         self._cleanup.callback(member.close)
         self._spawn(member.poller.failure())
         self.other_addresses = {*begin.members.values()} - {begin.members[self.name]}
