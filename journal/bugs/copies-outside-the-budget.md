@@ -29,4 +29,4 @@ The independent retest let more offices join one real server late, with `adapter
 
 Live bytes, sampled every 12 s, rose by less than the budget. Blocks that were being sent took at most 7.5 and 51 MiB, so offices have no copy each. A connected office costs about 0.1 MiB. The kernel's socket buffers were not measured, nor was 0.3.0.
 
-**Still open.** The process grew by more than its budget in every run. The excess is mostly freed heap, which `keep_freed_memory` keeps.
+**Still open.** The process grew by more than its budget in every run. Part of that was [an old generation](old-generations-stayed-in-memory.md), which is now freed. Freed heap, which `keep_freed_memory` keeps, remains.
