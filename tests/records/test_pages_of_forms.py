@@ -127,3 +127,9 @@ def test_a_grids_pairs_are_not_shifted_by_a_hidden_or_a_wide_box(display):
     boxes += "<i>Rent</i><i>$90</i><i>Deposit</i><i>$40</i>"
     page = f"<div style='display: {display}; grid-template-columns: auto auto'>{boxes}</div>"
     assert shown(page) == "Sums\nRent\t$90\nDeposit\t$40"
+
+
+@pytest.mark.parametrize("other", ["<script>a</script>", "<b style='position: absolute'></b>"])
+def test_what_is_outside_a_grids_flow_takes_no_column(other):
+    page = "<div style='display: grid; grid-template-columns: 1fr 1fr 1fr'>"
+    assert shown(f"{page}<i>Roof</i>{other}<i>$90</i><i>$40</i>") == "Roof\t$90\t$40"

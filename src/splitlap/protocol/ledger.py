@@ -41,7 +41,7 @@ class Rereads(Struct, frozen=True):
     withdrawn: Ranges = Ranges()
     parts: Parts = Parts()
     pending: Added = 0  # roughly, of text that it is still preparing; they have no numbers yet
-    overflow: Added = 0  # withdrawals since `digests` has been full
+    overflow: Added = 0  # withdrawals for which `digests` had no room
 
     @property
     def was_reread(self) -> bool:

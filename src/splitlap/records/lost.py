@@ -65,6 +65,7 @@ def lost(
         later=(Part(0, 0, 0, lost=rereads.added),),
         rereads=rereads.digests,
         parts=rereads.parts,
+        overflow=rereads.overflow,
         is_blind=is_blind,
         forerunners=forerunners,
         unlearnt=Ranges() if is_blind else unlearnt,

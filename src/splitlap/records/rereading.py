@@ -153,7 +153,8 @@ class Earlier:
             excluded=[*report.excluded, *sorted(files)],
             replaced=report.replaced and {},
         )
-        if len(old.rereads) == MOST_REREADS:  # text can still go, though none can be added
+        adds = bool(self.contents.recalled or change.dealt or old.pending)  # in one more reread
+        if len(old.rereads) + adds >= MOST_REREADS:  # text can still go, though none comes back
             full = replace(copied, report=report, erasures=old.erasures, overflow=old.overflow + 1)
             writer.finish(full, self.contents)
             return

@@ -771,3 +771,13 @@ def test_what_the_third_release_prepared_is_not_added_again_as_it_is_read_today(
     site.open()
     site.toggle_share()
     assert site.taught(site.open()) == Counter(LOCAL + SHARED)
+
+
+def test_the_last_reread_leaves_nothing_pending_that_could_not_be_added(site, monkeypatch):
+    monkeypatch.setattr(rereading, "MOST_REREADS", 1)
+    for name, matter in ("in.eml", LATER[0]), ("other.eml", LATER[1]):
+        (site.data / name).write_text(f"Subject: Repairs\n\nWe told Orla about the {matter}.")
+    site.open(KEEP_NAMES)
+    site.join(site.open(privacy := Privacy(True, exclude=("in.eml",))))
+    assert site.taught(whole := site.open(privacy)) == Counter([*LOCAL, *SHARED, LATER[1]])
+    assert not whole.manifest.pending

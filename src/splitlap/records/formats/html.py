@@ -52,6 +52,7 @@ from splitlap.records.formats.symbols import PRIVATE, is_symbolic, symbol
 # Not "head", where the parser leaves any tag that it does not know.
 NOT_PROSE = {"title", "script", "style", "template", "noscript", "svg", "nav", "xml"}
 NOT_PROSE |= {"iframe", "noframes", "noembed"}
+NOT_SHOWN = {"script", "style", "template", "noscript", "link", "meta", "datalist"}
 STRUCK = {"s", "strike", "del"}
 BLOCKS = re.compile(
     "p|div|br|hr|li|[oud]l|d[td]|tr|table|caption|blockquote|pre|h[1-6]|address|article|aside|section"
@@ -440,6 +441,8 @@ def _columns_of(child: Any, style: dict[str, str], across: int) -> int:
     """How many of its grid's columns it takes."""
     is_hidden = "hidden" in child.attrib or child.get("type") == "hidden"
     if not isinstance(child.tag, str) or is_hidden or style.get("display") == "none":
+        return 0
+    if child.tag in NOT_SHOWN or style.get("position") in ("absolute", "fixed"):
         return 0
     if span := re.search(r"span (\d)|(\d) ?/ ?(-?\d)", style.get("grid-column", "")):
         return int(span[1] or (int(span[3]) % (across + 2) - int(span[2])))
