@@ -7,6 +7,8 @@
 **Fix.** The leader knows from each checkpoint's optimizer state whether a sum waits that is large enough for a step. A job that is complete, incomplete or at its limit then cuts one more, whose merge is the last. That one is scored as new weights.
 The finder's script now leaves none of 1,016 micro-batches waiting, where the checkpoint before had 488.
 
+**The independent retest** found that with offices' own cuts, a sum that one layer had too little for caused a needless checkpoint, which a `resume` with the offices away withheld as unscored. Each layer's count is now heeded.
+
 **Cost.** One more checkpoint at such an ending. A stopped job's sum still waits for its `resume`.
 
 **Tests.** `tests/protocol/test_last_merge.py` and `tests/system/test_system_last_merge.py`.

@@ -13,7 +13,7 @@ from splitlap.protocol.leader.effects import Finish
 from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.lifecycle.commands import Lead, Score, State, Stop, apply, ended
-from splitlap.protocol.lifecycle.state import Commit, Kept, Reference
+from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict
 from splitlap.protocol.tier_messages import Claim, Confirm
 from splitlap.server.committer import _save
 
@@ -127,6 +127,22 @@ def test_a_model_that_no_office_scored_is_not_handed_over_unasked():
     leader = leader_with(History(), 1, "abc")
     assert not overview(leader, 0, 0).is_doubted  # while it trains
     assert end(leader).is_doubted and "no office has scored it" in overview(leader, 0, 0).notice
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an office can score it")
+def test_a_sound_model_is_handed_over_though_its_job_stops_with_all_offices_away():
+    falling = scored(scored(History(), 0, 3, **at(9, "abc")), 1, 3, **at(3, "abc"))
+    assert not end(leader_with(falling, 2, "abc")).is_doubted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery keeps only the choice")
+def test_a_step_back_to_a_backups_scored_model_keeps_its_score():
+    leader = leader_with(scored(History(), 0, 1, a=9), 2, "a")
+    record, last = leader.measures.record, Kept(Reference(2, 1, "0" * 64), ())
+    verdict = Verdict(last.reference, 2, 2, 2, scored(leader.history, 2, 1, a=3))
+    backup = Commit(checkpoints=(last,), verdict=verdict, next_checkpoint=3)
+    restored = backup.gone_back([last], 1).judged_by([backup], goes_on=True)
+    assert not end(leader_with(restored.updated(record).history, 2, "a")).is_doubted
 
 
 def test_a_job_that_holds_nothing_out_needs_no_score():

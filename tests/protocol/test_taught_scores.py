@@ -42,6 +42,15 @@ def test_the_doubt_stands_until_the_office_compares_again():
     assert is_doubted(history) and not is_doubted(taught(history, 3, a=2))
 
 
+@pytest.mark.parametrize(
+    ("then", "now", "expected"), [((2, 2, 2), 9, True), ((2, 9, 2), 2, False), ((9, 9, 9), 2, True)]
+)
+def test_absent_offices_words_on_earlier_weights_clear_no_later_ones(then, now, expected):
+    start = taught(NO_SCORES, 0, a=3, b=3, c=3)
+    history = taught(start, 1, **dict(zip("abc", then, strict=True)))
+    assert is_doubted(taught(history, 2, a=now)) == expected
+
+
 def test_scores_of_other_text_do_not_compare():
     assert not is_doubted(taught(taught(NO_SCORES, 0, a=3), 1, text="bb", a=9))
 

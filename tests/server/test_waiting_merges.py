@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -17,6 +18,7 @@ from splitlap.protocol.tier_messages import Tally
 from splitlap.server.checksums import step_event
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Merging, Replica
+from splitlap.server.shared_block import holds_sum
 
 NAMES = tuple(f"layers.{layer}.up.lora_{factor}.weight" for layer in (0, 1) for factor in "AB")
 LAYOUT = Layout(NAMES, ((4, 1024), (16, 4)) * 2)
@@ -146,6 +148,14 @@ def test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cut
     replica = shared(job_with(learns_a=False, cuts=(OwnCut("small", 1, 4),)), layout=ONLY_B)
     layers = torch.tensor([[BATCH * LENGTH, BATCH], [2 * LENGTH, 2]])
     assert [bool(merge(replica, Merging(), layers=layers).any()) for _ in "12"] == [False, True]
+
+
+@pytest.mark.parametrize("counts", [(BATCH, BATCH), (BATCH, 2), (2, 2)])
+def test_a_last_merge_is_due_only_if_it_would_step(counts):
+    replica = shared(job := job_with(0, cuts=(OwnCut("small", 1, 4),)))
+    merge(replica, Merging(), counts[0], torch.tensor([[x * LENGTH, x] for x in counts]))
+    is_due = holds_sum(job, SimpleNamespace(client_optimizer=replica.optimizer_state()))
+    assert is_due == merge(replica, Merging(is_last=True), 0).any() == (min(counts) == BATCH)
 
 
 def audited(replica, side, counts):

@@ -164,7 +164,7 @@ def test_every_point_of_the_curve_is_that_checkpoints_loss_in_stock_transformers
 
 
 @pytest.mark.parametrize(
-    ("rate", "batches", "is_ruin"), [(1e-3, 1, False), (3, 1, True), (3, 0, True)]
+    ("rate", "batches", "is_ruin"), [(1e-3, 1, False), (3, 1, True), (1e-3, 0, False), (3, 0, True)]
 )
 def test_a_job_that_holds_nothing_out_is_judged_on_what_it_taught(lab, rate, batches, is_ruin):
     lab.write_notes(offices=2, notes=1)

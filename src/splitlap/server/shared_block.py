@@ -10,7 +10,14 @@ from splitlap.learning.layout import Learnt, is_a
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
 from splitlap.server.opposition import LEAST_SHARE
-from splitlap.server.replica import WAITING, WAITING_PADDINGS, Merging, Replica, no_layer_counts
+from splitlap.server.replica import (
+    WAITING,
+    WAITING_LAYERS,
+    WAITING_PADDINGS,
+    Merging,
+    Replica,
+    no_layer_counts,
+)
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
@@ -20,9 +27,13 @@ LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
 
 def holds_sum(job: Job, saved: Contents) -> bool:
     """Tells whether enough gradients for a step wait in that checkpoint."""
-    state = saved.client_optimizer
+    if WAITING not in (state := saved.client_optimizer):
+        return False
     padding = sum(float(state.get(key, 0)) for key in WAITING_PADDINGS)
-    return WAITING in state and float(state[WAITING][1]) - round(padding) >= job.fewest_merged
+    tokens, count = state[WAITING][:2].tolist()
+    by_layer = state.get(WAITING_LAYERS, no_layer_counts(job))[:, 1].tolist()
+    fewest = min([count - round(padding), *filter(None, by_layer)])
+    return bool(tokens and fewest >= job.fewest_merged)
 
 
 @dataclass(slots=True)
