@@ -215,8 +215,8 @@ class History(Ranking, frozen=True):
             words = worse_at_taught(self.marks, scored.number)
             history = replace(history, checked_at=scored.number if words else self.checked_at)
             is_worse = 2 * sum(words.values()) > len(words)  # which no earlier weights can outvote
-            earlier = {x: was for x, was in self.worse_at_taught.items() if was or not is_worse}
-            return replace(history, worse_at_taught=earlier | words)._pruned()
+            standing = {x: was for x, was in self.worse_at_taught.items() if was or not is_worse}
+            return replace(history, worse_at_taught=standing | words)._pruned()
         row, scores = replace(scored, scores=sane(scored.scores), left={}), _reported(scored.scores)
         points, loss = self.points, history._on_curve(scores)
         lows = history.lows
