@@ -9,11 +9,27 @@ All nodes shared eight cores of a busy machine, so the minutes say little of spe
 | 4c578de8 | None. It was stopped in its 27th generation: see [the cause](bugs/anchors-taken-for-silence.md). | Not asked | 8 in the first 24 minutes | 45 |
 | 1cd1b9ce | Complete, with a clean audit, and handed over with no `approve` or `dismiss` | 100% for each of the 16 | 0 | 36 |
 | 62af5c06 | The same | **78% in all.** Five offices gave 100%, four 50%, and the rest 62 to 96%. | 0 | 43 |
+| 80a7a8dc | The same | **75% in all.** Six offices gave 100%, six 46 to 50%, and the rest 67 to 83%. | Not counted | 49, with the questions |
+| That, with `train.max_lag=0`. It derived a batch of 8, not 7. | The same | 100% for each of the 16 | Not counted | 55, with the questions |
 
-## Open
+The answers were lost to [a derived lag, which halved every step](bugs/a-lag-halved-the-steps-of-answers.md).
+The job is sized from the offices that are open when it begins. So it derives a batch of 7 or 8, and only 7 had the rate that got a lag.
+Two more runs were stopped in their first ten minutes, to free their cores: one with the older packing, and one on the fix that derived a batch of 8.
 
-The last run has the rules that [give small offices more steps](bugs/small-offices-had-too-few-steps.md), which were tuned on pythia-14m. The answers that it lacks were never learnt: two offices' own scores show no later fall.
-The cause is not traced, and no fix has been tried. Two things differ most from the run before:
+## Two wrong guesses
 
-- The same text filled 1,490 micro-batches, where it filled 981, and padding shortens a step.
-- Small crews get a smaller batch. Of 382 steps, 105 had one trip, against 6 of 216.
+We first blamed the rules that [give small offices more steps](bugs/small-offices-had-too-few-steps.md): the looser packing, and the small crews' smaller batch. With no lag, both help.
+These ran in one process on the same text, with the product's packing, crew's rules and optimizer, a copy of the anchors' rule, and no codec, lag or rehearsal. The offices' layer was frozen. That script was not kept.
+A figure is the mean probability of the 32 right answers, in one run. Those marked † were stopped at about four fifths of the text.
+
+| rules | SmolLM2 | pythia-14m | pythia-14m's gain on prose |
+|---|---|---|---|
+| Chats fill 32 micro-batches, and every crew has the job's batch | 0.66 | 0.07 | 0.139 |
+| They fill 128, and a late office's weigh more | | 0.22 | 0.141 |
+| **And small crews have a smaller batch** | 0.96 † | 0.69 | 0.126 |
+| That, with a step's rate by at least the mean micro-batch's tokens | | 0.81 | 0.115 |
+| That, with each sum divided by the mean micro-batch's tokens | 0.99 † | 0.84 | 0.101 |
+| That, with no shorter step for few tokens | | 0.86 | 0.087 |
+
+The last three were not kept. They cost prose, and weaken the rule that [keeps one-word answers from ruining it](bugs/merge-multiplies.md).
+With today's rules one of SmolLM2's 32 answers still had a probability under 0.1 there, so the margin is thin.
