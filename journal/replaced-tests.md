@@ -218,3 +218,6 @@ The independent tests of each group of fixes read the later rows. They found the
 | The expected failure `test_a_registry_that_takes_no_servers_writes_is_ridden_out` | It was deleted with no fix, as the independent check found. | Restored as it was |
 | `test_a_server_whose_disk_proves_full_only_after_its_return...` | The server must return before its save is late. | It crashes, where it restarted, and only that failure is allowed. Checked independently. |
 | The life cycle's referee | It follows the new rules. | As strict or stricter, by an independent reading |
+| The stand-ins in `test_system_disks.py` and `test_lost_checkpoints.py` | A commit says whether its checkpoint holds a sum. | The same faults and assertions |
+| Three tests of drawn lines, links and the not sign | They depended on the machine's fonts. | The same assertions, with a pinned font or a stored PDF |
+| `test_with_no_server_up...` | `check` now waits for restarting servers. | The same assertions, with that wait set to 0 |

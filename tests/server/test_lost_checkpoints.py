@@ -195,7 +195,7 @@ async def leading(tier, **fields):
         scores = dict.fromkeys("xyz", Sums(300 * loss, 300))
         history = history.with_scores(Candidate(number, scores=scores), 3)
     accounts = dict.fromkeys("xyz", Account("digest", 9, Ranges.below(1), Ranges.below(1)))
-    start = Mock(record=Record(number=5, accounts=accounts, history=history))
+    start = Mock(record=Record(number=5, accounts=accounts, history=history), client_optimizer={})
     tier.commit(**fields)
     tier.cluster.registry.put(JOB_KEY, msgspec.json.encode(make_job(Train())))
     await tier.look()

@@ -48,14 +48,14 @@ def with_a_leaders_disk_that_hangs(words):
 
         return wrapped
 
-    def committed(self, now):
+    def committed(self, now, *more):
         commits.append(time.monotonic())
         if len(commits) == 1:
             working.clear()
         elif len(commits) > 3 and commits[-1] - commits[0] > SILENCE_SECONDS + 1:
             working.set()
             request_stop(folder.parents[1])
-        real_committed(self, now)
+        real_committed(self, now, *more)
 
     working.set()
     os.write, os.fsync, os.replace = map(hanging, (os.write, os.fsync, os.replace))
@@ -74,8 +74,8 @@ def with_a_crash_while_the_leaders_disk_hangs(words):
             threading.Event().wait()
         return real_write(file, data)
 
-    def committed(self, now):
-        real_committed(self, now)
+    def committed(self, now, *more):
+        real_committed(self, now, *more)
         if crashed.exists():
             request_stop(folder.parents[1])
             return
