@@ -32,6 +32,15 @@ def test_a_server_leaves_busy_cores_only_while_it_queues_and_keeps_most_of_them(
     assert counts == [8, 6, 6, 8, 8]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each keeps all of its threads")
+def test_servers_that_crowd_the_same_cores_run_no_more_threads_than_there_are_cores(monkeypatch):
+    """Further threads only wait for each other. See journal/shared-cores.md."""
+    monkeypatch.setattr(threads, "watcher", lambda: SimpleNamespace(is_contended=True))
+    monkeypatch.setattr(threads, "SHARE_SECONDS", 0)
+    monkeypatch.setattr(threads.SpareCores, "count", lambda _: 1)
+    assert sum(threads.FairShare(3).count() for _ in range(3)) <= 3
+
+
 @pytest.mark.parametrize(("spare", "count"), [(7.65, 8), (7.2, 7)])
 def test_a_server_keeps_a_core_of_which_others_take_under_half(spare, count, monkeypatch):
     monkeypatch.setattr(threads, "watcher", lambda: SimpleNamespace(is_contended=True))

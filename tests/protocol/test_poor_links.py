@@ -120,3 +120,19 @@ def test_an_ending_names_an_office_that_was_there_and_taught_nothing(monkeypatch
 def test_its_last_trips_do_not_take_a_job_past_its_limit():
     steps = times(ended(90), "apply")
     assert steps[-1] - steps[0] < 90 + 3  # the others' last trips take less
+
+
+AWAITED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its score is awaited")
+
+
+@pytest.mark.parametrize("bytes_a_second", [3e6, pytest.param(25_000, marks=AWAITED)])
+def test_a_stop_ends_soon_after_its_work_is_saved(bytes_a_second):
+    job = make_job(Train(sequence_length=TOKENS, window=2, batch=2), budget_trips=10**5)
+    offices = OfficeSpec("good-0", 10**4, rtt=1), OfficeSpec("poor-0", 10**4, 8, 1, bytes_a_second)
+    sizes = {"gradient_bytes": 2**19, "trip_bytes": 2**21, "evaluation_bytes": 2**20}
+    costs = replace(Scenario(job, ()).costs, **sizes)
+    world = World(Scenario(job, offices, 1, (Fault("stop", 60),), costs))
+    while not (stopped := times(world, "finish", ending="stopped")):
+        run(world, world.clock.now + 1)
+    saved = max(at for at in times(world, "commit") if at < stopped[0])
+    assert stopped[0] - saved < 60
