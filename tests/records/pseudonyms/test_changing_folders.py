@@ -301,8 +301,9 @@ def test_a_name_that_is_listed_later_is_no_longer_sent(site):
     assert whole.manifest.held_out.documents == first.manifest.held_out.documents
 
 
-def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site):
-    site.write("local/0.txt", LOCAL[0], who="Garden")
+@pytest.mark.parametrize("who", ["Garden", "the Gardens"])
+def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site, who):
+    site.write("local/0.txt", LOCAL[0], who=who)
     assert "Garden" in site.read(site.open())
     (names := site.data.with_name("names.txt")).write_text(
         "Ada Garden\nZqpember Roof Ltd\nAda and Ivo Zqpember"
@@ -310,6 +311,15 @@ def test_a_later_name_withdraws_no_text_that_has_it_as_an_ordinary_word(site):
     for _ in "share is up", "share is down":
         assert site.taught(site.open(Privacy(names=names))) == Counter(LOCAL[1:] + SHARED)
         site.toggle_share()
+
+
+def test_a_longer_list_withdraws_nothing_for_names_that_the_third_release_had(site, monkeypatch):
+    (names := site.data.with_name("names.txt")).write_text("Orla Garden\nBank of Roof\n")
+    with monkeypatch.context() as then:
+        then.setattr(reading, "name_keys", lambda _: {})
+        site.open(Privacy(names=names))
+    names.write_text(f"{names.read_text()}Ada Zqpember")
+    assert site.taught(site.open(Privacy(names=names))) == Counter(LOCAL + SHARED)
 
 
 def test_a_later_name_is_withdrawn_if_its_file_cannot_clear_it(site):
@@ -761,3 +771,13 @@ def test_what_the_third_release_prepared_is_not_added_again_as_it_is_read_today(
     site.open()
     site.toggle_share()
     assert site.taught(site.open()) == Counter(LOCAL + SHARED)
+
+
+def test_the_last_reread_leaves_nothing_pending_that_could_not_be_added(site, monkeypatch):
+    monkeypatch.setattr(rereading, "MOST_REREADS", 1)
+    for name, matter in ("in.eml", LATER[0]), ("other.eml", LATER[1]):
+        (site.data / name).write_text(f"Subject: Repairs\n\nWe told Orla about the {matter}.")
+    site.open(KEEP_NAMES)
+    site.join(site.open(privacy := Privacy(True, exclude=("in.eml",))))
+    assert site.taught(whole := site.open(privacy)) == Counter([*LOCAL, *SHARED, LATER[1]])
+    assert not whole.manifest.pending
