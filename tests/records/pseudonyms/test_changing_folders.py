@@ -781,3 +781,14 @@ def test_the_last_reread_leaves_nothing_pending_that_could_not_be_added(site, mo
     site.join(site.open(privacy := Privacy(True, exclude=("in.eml",))))
     assert site.taught(whole := site.open(privacy)) == Counter([*LOCAL, *SHARED, LATER[1]])
     assert not whole.manifest.pending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the closed file may be the old one")
+def test_a_save_beside_a_new_excluded_file_spends_no_reread(site):
+    site.write("SEALED/old.txt", LATER[0])
+    site.write("local/a.txt", *LATER[1:3])
+    site.open(privacy := Privacy(True, exclude=("SEALED",)))
+    site.write("SEALED/invoice.txt", LATER[3])
+    site.write("local/new.txt", LATER[1], LATER[4])
+    (site.data / "local/new.txt").replace(site.data / "local/a.txt")
+    assert not site.open(privacy).manifest.rereads
