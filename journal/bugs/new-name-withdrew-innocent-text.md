@@ -6,7 +6,7 @@
 
 **Fix.** If a document shows only ordinary words of the name, its file is read again and judged as a new reading would, with the detector's kept tags. It stays if none of those words would be replaced. In the same case, all 186 now get three epochs.
 
-The retest found that "the Gardens" had never been withdrawn for "Ada Garden". A plural is now judged in the same way.
+The retest found that "the Gardens" had never been withdrawn for "Ada Garden". A plural with a capital after "the" is now judged in the same way. A first rule took any plural, and so "does" for "Doe".
 
 **Not chosen.** Judging by capitals, which would leave a name in notes that have none.
 

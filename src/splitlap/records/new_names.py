@@ -1,5 +1,6 @@
 """Finds the documents of a snapshot that show a name which has since been added to `--names`."""
 
+import re
 import sqlite3
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
@@ -17,6 +18,8 @@ from splitlap.records.report import Report
 from splitlap.records.rereading import Earlier
 from splitlap.records.segment import in_context
 from splitlap.records.tokenising import Tokeniser
+
+AFTER_THE = re.compile(r"\bthe\s(\w+)", re.IGNORECASE)
 
 
 def name_keys(names: Iterable[str]) -> dict[bytes, str]:
@@ -40,7 +43,8 @@ def showing_new_names(
     for source, text in earlier.texts(tokeniser):
         keys = keys_of(text)
         shown = sought.intersection(keys[at : at + n] for n in sizes for at in range(len(keys)))
-        plurals = {key for key in keys if not known.listed.isdisjoint(singulars(key))}
+        families = keys_of(" ".join(x for x in AFTER_THE.findall(text) if x[0].isupper()))
+        plurals = {key for key in families if not known.listed.isdisjoint(singulars(key))}
         if known.codes_in(text) or any(each[1:] or not is_common(each[0]) for each in shown):
             found.add(source.digest)
         elif shown or plurals:

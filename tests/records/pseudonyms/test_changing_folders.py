@@ -792,3 +792,11 @@ def test_a_save_beside_a_new_excluded_file_spends_no_reread(site):
     site.write("local/new.txt", LATER[1], LATER[4])
     (site.data / "local/new.txt").replace(site.data / "local/a.txt")
     assert not site.open(privacy).manifest.rereads
+
+
+def test_a_word_that_only_ends_like_a_new_names_plural_withdraws_nothing(site):
+    site.write("share/10.txt", SHARED[0], who="one who does know. This one has asked")
+    site.open()
+    (names := site.data.with_name("names.txt")).write_text("Jane Doe\nLan Thi Ha")
+    site.toggle_share()
+    assert site.taught(site.open(Privacy(names=names))) == Counter(LOCAL + SHARED)
