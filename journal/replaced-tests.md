@@ -221,3 +221,4 @@ The independent tests of each group of fixes read the later rows. They found the
 | The stand-ins in `test_system_disks.py` and `test_lost_checkpoints.py` | A commit says whether its checkpoint holds a sum. | The same faults and assertions |
 | Three tests of drawn lines, links and the not sign | They depended on the machine's fonts. | The same assertions, with a pinned font or a stored PDF |
 | `test_with_no_server_up...` | `check` now waits for restarting servers. | The same assertions, with that wait set to 0 |
+| Three cases of a cited name, a car's model and a cell's name | Their new rules let real names and dockets stay, and were undone or narrowed. | **Looser:** expected failures |
