@@ -65,7 +65,8 @@ def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(
         ([], 1),
         (["train.batch=16"], 2),
         (["model.client_layers=3"], 1.5),
-        (["model.client_layers=6"], 2),
+        (["model.client_layers=5"], 3),
+        (["model.client_layers=6", "train.answer_tokens=20"], 1),
         (["model.client_layers=6", "train.batch=128"], 4),
         (["train.batch=128", "train.answer_tokens=400"], 2),  # a fifth are chats
         (["train.batch=128", "train.answer_tokens=200"], 1),

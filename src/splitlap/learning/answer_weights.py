@@ -16,22 +16,22 @@ from splitlap.recipe import trip_tokens
 
 LATE_WEIGHT = 2
 AUDIBLE_BATCH = 8  # micro-batches, among which one of the mean length is learnt
-MOST_FOR_DEPTH, MOST_PROMINENCE = 2, 4
+MOST_PROMINENCE = 4
 
 
 def prominence(job: Job, layers: int) -> float:
     """Makes up for much prose, and for a deep cut, which leaves the weights fewer layers.
 
-    A job's noise grows with the root of its tokens, as its batch does. All of its short answers
-    together never get more than its other text, and a limit leaves their share unknown.
+    A job's noise grows with the root of its tokens, as its batch does. That never gives all of its
+    short answers together more than its other text. A limit leaves their share unknown.
     """
     if job.train.has_limit:
         return 1
     for_noise = max(1, (job.train.batch or 1) / AUDIBLE_BATCH)
-    for_depth = min(MOST_FOR_DEPTH, (layers - 1) / (layers - job.model.cut))
+    for_depth = min(MOST_PROMINENCE, (layers - 1) / (layers - job.model.cut))
     learnt = job.train.answer_tokens or 0
     parity = sqrt(learnt / max(1, trip_tokens(job) - learnt))
-    return max(1, min(for_noise * for_depth, parity, MOST_PROMINENCE))
+    return max(1, min(min(for_noise, parity) * for_depth, MOST_PROMINENCE))
 
 
 def answer_weights(
