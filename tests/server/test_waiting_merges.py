@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -17,6 +18,7 @@ from splitlap.protocol.tier_messages import Tally
 from splitlap.server.checksums import step_event
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Merging, Replica
+from splitlap.server.shared_block import holds_sum
 
 NAMES = tuple(f"layers.{layer}.up.lora_{factor}.weight" for layer in (0, 1) for factor in "AB")
 LAYOUT = Layout(NAMES, ((4, 1024), (16, 4)) * 2)
@@ -96,6 +98,19 @@ def test_a_job_that_ends_keeps_the_gradients_of_a_for_a_resume(bound):
         assert ending.made.weight and not ending.made.dropped
 
 
+@pytest.mark.parametrize(("bound", "drops"), [(0, 1), (3, 1), (8, 0)])
+def test_a_resume_with_a_lower_k_drops_and_reports_a_sum_that_is_too_old_for_it(bound, drops):
+    earlier, made = shared(job_with(10)), []
+    while earlier._optimizer.rare.age < 5:
+        merge(earlier, Merging())
+    replica = shared(job_with(bound), state=earlier.optimizer_state())
+    for _ in range(50):
+        merge(replica, Merging())
+        made.append(replica.made)
+    assert max(each.age for each in made if each.age is not None) <= bound
+    assert sum(each.dropped for each in made) == drops
+
+
 def test_a_sum_of_unknown_age_from_an_earlier_release_is_dropped():
     merge(earlier := shared(job_with()), None)
     state = {key: tensor for key, tensor in earlier.optimizer_state().items() if key != AGE}
@@ -133,6 +148,14 @@ def test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cut
     replica = shared(job_with(learns_a=False, cuts=(OwnCut("small", 1, 4),)), layout=ONLY_B)
     layers = torch.tensor([[BATCH * LENGTH, BATCH], [2 * LENGTH, 2]])
     assert [bool(merge(replica, Merging(), layers=layers).any()) for _ in "12"] == [False, True]
+
+
+@pytest.mark.parametrize("counts", [(BATCH, BATCH), (BATCH, 2), (2, 2)])
+def test_a_last_merge_is_due_only_if_it_would_step(counts):
+    replica = shared(job := job_with(0, cuts=(OwnCut("small", 1, 4),)))
+    merge(replica, Merging(), counts[0], torch.tensor([[x * LENGTH, x] for x in counts]))
+    is_due = holds_sum(job, SimpleNamespace(client_optimizer=replica.optimizer_state()))
+    assert is_due == merge(replica, Merging(is_last=True), 0).any() == (min(counts) == BATCH)
 
 
 def audited(replica, side, counts):
