@@ -52,7 +52,7 @@ A trip's chats have n tokens to learn, and the job's mean trip has M, here about
 
 **Why that rule.**
 
-- The root. Screening lets a trip's summed gradient grow with the root of its tokens, so a weighted trip can do no more harm than prose of M tokens. A higher power loses that bound, and cost the prose nearly three times as much.
+- The root. Screening lets a trip's summed gradient grow with the root of its tokens, so a weighted trip can do no more harm than prose of M tokens. A higher power loses that bound, and cost the prose nearly three times as much. [A later factor](bugs/answers-drowned-in-a-step.md) widens the bound up to 4 times.
 - M and not 512. A job of chats alone then has weights near 1, so its clipping, damping and rehearsal keep their meaning. It scored 99, 99; 10, 14; and 80, 32.
 - The server block only. A weighted chat of 40 tokens would be a large part of a merge, and [short trips show their words](bugs/small-office-reaches-few-steps.md). So tensor 4 is divided by the weight again, which cost 0 to 3 points. Where a server runs shared layers, their gradient is divided by the trip's largest weight.
 - Each chat has its own share of M, so one long answer does not take its neighbours' weight away. That was argued, and not measured.
@@ -67,8 +67,8 @@ Counting the weights into the step's tokens changed nothing (95, 8, 14 and 3.935
 | Defaults | 100 | 96 | 89 | 2.967 |
 | `chat_epochs = 3` | 100 | 99 | 100 | 2.981 |
 
-**Left.** The gain shrinks as the prose grows, since the chats reach a smaller share of the steps. Nothing above 340,000 tokens was tried, and a far larger job will need `chat_epochs`.
-With frozen servers the weights do nothing, and no deep cut was tried.
+**Left.** The gain shrinks as the prose grows, since the chats reach a smaller share of the steps. [Much prose and deep cuts](bugs/answers-drowned-in-a-step.md) needed more weight.
+With frozen servers the weights do nothing.
 
 ## Honest forms were declined
 

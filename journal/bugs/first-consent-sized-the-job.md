@@ -37,6 +37,9 @@ And a key that was set to the value in force still counted as derived: `resume` 
 
 **Cost.** A regrouping, and offices load their layers again. An office that overstates its text can now raise the batch after the start too, as it could before it.
 
+**What failed.** Giving a narrow model the rank of a large job from the start, in case one comes. If none does, that ruins a small job: at ranks 16 and 64, 20,000 tokens of prose gained 0.071 and 0.032, and 4,000 gained 0.031 and -0.019. Each is one run on real nodes.
+Widening a checkpoint's rank or moving its cut was not tried. A new job with `start_from` does both.
+
 **Left.** The cut, the bits and K stay, and so does the rank, which varies only in models narrower than 512. A job of release 0.3.0, or one whose registry was lost, is not sized again, since nothing shows which of its keys were set.
 
 **Tests.** `tests/test_sizing.py` and `tests/system/test_system_resizing.py`.

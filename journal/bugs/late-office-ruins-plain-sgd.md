@@ -15,6 +15,8 @@ Plain SGD's weights must be the sum of the gradients, which also rules out ancho
 
 **Cost.** Such a job waits at half of its work for even the smallest office, for up to its grace.
 
-**Still open.** An office that comes after its grace, or with `resume`, trains alone.
+**Still open.** An office that comes after its grace, or with `resume`, trains alone. In `resumed` prose's gain fell to -0.177, and the model was withheld.
+We tried dividing only a batch with chats by at least half of the fullest batch's tokens. That gave 0.066, or 77% of the gain in `late`, and the model was handed over with none of that office's answers.
+It also makes the weights no plain sum, so it was not kept. Each is one run.
 
 **Tests.** `test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard`. `test_the_others_are_held_while_a_laggard_trains_with_plain_sgd` is expected to fail.

@@ -36,7 +36,8 @@ def test_each_chat_is_raised_to_its_share_and_prose_never(seed):
         assert float(weights[at][mask[at]].square().sum()) == pytest.approx(due, rel=1e-4)
 
 
-def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(tmp_path):
+@pytest.fixture
+def trip(tmp_path):
     office = Office(tmp_path)
     learner, weights = office.learner, torch.cat([office.learner.shared, office.upper])
     job = replace(office.job, model=replace(office.job.model, cuts=(OwnCut("", 1, 1),)))
@@ -51,9 +52,19 @@ def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(
         returned = worker.codec.decode(4, [done.outcomes[0].payload])
         return answer.tokens, returned, *done.gradient.tensor_split([-len(office.upper)])
 
+    return trip
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge would show its words")
+def test_a_deep_cuts_own_layers_weigh_a_short_answer_too(trip):
+    tokens, plain, *_ = trip(0)
+    assert trip(36 * tokens)[1].norm() > 2 * plain.norm()
+
+
+def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(trip):
     tokens, *plain = trip(0)
     # The last job is mostly prose, so its deep cut doubles the weight.
-    for times, is_late, weight in (9, False, 3), (9, True, 6), (36, False, 12):
+    for times, is_late, weight in (4, False, 2), (4, True, 4), (36, False, 12):
         weighted = trip(times * tokens, is_late)[1:]
         for ours, theirs, factor in zip(weighted, plain, (1, 1, weight), strict=True):
             assert relative_error(ours, factor * theirs) < 1e-3
