@@ -222,3 +222,4 @@ The independent tests of each group of fixes read the later rows. They found the
 | Three tests of drawn lines, links and the not sign | They depended on the machine's fonts. | The same assertions, with a pinned font or a stored PDF |
 | `test_with_no_server_up...` | `check` now waits for restarting servers. | The same assertions, with that wait set to 0 |
 | Three cases of a cited name, a car's model and a cell's name | Their new rules let real names and dockets stay, and were undone or narrowed. | **Looser:** expected failures |
+| `test_only_the_server_blocks_gradient_grows...` | Its deep cut now raises weights of 3 and 6. | Weights of 2, 4 and 12, at the same tolerance. Not checked independently. |
