@@ -29,6 +29,9 @@ In `zones` (seeds 1 †, 2 † and 3) and `groups` (seed 1), all six offices gav
 
 ## Open
 
-**At a deep cut a small office can still lack a quarter of its answers,** after a laggard's turn and also with all present. The cause is not known, and no test shows it.
-A quick one with no prose, no codec and the offices' layers fixed kept at least 95% in each of 11 runs, so the office may never have learnt them.
-In one process, giving the offices' layers the anchors' gradient, at the crew's own rate, left the laggard at the same 75%. So [that they hardly learn in its turn](offices-layers-in-absences.md) was not mended.
+**A second shift may never be learnt.** In one of four runs of `groups`, at seed 2, four of six offices gave none of their answers, and the model was handed over.
+Their held-out loss was still 2.3 to 2.9 when they finished. A doubt needs a rise above an office's own lowest loss, so there was none. The job had no lag.
+The likely cause, unproven, is that the first shift's anchors contradict the second's look-alike questions. No fix has been tried, and no test shows it. Another run withheld a sound model.
+
+At a deep cut, one of several small offices [can still lack answers](bugs/answers-drowned-in-a-step.md).
+In one process, giving the offices' layers the anchors' gradient, at the crew's own rate, left a laggard at the same 75%. So [that they hardly learn in its turn](offices-layers-in-absences.md) was not mended.

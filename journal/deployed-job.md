@@ -11,7 +11,7 @@ All nodes shared eight cores of a busy machine, so the minutes say little of spe
 | 62af5c06 | The same | **78% in all.** Five offices gave 100%, four 50%, and the rest 62 to 96%. | 0 | 43 |
 | 80a7a8dc | The same | **75% in all.** Six offices gave 100%, six 46 to 50%, and the rest 67 to 83%. | 0 | 49, with the questions |
 | That, with `train.max_lag=0`. It derived a batch of 8, not 7. | The same | 100% for each of the 16 | 0 | 55, with the questions |
-| 24c370e2, the fix, with `train.batch=7`. It derived no lag. | All 1,490 micro-batches were applied. It was stopped before its export was asked. | Not asked | 0 | 55 |
+| 24c370e2, the fix, with `train.batch=7`. It derived no lag. | All 1,490 micro-batches were applied. It was stopped before its export was asked. | Not asked. Its last checkpoint gave the 32 right answers a mean probability of 0.977, against 0.595 at 80a7a8dc. | 0 | 55 |
 
 The answers were lost to [a derived lag, which halved every step](bugs/a-lag-halved-the-steps-of-answers.md).
 The job is sized from the offices that are open when it begins. So it derives a batch of 7 or 8, and only 7 had the rate that got a lag.

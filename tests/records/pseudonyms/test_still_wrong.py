@@ -91,3 +91,8 @@ def test_labels_stay_though_a_client_has_the_name_of_one(office):
 def test_an_answer_that_is_worked_out_from_a_replaced_value_fits_it(replace):
     question, answer = replace("What is the area code of (614) 555-0134?", "614").split("|")
     assert f"({answer})" in question
+
+
+@known("it reads like a code of law")
+def test_a_plate_goes_that_has_the_letters_of_a_code(replace):
+    assert "2210" not in replace("His plate is 19 VAC 2210.")
