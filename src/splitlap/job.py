@@ -97,6 +97,14 @@ class Taught(Section, frozen=True, array_like=True):
     saved: tuple[Annotated[int, Meta(ge=0, le=2**56)], ...]  # first epoch: starts and stops
 
 
+class StartText(Section, frozen=True):
+    """What a starting adapter's folder says about its text. Where it is silent, the base holds."""
+
+    templates: tuple[tuple[str, str], ...] = ()  # each chat template, after its name
+    end_of_text: str = ""
+    generation: str = ""  # generation_config.json
+
+
 class Model(Section, frozen=True, dict=True):
     name: str
     revision: str | None = None
@@ -113,6 +121,7 @@ class Model(Section, frozen=True, dict=True):
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
     start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
+    start_text: StartText | msgspec.UnsetType = msgspec.UNSET  # see learning/start_text.py
 
     @cached_property
     def cuts_by_client(self) -> dict[str, OwnCut]:
@@ -393,7 +402,7 @@ def continued(saved: Job, new: Job) -> Job:
         safe = min(WINDOW, max(2, saved.train.batch or WINDOW), saved.model.widest_window)
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
-    model = replace(model, start_taught=saved.model.start_taught)
+    model = replace(model, start_taught=saved.model.start_taught, start_text=saved.model.start_text)
     return filled(replace(keeping_replay(saved, new), model=model), kept)
 
 
@@ -408,6 +417,10 @@ def keeping_replay(saved: Job, new: Job) -> Job:
     if new.train.replay is not msgspec.UNSET:
         return new
     return replace(new, train=replace(new.train, replay=saved.train.replay))
+
+
+def with_text(job: Job, text: StartText | msgspec.UnsetType) -> Job:
+    return replace(job, model=replace(job.model, start_text=text))
 
 
 def keeping_length(saved: Job, new: Job) -> Job:

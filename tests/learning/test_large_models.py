@@ -6,7 +6,7 @@ from current_families import TEXT_ONLY, WITH_IMAGES, write_current
 from safetensors.torch import load_file, save_file
 from tiny_models import job_for, moved_weights, random_batch, relative_error, write_model
 
-from splitlap.learning import large_models
+from splitlap.learning import large_models, stock
 from splitlap.learning.export import export
 from splitlap.learning.model_files import weight_files
 from splitlap.learning.score import Scorer
@@ -32,7 +32,8 @@ def test_a_large_model_has_the_loss_and_the_export_of_a_whole_one(family, tmp_pa
     *whole, true_logits = loss_and_export(tmp_path / "whole")
     monkeypatch.setattr(large_models, "LARGEST_WHOLE_BYTES", 0)
     monkeypatch.setattr(large_models, "SHARD_BYTES", 0)
-    monkeypatch.delattr("splitlap.learning.stock._load")
+    load = stock.load  # which now may only leave the layers on the disk
+    monkeypatch.setattr(stock, "load", lambda base, device_map: load(base, device_map=device_map))
     *in_shards, logits = loss_and_export(tmp_path / "shards")
     torch.testing.assert_close(in_shards, whole)
     assert relative_error(logits, true_logits) < 1e-4

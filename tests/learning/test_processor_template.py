@@ -54,5 +54,5 @@ def test_an_office_lays_out_text_as_its_job_began(base, tmp_path):
     older, options = fingerprint(base), SimpleNamespace(folder=tmp_path / "state")
     give_template(base)
     for digest, template in [(older, PLAIN_TEMPLATE), (fingerprint(base), OWN)] * 2:
-        words = text_model(options, SimpleNamespace(model=digest), base)
+        words = text_model(options, SimpleNamespace(model=digest, job=job_for(base)), base)
         assert ModelTokenizer(words).template == template

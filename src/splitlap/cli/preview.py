@@ -13,9 +13,11 @@ from splitlap.cli.common import (
     use_proxy,
 )
 from splitlap.cli.text_options import add_text_arguments, chosen_privacy
-from splitlap.job import load_job
+from splitlap.job import Job, load_job
 from splitlap.learning.model_files import base_folder
+from splitlap.learning.start_text import text_folder, with_start_text
 from splitlap.records.batches import Decoded
+from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import NoUsableText, Report
 from splitlap.records.snapshot import open_snapshot
 
@@ -32,6 +34,11 @@ def run(arguments: argparse.Namespace) -> int:
     job, privacy = load_job(arguments.job, arguments.set), chosen_privacy(arguments)
     model = base_folder(job)
     clean_up_on_sigterm()
+    with text_folder(with_start_text(job, model), model) as text:
+        return _show(arguments, job, text, privacy)
+
+
+def _show(arguments: argparse.Namespace, job: Job, model: Path, privacy: Privacy) -> int:
     try:
         with TemporaryDirectory(prefix="splitlap-preview-") as scratch:
             snapshot = open_snapshot(

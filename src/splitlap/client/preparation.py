@@ -23,7 +23,8 @@ from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
 from splitlap.learning.blocks import ClientBlock
-from splitlap.learning.model_files import as_taught, has_digest, require_unchanged, resolve_model
+from splitlap.learning.model_files import has_digest, require_unchanged, resolve_model
+from splitlap.learning.start_text import taught_folder
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
 from splitlap.records.earlier_jobs import history_of
@@ -161,7 +162,8 @@ def base_model(options: OfficeOptions, settings: Settings, whole: bool = False) 
 @blaming("model")
 def text_model(options: OfficeOptions, settings: Settings, base: Path) -> Path:
     """The base model's files, with the chat template that this job teaches."""
-    return as_taught(settings.model, base, options.folder / FILES_FOLDER / f"{settings.model}.text")
+    view = options.folder / FILES_FOLDER / f"{settings.model}.text"
+    return taught_folder(settings.job, settings.model, base, view)
 
 
 def _from_hub(settings: Settings, download: bool) -> Path | None:

@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from splitlap.errors import RunError, UserError
-from splitlap.job import Job
+from splitlap.job import Job, StartText
 from splitlap.lab.forkserver import Launch
 from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import REFUSED, describe_exit
@@ -27,6 +27,7 @@ class CheckedModel(msgspec.Struct):
     revision: str | None
     fingerprint: str
     modules: list[str]  # what using it imported, which every node would otherwise import again
+    start_text: StartText | msgspec.UnsetType = msgspec.UNSET
 
 
 def check_model(job_json: bytes) -> CheckedModel:
@@ -44,7 +45,8 @@ def check_begun_model(job_json: bytes) -> CheckedModel:
 
 def _checked(job: Job, folder: Path, imported: set[str]) -> CheckedModel:
     modules = [name for name in list(sys.modules) if name not in imported]
-    return CheckedModel(str(folder), job.model.revision, job_fingerprint(job, folder), modules)
+    model, fingerprint = job.model, job_fingerprint(job, folder)
+    return CheckedModel(str(folder), model.revision, fingerprint, modules, model.start_text)
 
 
 def export_model(folders_json: bytes) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitlap.errors import UserError
-from splitlap.job import Job, keeping_budget, keeping_length, keeping_replay
+from splitlap.job import Job, keeping_budget, keeping_length, keeping_replay, with_text
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
 from splitlap.lab.dealt_files import following_exclusions
@@ -32,7 +32,8 @@ from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run_folder import RunFolder, claim_folder
 from splitlap.lab.signals import StopRequest, leave
 from splitlap.lab.summary import Summary, summarise
-from splitlap.learning.model_files import as_taught, at_revision, is_model
+from splitlap.learning.model_files import at_revision, is_model
+from splitlap.learning.start_text import taught_folder
 from splitlap.operator import control
 from splitlap.operator.checkpoints import kept_checkpoints, last_commit
 from splitlap.operator.monitoring.progress import Progress
@@ -128,17 +129,17 @@ def _run(
 
     verb = "Resuming" if resuming else "Starting"
     display.say(f"{verb} {job.train.mode}: servers {job.local.servers}, clients {len(offices)}.")
-    if not resuming:
-        record = folder.begin(job, names, started.at, model.revision)
+    record = folder.record or folder.begin(job, names, started.at, model.revision, model.start_text)
     known = (last_commit(out).model if resuming else "") or model.fingerprint
-    words = as_taught(known, Path(model.folder), cluster_folder(out) / f"{known}.text")
+    taught, view = with_text(job, record.start_text), cluster_folder(out) / f"{known}.text"
+    words = taught_folder(taught, known, Path(model.folder), view)
     try:
         prepare_texts(launcher, job, str(words), offices, out / "nodes", tests)
     except UserError:
         if not resuming:
             folder.unbegin()
         raise
-    control.resume(out, at_revision(job, model.revision), since=started.serial)
+    control.resume(out, at_revision(taught, model.revision), since=started.serial)
     if resuming:  # only now, so that a refusal above leaves the job as it was
         record = folder.begin(job, names, started.at, model.revision)
         cluster.invite_all()

@@ -13,7 +13,7 @@ import msgspec
 
 from splitlap.choices import Choices, choices
 from splitlap.errors import UserError
-from splitlap.job import Job, require_resumable
+from splitlap.job import Job, StartText, require_resumable
 from splitlap.lab.outputs import LOCK, MADE_BEFORE_NODES, MADE_BY_A_RUN, RECORD, SUMMARY
 from splitlap.lab.summary import Summary
 from splitlap.learning.model_files import relocated
@@ -77,11 +77,17 @@ class RunFolder:
         return job.model.revision
 
     def begin(
-        self, job: Job, names: Collection[str], started: float, revision: str | None = None
+        self,
+        job: Job,
+        names: Collection[str],
+        started: float,
+        revision: str | None = None,
+        start_text: StartText | msgspec.UnsetType = msgspec.UNSET,
     ) -> Record:
         earlier = self.record.starts if self.record else []
         chosen = choices(self.record.resolved) if self.record else {}
-        self.record = Record(job, list(names), [*earlier, started], revision, chosen)
+        text = self.record.start_text if self.record else start_text
+        self.record = Record(job, list(names), [*earlier, started], revision, chosen, text)
         (self.path / SUMMARY).unlink(missing_ok=True)
         self._write(RECORD, self.record)
         make_folder(self.path / "nodes")

@@ -2,21 +2,27 @@
 
 import json
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
+from msgspec import UNSET
 from msgspec.structs import replace
+from peft import LoraConfig
 from safetensors import SafetensorError, safe_open
 from safetensors.torch import save_file
 from torch import Tensor
 from transformers import GenerationConfig
 
 from splitlap.errors import UserError
-from splitlap.job import Job, Taught
-from splitlap.learning import hub, older_readers, stock
-from splitlap.learning.base import Base, open_weights
+from splitlap.job import Job, Taught, with_text
+from splitlap.learning import export_check, hub, older_readers, stock
+from splitlap.learning.base import OTHERS, Base, open_weights
 from splitlap.learning.card import Provenance, settings_of, write_card
 from splitlap.learning.export_folder import export_folder
 from splitlap.learning.large_models import is_large, save_merged
+from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import (
     INDEX,
     fingerprint,
@@ -26,6 +32,7 @@ from splitlap.learning.model_files import (
     shared_files,
     weight_files,
 )
+from splitlap.learning.start_text import text_folder
 from splitlap.learning.tokenizer import ModelTokenizer
 
 BASE_FOLDER = "base-model"
@@ -62,7 +69,6 @@ def export(
     job = replace(job, model=replace(job.model, name=name))
     base = Base(folder, job)
     without_processor = omits_processor_template(trained_on, folder)
-    tokenizer = ModelTokenizer(folder, without_processor)
     model = job.model
     facts = Provenance(
         model.name,
@@ -70,24 +76,28 @@ def export(
         fingerprint(folder, without_processor),
         checkpoint,
         steps or {},
-        settings_of(job),
+        settings_of(with_text(job, UNSET)),
         older_split,
         snapshots,
         taught,
         str(run) if run and run != out.resolve().parent else "",
     )
     try:
-        with export_folder(out) as place, stock.quiet():
-            scratch = str(place.scratch)
+        with export_folder(out) as place, stock.quiet(), text_folder(job, folder, trained_on) as text:
+            scratch, tokenizer = place.scratch, ModelTokenizer(text)
+            weights = client_flat, server_flat
             if is_adapter:
-                _write_adapter(base, client_flat, server_flat, scratch)
+                _write_adapter(base, *weights, str(scratch))
             else:
-                _write_model(base, client_flat, server_flat, tokenizer.stops, scratch)
-            _generation_config(folder, tokenizer).to_json_file(
-                Path(scratch, "generation_config.json")
-            )
-            tokenizer.save(scratch, as_it_came=older_split)  # 0.1.0 taught no template of ours
-            older_readers.rewrite_tokenizer_config(place.scratch, tokenizer)
+                _write_model(base, *weights, tokenizer.stops, scratch)
+            _write_text(tokenizer, scratch, older_split)
+            with _reading_back(base, "The checkpoint is kept, and so is any earlier export"):
+                export_check.check_text(scratch, tokenizer)
+                if is_adapter:
+                    export_check.check_adapter(scratch, base, *weights)
+                else:
+                    export_check.check_config(scratch, base)
+                    export_check.check_model(scratch, base, *weights)
             if with_base:
                 _copy_base(folder, place.scratch / BASE_FOLDER)
             card = "MODEL_CARD.md" if place.is_users("README.md") else "README.md"
@@ -100,6 +110,42 @@ def export(
         raise UserError(
             f"cannot write the model to {out}: {error}. Choose a writable folder with room."
         ) from error
+
+
+def require_exportable(folder: Path, job: Job) -> None:
+    """Writes all of an export but a whole model's weights, and reads it back."""
+    base = Base(folder, job)
+    with TemporaryDirectory(prefix="splitlap-") as made, text_folder(job, folder) as text:
+        scratch, tokenizer = Path(made), ModelTokenizer(text)
+        with stock.quiet(), _reading_back(base, f"Choose another: {OTHERS}"):
+            if job.model.adapter == "lora":
+                weights = initial_weights(folder, job)
+                _write_tensors(base, *weights, stock.lora_config(base), made)
+                export_check.check_adapter(scratch, base, *weights)
+            _write_config(base, tokenizer.stops, scratch)
+            export_check.check_config(scratch, base)
+            _write_text(tokenizer, scratch)
+            export_check.check_text(scratch, tokenizer)
+
+
+@contextmanager
+def _reading_back(base: Base, cure: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, MemoryError):
+        raise
+    except Exception as error:  # each family's code fails in its own way
+        cause = error if isinstance(error, export_check.Unloadable) else repr(error)
+        raise UserError(
+            f"{base.job.model.name} ({base.config.model_type}) cannot be exported so that stock "
+            f"transformers and peft load it: {cause}. {cure}."
+        ) from error
+
+
+def _write_text(tokenizer: ModelTokenizer, out: Path, older_split: bool = False) -> None:
+    _generation_config(tokenizer.folder, tokenizer).to_json_file(out / "generation_config.json")
+    tokenizer.save(str(out), as_it_came=older_split)  # 0.1.0 taught no template of ours
+    older_readers.rewrite_tokenizer_config(out, tokenizer)
 
 
 def _copy_base(folder: Path, to: Path) -> None:
@@ -129,6 +175,10 @@ def _write_adapter(base: Base, client: Tensor, server: Tensor, out: str) -> None
     config.revision = base.job.model.revision
     if _means_another(base.job.model.name, base.folder):
         config.base_model_name_or_path = str(base.folder.resolve())
+    _write_tensors(base, client, server, config, out)
+
+
+def _write_tensors(base: Base, client: Tensor, server: Tensor, config: LoraConfig, out: str) -> None:
     config.save_pretrained(out)
     tensors = stock.named_weights(base, client, server)
     tensors = {stock.PEFT_PREFIX + name: tensor.clone() for name, tensor in tensors.items()}
@@ -176,13 +226,17 @@ def _add_shard(tensors: dict[str, Tensor], out: Path) -> None:
     (out / INDEX).write_text(json.dumps({"metadata": {"total_size": size}, "weight_map": places}))
 
 
-def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: str) -> None:
-    (save_merged if is_large(base) else _save_whole)(base, client, server, Path(out))
+def _write_model(base: Base, client: Tensor, server: Tensor, stops: list[int], out: Path) -> None:
+    (save_merged if is_large(base) else _save_whole)(base, client, server, out)
     if unused := _unused(base):  # other programs read them
-        _add_shard(unused, Path(out))
-    # The base's own file: transformers renames settings in ways that other programs misread.
+        _add_shard(unused, out)
+    _write_config(base, stops, out)
+
+
+def _write_config(base: Base, stops: list[int], out: Path) -> None:
+    """The base's own file: transformers renames settings in ways that other programs misread."""
     config = json.loads((base.folder / "config.json").read_bytes())
     config.pop("auto_map", None)  # names code that is not exported
     config |= {"dtype": "float32", "torch_dtype": "float32"} | older_readers.rotary_settings(config)
     config["eos_token_id"] = stops if len(stops) > 1 else stops[0]  # some read only this file
-    Path(out, "config.json").write_text(json.dumps(config, indent=2))
+    (out / "config.json").write_text(json.dumps(config, indent=2))

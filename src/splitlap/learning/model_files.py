@@ -3,7 +3,7 @@
 import hashlib
 import json
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from io import FileIO
 from pathlib import Path
 from typing import Any
@@ -85,7 +85,7 @@ def _has_every_part(folder: Path) -> bool:
 def json_file(path: Path) -> dict[str, Any]:
     try:
         return dict(json.loads(path.read_bytes())) if path.exists() else {}
-    except ValueError as error:
+    except (ValueError, TypeError) as error:
         raise UserError(f"{path} is not valid JSON. Download the model again.") from error
 
 
@@ -238,13 +238,17 @@ def as_taught(digest: str, folder: Path, view: Path) -> Path:
     """
     if any(folder.glob(CATALOGUES)) or not omits_processor_template(digest, folder):
         return folder
-    for file in (each for each in shared_files(folder) if each.name != PROCESSOR_TEMPLATE):
+    link_files((x for x in shared_files(folder) if x.name != PROCESSOR_TEMPLATE), folder, view)
+    return view
+
+
+def link_files(files: Iterable[Path], folder: Path, view: Path) -> None:
+    for file in files:
         link = view / file.relative_to(folder)
         if link.resolve() != file.resolve():
             link.parent.mkdir(parents=True, exist_ok=True)
             link.unlink(missing_ok=True)
             link.symlink_to(file.resolve())
-    return view
 
 
 def _every_byte(file: FileIO) -> bytes:

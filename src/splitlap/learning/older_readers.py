@@ -1,12 +1,15 @@
 """Says in transformers 4's words, too, what version 5 has renamed. Serving tools still pin 4.57."""
 
 import json
+from contextlib import suppress
+from copy import deepcopy
 from pathlib import Path
 from typing import Any
 
 from splitlap.learning.tokenizer import ModelTokenizer
 
 Settings = dict[str, Any]
+CHANGED_BY_EXPORT = ("_name_or_path", "auto_map", "dtype", "torch_dtype", "eos_token_id")
 
 
 def rewrite_tokenizer_config(folder: Path, trained: ModelTokenizer) -> None:
@@ -36,8 +39,39 @@ def rewrite_tokenizer_config(folder: Path, trained: ModelTokenizer) -> None:
     name_class("PreTrainedTokenizerFast")
 
 
+def understood(config: Any) -> Settings:
+    """What transformers makes of a config, but for the settings that an export changes."""
+
+    def kept(settings: Settings) -> Settings:
+        return {
+            key: kept(value) if isinstance(value, dict) else value
+            for key, value in settings.items()
+            if key not in CHANGED_BY_EXPORT
+        }
+
+    return kept(config.to_dict())
+
+
 def rotary_settings(config: Settings) -> Settings:
-    """Version 4 passes over `rope_parameters` in silence, and takes its defaults."""
+    """Version 4 passes over `rope_parameters` in silence, and takes its defaults.
+
+    Its names are given only where version 5 still reads the same. Version 4 has none of the
+    families in which it would not.
+    """
+    from transformers import AutoConfig  # which takes seconds
+
+    def read(settings: Settings) -> Settings:
+        return understood(AutoConfig.for_model(**deepcopy(settings)))
+
+    with suppress(Exception):  # each family's config fails in its own way
+        if (older := _in_older_names(config)) and (
+            read(config).items() <= read(config | older).items()
+        ):
+            return older
+    return {}
+
+
+def _in_older_names(config: Settings) -> Settings:
     rope, older = config.get("rope_parameters") or {}, {}
     if "sliding_attention" in rope:
         older["rope_local_base_freq"] = rope["sliding_attention"]["rope_theta"]

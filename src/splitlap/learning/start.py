@@ -20,10 +20,12 @@ from splitlap.learning.model_files import (
 )
 
 if TYPE_CHECKING:
-    from torch import Tensor
+    from torch import Tensor, nn
 
 PEFT_PREFIX = "base_model.model."
 MERGE = "Merge it, and give that as model.name"
+WHOLE = "Save the whole adapter again, in the program that trained it"
+TARGETING = ("target_modules", "exclude_modules", "layers_to_transform", "layers_pattern")
 
 
 class _Config(msgspec.Struct):
@@ -32,19 +34,30 @@ class _Config(msgspec.Struct):
     use_rslora: bool = False
     base_model_name_or_path: str | None = None
     revision: str | None = None
+    # These say which tensors its file must have.
+    target_modules: list[str] | str | None = None
+    exclude_modules: list[str] | str | None = None
+    layers_to_transform: list[int] | int | None = None
+    layers_pattern: list[str] | str | None = None
+    modules_to_save: list[str] | None = None
     # Each of these changes what the same tensors compute.
     alpha_pattern: dict[str, float] | None = None
     rank_pattern: dict[str, int] | None = None
     layer_replication: list[list[int]] | None = None
     alora_invocation_tokens: list[int] | None = None
     use_dora: bool = False
+    lora_bias: bool = False
+    target_parameters: list[str] | None = None
+    trainable_token_indices: list[int] | dict[str, list[int]] | None = None
     init_lora_weights: bool | str = True
 
     @property
     def is_plain(self) -> bool:
         uneven = self.alpha_pattern or self.rank_pattern or self.layer_replication
         leaves_base = self.init_lora_weights in (True, False, "gaussian", "eva", "orthogonal")
-        return leaves_base and not (uneven or self.alora_invocation_tokens or self.use_dora)
+        has_more = self.lora_bias or self.target_parameters or self.trainable_token_indices
+        is_variant = self.alora_invocation_tokens or self.use_dora
+        return leaves_base and not (uneven or has_more or is_variant)
 
 
 def with_start(job: Job) -> Job:
@@ -54,9 +67,9 @@ def with_start(job: Job) -> Job:
         return job
     config = _config(folder := Path(model.start_from))
     if model.adapter != "lora":
-        raise _refusal(folder, 'is an adapter, and model.adapter is "full"', "Name a merged export")
+        raise refusal(folder, 'is an adapter, and model.adapter is "full"', "Name a merged export")
     if (model.lora_rank or config.r) < config.r:
-        raise _refusal(folder, f"has rank {config.r}", "Raise model.lora_rank, or leave it out")
+        raise refusal(folder, f"has rank {config.r}", "Raise model.lora_rank, or leave it out")
     facts = read_provenance(folder)
     if model.name in (config.base_model_name_or_path, facts and facts.base_model):
         model = replace(model, revision=model.revision or config.revision)
@@ -66,7 +79,7 @@ def with_start(job: Job) -> Job:
         model = replace(model, start_taught=facts.taught)
     if job.train.text == "new" and model.start_taught is msgspec.UNSET:
         cause = 'does not say what it has learnt, which train.text = "new" needs'
-        raise _refusal(folder, cause, 'Write it again with `splitlap export`, or choose "all"')
+        raise refusal(folder, cause, 'Write it again with `splitlap export`, or choose "all"')
     return replace(job, model=model)
 
 
@@ -86,7 +99,7 @@ def require_same_base(start: Path, job: Job, base: Path) -> None:
     else:
         differs = theirs != ours and not (Path(theirs).is_absolute() or Path(ours).is_absolute())
     if differs:
-        raise _refusal(
+        raise refusal(
             start, f"was trained on {theirs!r}", "Give that, at its revision, as the model"
         )
 
@@ -99,19 +112,44 @@ def put_start(start: Path, weights: dict[str, "Tensor"]) -> None:
     try:
         file = safe_open(start / ADAPTER_FILES[1], "pt")
     except (OSError, SafetensorError) as error:
-        raise _refusal(start, f"cannot be read ({error})", "Export it again") from error
+        raise refusal(start, f"cannot be read ({error})", "Export it again") from error
     for key in file.keys():  # noqa: SIM118 (it is no dict)
         given, place = file.get_tensor(key).float(), weights.get(key.removeprefix(PEFT_PREFIX))
         is_a = key.endswith("lora_A.weight")
         if place is None:
             cure = f"{MERGE}, unless it is only model.lora_targets that leaves this out"
-            raise _refusal(start, f"has a tensor that this job does not train ({key})", cure)
+            raise refusal(start, f"has a tensor that this job does not train ({key})", cure)
         place = place[:rank] if is_a else place[:, :rank]
         if place.shape != given.shape:
-            raise _refusal(start, f"has a tensor that does not fit ({key})", "Give its base model")
+            raise refusal(start, f"has a tensor that does not fit ({key})", "Give its base model")
         if not given.isfinite().all():
-            raise _refusal(start, f"has numbers that are not finite ({key})", "Give a sound one")
+            raise refusal(start, f"has numbers that are not finite ({key})", "Give a sound one")
         place.copy_(given if is_a else scale * given)
+
+
+def require_complete(start: Path, model: "nn.Module") -> None:
+    """peft would make up, with only a warning, whatever the config names and the file lacks."""
+    from peft import LoraConfig
+    from peft.tuners.tuners_utils import check_target_module_exists
+    from torch import nn
+    from transformers.pytorch_utils import Conv1D
+
+    config = _config(start)
+    with safe_open(start / ADAPTER_FILES[1], "pt") as file:
+        stored = {key.removeprefix(PEFT_PREFIX) for key in file.keys()}  # noqa: SIM118
+    targets = LoraConfig()  # its constructor refuses mixtures of these that peft has saved
+    vars(targets).update({key: getattr(config, key) for key in TARGETING})
+    promised = {key.rpartition(".lora_")[0] for key in stored}
+    for name, module in model.named_modules():
+        if any(name.endswith(each) for each in config.modules_to_save or ()):
+            raise refusal(start, f"lacks {name}, which its config says that it saved", WHOLE)
+        is_matrix = isinstance(module, nn.Linear | nn.Embedding | Conv1D)
+        if is_matrix and config.target_modules and check_target_module_exists(targets, name):
+            promised.add(name)
+    pairs = {f"{name}.lora_{half}.weight" for name in promised for half in "AB"}
+    if not stored or pairs - stored:
+        lacking = min(pairs - stored, default="any tensor")
+        raise refusal(start, f"lacks {lacking}, which its config calls for", WHOLE)
 
 
 def _config(folder: Path) -> _Config:
@@ -120,11 +158,11 @@ def _config(folder: Path) -> _Config:
         config = msgspec.json.decode((folder / ADAPTER_FILES[0]).read_bytes(), type=_Config)
     except (OSError, msgspec.DecodeError) as error:
         cure = "Give a folder that `splitlap export` wrote. A whole model goes in model.name"
-        raise _refusal(folder, f"is not a LoRA adapter ({error})", cure) from error
+        raise refusal(folder, f"is not a LoRA adapter ({error})", cure) from error
     if not config.is_plain:
-        raise _refusal(folder, "is not plain LoRA", MERGE)
+        raise refusal(folder, "is not plain LoRA", MERGE)
     return config
 
 
-def _refusal(folder: Path, cause: str, cure: str) -> UserError:
+def refusal(folder: Path, cause: str, cure: str) -> UserError:
     return UserError(f"model.start_from: {folder} {cause}. {cure}.")

@@ -52,7 +52,7 @@ def named_weights(base: Base, client: Tensor, server: Tensor) -> dict[str, Tenso
 
 def load_unsplit(base: Base) -> Any:
     """In fp32 with dropout off, wrapped by peft if the job trains an adapter."""
-    return trainable(base, _load(base))
+    return trainable(base, load(base))
 
 
 def load_lazily(base: Base, resident: int) -> Any:
@@ -64,7 +64,7 @@ def load_lazily(base: Base, resident: int) -> Any:
     rest = [x for x in base.names.values() if x and x.rpartition(".")[0] in {"", *above}]
     places = {name: "disk" if name in lazy else "cpu" for name in rest if name not in above}
     getLogger("accelerate.big_modeling").setLevel("ERROR")  # it warns of what is asked for here
-    return _load(base, device_map=places)
+    return load(base, device_map=places)
 
 
 def _fill_lazily(base: Base, resident: int) -> Any:
@@ -86,7 +86,7 @@ def _fill_lazily(base: Base, resident: int) -> Any:
     return base.model
 
 
-def _load(base: Base, **options: Any) -> Any:
+def load(base: Base, **options: Any) -> Any:
     require_whole(base.folder)
     with quiet():
         return auto_class(base.config).from_pretrained(

@@ -7,7 +7,7 @@ import msgspec
 
 from splitlap.choices import Choices, choices, with_choices
 from splitlap.errors import UserError
-from splitlap.job import Job
+from splitlap.job import Job, StartText
 
 FAULTS = "faults.jsonl"
 LOCK = "run.lock"
@@ -22,6 +22,7 @@ class Record(msgspec.Struct):
     starts: list[float]
     revision: str | None = None  # the commit that `job.model.revision` meant at the first start
     chosen: Choices = {}  # for the keys that `job` leaves unset, once that is known
+    start_text: StartText | msgspec.UnsetType = msgspec.UNSET  # as it was at the first start
 
     @property
     def resolved(self) -> Job:

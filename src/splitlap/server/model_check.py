@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, Wire
 from splitlap.learning.model_files import base_folder, pinned, require_whole
-from splitlap.learning.start import require_same_base, with_start
+from splitlap.learning.start import require_complete, require_same_base, with_start
 from splitlap.storage.registry import Registry, RegistryUnavailable
 
 RESUMED_ERROR = 1e-3
@@ -23,6 +23,7 @@ def check_job(folder: Path, job: Job) -> None:
     """Raises `UserError` for a job that cannot be trained, or not to the model that it claims."""
     # Imported here, since the operator's other commands need no torch.
     from splitlap.learning.model import check_split, describe
+    from splitlap.learning.start_text import text_folder
     from splitlap.learning.tokenizer import ModelTokenizer
     from splitlap.wire.codec import Codec
 
@@ -34,7 +35,8 @@ def check_job(folder: Path, job: Job) -> None:
             f"server.memory_mib is {job.server.memory_mib:g}, but one micro-batch's tensors take "
             f"{trip_mib:.3g} MiB. Raise it, or lower train.micro_batch or train.sequence_length."
         )
-    ModelTokenizer(folder).require_learnable()
+    with text_folder(job, folder) as text:
+        ModelTokenizer(text).require_learnable()
     check_split(folder, job)
     check_optimizer(job)
 
@@ -70,16 +72,28 @@ def check_optimizer(job: Job) -> None:
 
 def check_new_job(job: Job, given: Path | None = None) -> tuple[Job, Path]:
     """Returns it with its base model and its adapter fixed, and the base model's folder."""
-    from splitlap.learning.model import initial_weights
-
     job = with_start(job)
     job = job if given else pinned(job)
     base = base_folder(job, given)
-    check_job(base, job)
+    return checked_with_start(base, job), base
+
+
+def checked_with_start(base: Path, job: Job) -> Job:
+    """Checks a job that `with_start` gave, and adds what its adapter says about its text."""
+    from splitlap.learning.base import Base
+    from splitlap.learning.export import require_exportable
+    from splitlap.learning.model import initial_weights
+    from splitlap.learning.start_text import with_start_text
+
     if job.model.start_from is not None:
-        require_same_base(Path(job.model.start_from), job, base)
-        initial_weights(base, job, Path(job.model.start_from))
-    return job, base
+        require_whole(base)
+        require_same_base(start := Path(job.model.start_from), job, base)
+        initial_weights(base, job, start)
+        require_complete(start, Base(base, job).model)
+        job = with_start_text(job, base)
+    check_job(base, job)
+    require_exportable(base, job)
+    return job
 
 
 def mark_checked(registry: Registry, fingerprint: str, job: Job) -> None:

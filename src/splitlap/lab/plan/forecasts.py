@@ -26,6 +26,7 @@ from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
+from splitlap.learning.start_text import taught_folder
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
@@ -44,7 +45,7 @@ from splitlap.records.snapshot import open_snapshot
 from splitlap.selection import among
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
-from splitlap.server.model_check import check_job
+from splitlap.server.model_check import checked_with_start
 from splitlap.wire.probe import bytes_carried
 
 MODELLED_TRIPS = 10_000  # a longer job is modelled in miniature
@@ -126,7 +127,7 @@ def plan_job(
     of_server = Cores(wanted or len(cores.servers[0]), len(cores.servers[0]))
     bench = Bench(job.local.device, cores.servers[0], of_server)  # it forks, so before any thread
     model = base_folder(job := with_start(job))
-    check_job(model, job)
+    job = checked_with_start(model, job)
     base = Base(model, job)
     holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
     links, holdings = among(job, draw_links(job, list(holdings))), among(job, holdings)
@@ -297,6 +298,7 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
     with TemporaryDirectory(prefix="splitlap-plan-") as scratch:
         offices, nodes = prepare_offices(job, Path(scratch)), Path(scratch, "nodes")
         inherit_all(job, nodes)
+        model = taught_folder(job, "", model, Path(scratch, "text"))
         for name, data in offices.items():
             # Pseudonyms take hours to find, and hardly change the count.
             own = job.for_client(name)

@@ -88,9 +88,10 @@ class Bench:
         item = Item(codec.encode(1, activation)[0], b"", codec.encode(3, gradient)[0], mask)
         use_cores(1)
         trim_heap()
+        served = torch.cat([client_weights, weights]) if job.model.serves_shared_block else weights
         with _pinned(self._cores):
             passes, graph_bytes, graph_trip, alone = asyncio.run(
-                self._passes(model, job, sizes, item, weights.to(self._device))
+                self._passes(model, job, sizes, item, served.to(self._device))
             )
         trim_heap()
         step_work, step_wire = self._step(job, describe(model, job).server, shared_width=None)
