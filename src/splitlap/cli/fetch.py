@@ -64,6 +64,7 @@ def run(arguments: argparse.Namespace) -> int:
         with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
         snapshots=_own_snapshot(job_folder(options.folder, settings.id)),
         trained_on=settings.model,
+        unlearnt=weights.unlearnt,
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

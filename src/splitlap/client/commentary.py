@@ -4,6 +4,7 @@ import logging
 import math
 import time
 
+from splitlap.protocol.answers import Count
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.messages import Evaluate, Score
@@ -27,6 +28,15 @@ def tell_score(order: Evaluate, score: Score) -> None:
         _log.info("Of that: %s.", _in_words(held_out))
     if score.marks.test:
         _log.info("The test folder %s: %s.", when, _in_words(score.marks.test))
+    if (taught := Count.of(score.marks.answers)).answers:
+        _log.info("%s", _how_far_learnt(taught))
+
+
+def _how_far_learnt(taught: Count) -> str:
+    sample = f"In a sample of {counted(taught.answers, 'answer')} that this office teaches"
+    if not (fixed := taught.right + taught.wrong):
+        return f"{sample}, none is right or nearly so, as with free-form answers."
+    return f"{sample}, the model has {taught.right:,} of {counted(fixed, 'fixed answer')} right."
 
 
 def _in_words(marks: Marks) -> str:

@@ -1,4 +1,4 @@
-"""One evaluation at an office: its held-out micro-batches, and then those of its test text.
+"""One evaluation at an office: its held-out text, its test text, and some chats that it teaches.
 
 One that scores no held-out text scores a micro-batch that it teaches, which can only show a ruin.
 """
@@ -6,6 +6,7 @@ One that scores no held-out text scores a micro-batch that it teaches, which can
 import hashlib
 from collections.abc import Iterator
 
+from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.job import Train
@@ -13,8 +14,10 @@ from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
 from splitlap.learning.marking import Marker
 from splitlap.protocol import messages as m
+from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import place
 from splitlap.protocol.marks import OfficeMarks, TaughtScore
+from splitlap.records.chat_sample import chat_sample
 from splitlap.records.fixed_text import FixedText, Scored, held_out_batch, other_batch
 from splitlap.records.snapshot import Snapshot
 
@@ -24,6 +27,11 @@ WORST_LOSS = 1e15
 def texts_to_score(train: Train, snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
     taught = _digest(_taught_batch(train, snapshot, test))
     return m.Texts(test.batches + bool(taught), test.digest, split, taught)
+
+
+def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
+    """A large folder's chats may come with any of its parts."""
+    return replace(texts, chat_batches=len(chat_sample(snapshot, CHECKED_BATCHES)))
 
 
 def _taught_batch(train: Train, snapshot: Snapshot, test: FixedText) -> Scored | None:
@@ -57,7 +65,7 @@ class Scoring:
         self._held_out, self._test = Marker(head), Marker(head, test.digest)
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test) if is_due else None
-        self._taught = Marker(head)
+        self._taught, self._answers = Marker(head), Marker(head)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
 
@@ -70,6 +78,8 @@ class Scoring:
             yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
             yield self._test, test.batch(index)
+        if self.order.with_answers:
+            yield from ((self._answers, each) for each in chat_sample(snapshot, CHECKED_BATCHES))
 
     def score(self) -> m.Score:
         held_out, tokens = self._held_out, self._taught.tokens
@@ -77,6 +87,7 @@ class Scoring:
             held_out.marks() if self._knows_kinds else None,
             self._test.marks(),
             TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
+            self._answers.marks(),
         )
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 

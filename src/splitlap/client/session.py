@@ -31,6 +31,7 @@ from splitlap.client.preparation import (
 )
 from splitlap.client.release import note_trial
 from splitlap.client.requests import LEDGER_BYTES
+from splitlap.client.scoring import with_chats
 from splitlap.client.tracing import STAGES, Tracer
 from splitlap.client.trouble import blaming
 from splitlap.errors import UserError
@@ -197,7 +198,7 @@ class Office:
                 lacks_history=self.learner.snapshot.manifest.lacks_history,
                 too_long=self.learner.snapshot.report.too_long,
                 leaves_in_seconds=self.dialler.options.hours.seconds_left(time.time()),
-                texts=self.learner.texts,
+                texts=with_chats(self.learner.texts, self.learner.snapshot),
                 longest=self.learner.snapshot.longest,
                 exits=not self.dialler.options.stay,
             )

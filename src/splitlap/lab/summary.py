@@ -10,6 +10,7 @@ import msgspec
 
 from splitlap.choices import Choices
 from splitlap.operator.monitoring.scorecards import sentences
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.scorecard import Scorecards
 from splitlap.protocol.status import Ending, LossPoint, Status
@@ -21,6 +22,7 @@ class OfficeSummary(msgspec.Struct):
     micro_batches: int
     loss_before: float | None  # on its own held-out text
     loss_after: float | None
+    answers: Standing | None = None  # if it teaches chats
 
 
 class Summary(msgspec.Struct, kw_only=True):
@@ -177,7 +179,7 @@ def summarise(status: Status, nodes: Path, starts: Sequence[float], ended: float
         scores=status.scores,
         offices={
             each.name: OfficeSummary(
-                each.saved, each.micro_batches, each.loss_before, each.loss_after
+                each.saved, each.micro_batches, each.loss_before, each.loss_after, each.answers
             )
             for each in status.clients
         },

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Taught
+from splitlap.protocol.answers import Standing
 from splitlap.text import printable
 
 PROVENANCE_FILE = "training.json"
@@ -33,10 +34,18 @@ repeat some of it. `splitlap evaluate` sets it beside its base model.
 A step is one micro-batch.
 
 {steps}
-
+{unlearnt}
 ## Settings
 
 {settings}
+"""
+UNLEARNT = """
+## Answers that it may lack
+
+Each office counts the model's right answers on a sample of the chats that it taught. These found
+most of their fixed answers wrong, or did not check this checkpoint.
+
+{offices}
 """
 OLDER_LAYOUT = """
 ## Prompts
@@ -58,6 +67,7 @@ class Provenance(msgspec.Struct, frozen=True):
     snapshots: tuple[str, ...] = ()  # digests of the offices' text, where it was never reread
     taught: tuple[Taught, ...] | None = None  # None from `fetch`, and from release 0.2.0
     run: str = ""  # the folder of the local run that it is from, unless it lies in that
+    unlearnt: dict[str, Standing] = {}  # by office, as in `UNLEARNT`
 
 
 def settings_of(job: Job) -> dict[str, Any]:
@@ -79,10 +89,20 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
         base=printable(facts.base_model),
         revision=printable(facts.revision or f"none; its fingerprint is {facts.fingerprint}"),
         steps="\n".join(f"    {count:>12,}  {printable(name)}" for name, count in steps),
+        unlearnt=_unlearnt(facts.unlearnt),
         settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
     )
     card.write_text(text + OLDER_LAYOUT * facts.older_split, "utf-8")
     card.with_name(PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
+
+
+def _unlearnt(standings: dict[str, Standing]) -> str:
+    lines = [
+        f"    {printable(office)}: {own.in_figures if own.checkpoint else 'never checked'}"
+        + (", at an earlier checkpoint" if own.checkpoint and own.state == "unchecked" else "")
+        for office, own in standings.items()
+    ]
+    return UNLEARNT.format(offices="\n".join(lines)) if lines else ""
 
 
 def earlier_run(job: Job) -> Path | None:

@@ -27,6 +27,7 @@ from splitlap.learning.model_files import (
     weight_files,
 )
 from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.protocol.answers import Standing
 
 BASE_FOLDER = "base-model"
 
@@ -46,6 +47,7 @@ def export(
     taught: tuple[Taught, ...] | None = None,
     run: Path | None = None,
     trained_on: str = "",
+    unlearnt: dict[str, Standing] | None = None,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -75,6 +77,7 @@ def export(
         snapshots,
         taught,
         str(run) if run and run != out.resolve().parent else "",
+        unlearnt or {},
     )
     try:
         with export_folder(out) as place, stock.quiet():

@@ -140,5 +140,6 @@ def export_checkpoint(
         taught=taught_to(record, saved.job),
         run=folder.resolve() if is_run(folder) else None,
         trained_on=commit.model,
+        unlearnt=commit.unlearnt(record),
     )
     return record.number

@@ -12,7 +12,8 @@ from statistics import median_high
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from splitlap.protocol.marks import MarkBook, worse_at_taught
+from splitlap.protocol.answers import Check, Count, Standing, standing, with_check
+from splitlap.protocol.marks import MarkBook, OfficeMarks, worse_at_taught
 from splitlap.protocol.ranking import Ranking
 from splitlap.protocol.scores import (
     CHANCE_NATS,
@@ -68,6 +69,30 @@ class History(Ranking, frozen=True):
     waited_seconds: float = 0  # in the last scoring, for offices that have left
     checkers: tuple[str, ...] = ()  # they score taught text, for want of held-out scores
     checked_at: int = 0  # the last checkpoint that any of them compared with the job's start
+    checks: dict[str, tuple[Check, ...]] = field(default_factory=dict)  # by each teacher of chats
+    without_rounds: tuple[str, ...] = ()  # those of them that cannot teach their chats again
+
+    def standings(self, weights_from: int) -> dict[str, Standing]:
+        """Tells how far those weights have learnt the answers of each office that teaches chats."""
+        return {x: standing(own, weights_from) for x, own in self.checks.items()}
+
+    def mendable(self, weights_from: int) -> tuple[str, ...]:
+        """Names those with most of their fixed answers wrong, if more teaching may mend that."""
+        barred, standings = {*self.without_rounds, *self.departed}, self.standings(weights_from)
+        wanting = (x for x, own in standings.items() if own.is_mostly_wrong and own.wants_round)
+        return tuple(sorted(x for x in wanting if x not in barred))
+
+    def with_checks(
+        self, weights_from: int, passes: Mapping[str, int], marks: Mapping[str, OfficeMarks]
+    ) -> "History":
+        pinned, checks = {self.row(x).same_as or x for x in self.to_keep}, dict(self.checks)
+        for name, own in marks.items():
+            if (taught := Count.of(own.answers)).answers:
+                tested = Count.of(own.test)
+                unseen = tested if tested.answers else Count.of(own.held_out)
+                check = Check(weights_from, passes.get(name, 0), taught, unseen)
+                checks[name] = with_check(checks.get(name, ()), check, pinned)
+        return replace(self, checks=checks)
 
     @property
     def first(self) -> Scores:
@@ -251,7 +276,11 @@ class History(Ranking, frozen=True):
         rival = self.rival if (self.rival or 0) < self.best_checkpoint else None
         history = replace(self, latest_checkpoint=-1, rise=0, rival=rival, rose_at=None)
         ratios = _ratios(self.best, points[-1].loss) if points else {}
-        return replace(history._undoubted(), points=points, ratios=ratios)._pruned()
+        checks = {
+            name: tuple(each for each in own if each.checkpoint <= self.best_checkpoint)
+            for name, own in self.checks.items()
+        }
+        return replace(history._undoubted(), points=points, ratios=ratios, checks=checks)._pruned()
 
     def _from_first(self, scores: Scores, both: set[str]) -> float:
         """Scales the curve's first point by how these offices' loss has changed since."""

@@ -6,6 +6,7 @@
    a ruin, the last one stays if the best would leave out an office that has no wish for that.
 4. One that is clearly worse than the job's start is in doubt, and waits for the operator.
    Once the job ends, so is one that no office has scored, though some could have.
+5. So is one that gets most of an office's fixed answers wrong, while more teaching may mend that.
 """
 
 from collections.abc import Collection
@@ -30,9 +31,10 @@ class Handover(NamedTuple):
     is_ruin: bool = False  # the last checkpoint is so bad that the job cannot end as complete
     latecomers: tuple[str, ...] = ()  # offices whose steps the best lacks, if that was an option
     is_unscored: bool = False
+    unlearnt: tuple[str, ...] = ()  # most of their fixed answers are wrong, which teaching may mend
 
     def at_ending(self) -> "Handover":
-        return self._replace(is_doubted=self.is_doubted or self.is_unscored)
+        return self._replace(is_doubted=self.is_doubted or self.is_unscored or bool(self.unlearnt))
 
 
 def hand_over(
@@ -60,7 +62,9 @@ def hand_over(
         number = better
     is_worse = bool(number) and number == last.number != best.number and better == 0
     is_unscored = bool(number) and number == last.number and history.lacks_scores(last)
-    return Handover(number, is_worse or history.is_in_doubt(number), is_ruin, late, is_unscored)
+    unlearnt = history.mendable(weights if number == last.number else best.same_as or number)
+    is_doubted = is_worse or history.is_in_doubt(number)
+    return Handover(number, is_doubted, is_ruin, late, is_unscored, unlearnt)
 
 
 def _preferring(best: Candidate, latest: Scores, last: Candidate) -> set[str]:

@@ -1,7 +1,7 @@
 """An office's scores by kind of text, as sums from which the leader derives means and intervals.
 
-Those of held-out and test text are only shown. Those of taught text are never shown, since they
-flatter. But a model that has got worse at the very text that it was taught is ruined.
+The loss on taught text is never shown, since it flatters. But a model that has got worse at the
+very text that it was taught is ruined, and one that gets those answers wrong has not learnt them.
 """
 
 from collections.abc import Collection
@@ -62,6 +62,7 @@ class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):
     held_out: Marks | None = None
     test: Marks | None = None
     taught: TaughtScore | None = None
+    answers: Marks | None = None  # of a sample of the chats that it teaches; see `answers.py`
 
 
 MarkBook = dict[int, dict[str, OfficeMarks]]  # by checkpoint and office

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from splitlap.job import FIRST_JOB, Job, JobId, Train
 from splitlap.profiles import OfficeProfile
+from splitlap.protocol.answers import CHECKED_BATCHES, Standing
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
@@ -61,6 +62,7 @@ class Texts(Struct, frozen=True, array_like=True):
     test_digest: Digest = ""
     split: Digest = ""  # by which `evaluate` knows its folder and held-out documents
     taught_digest: Digest = ""  # of a micro-batch that it scores for want of held-out text
+    chat_batches: Annotated[int, Meta(ge=0, le=CHECKED_BATCHES)] = 0  # taught ones, that it checks
 
 
 class Hello(Message, frozen=True):
@@ -90,9 +92,9 @@ class Hello(Message, frozen=True):
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
         if not train.scored_batches:
-            return int(bool(self.texts.taught_digest))
+            return bool(self.texts.taught_digest) + self.texts.chat_batches
         tested = min(self.texts.test_batches, train.tested_batches)
-        return min(self.held_out, train.scored_batches) + tested
+        return min(self.held_out, train.scored_batches) + tested + self.texts.chat_batches
 
 
 class Want(Message, frozen=True):
@@ -302,6 +304,7 @@ class Evaluate(Message, frozen=True):
     before: float | None = None  # its own loss before training
     of_base: bool = False  # both sides leave out the starting adapter
     with_test: bool = False  # the office's test text too
+    with_answers: bool = False  # and its sample of taught chats
 
 
 class HeldOutOutput(Message, frozen=True):
@@ -333,6 +336,7 @@ class Weights(Message, frozen=True):
     payload: bytes
     steps: dict[str, int] = {}  # with the last piece. Other offices are numbered, not named
     older_split: bool = False  # as in `Record`
+    unlearnt: dict[str, Standing] = {}  # for the model's card, and named as in `steps`
 
 
 FromClient = (

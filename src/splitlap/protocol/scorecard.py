@@ -7,11 +7,11 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from splitlap.protocol.answers import NEAR_BY_CHANCE
 from splitlap.protocol.intervals import mean_interval, share_interval
 from splitlap.protocol.marks import MarkBook, Marks, Totals
 
 FEWEST_NEAR_MISSES = 5
-NEAR_BY_CHANCE = 0.1  # at most this share of free-form answers; see journal/right-answers.md
 
 Interval = Callable[[Totals], tuple[float, float] | None]
 

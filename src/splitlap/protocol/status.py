@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from splitlap.choices import Choices
 from splitlap.profiles import Whole
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.scorecard import Scorecards
 
@@ -115,6 +116,7 @@ class ClientStatus(Struct):
     expires_at: float | None = None  # its invite, or else its certificate
     returns_at: float | None = None  # while it sleeps
     too_long: TooLong = TooLong()
+    answers: Standing | None = None  # if it teaches chats
 
 
 class ServerStatus(Struct):

@@ -268,6 +268,7 @@ class StartEvaluation(Message, frozen=True):
     done: frozenset[str] = frozenset()  # clients whose scores an earlier generation has kept
     blend: Retired = None
     spares_saves: bool = False  # no checkpoint waits for the end of this round
+    is_check: bool = False  # of right answers, which a job with scoring off makes too
 
 
 ToLeaderMessage = (

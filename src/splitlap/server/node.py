@@ -558,8 +558,11 @@ class Node:
             channel.send(m.Refused(refusal))
         elif reference and (files := await self.upkeep.copies_of(reference).lend(reference)):
             record = read_record(files[RECORD_FILE])
-            steps = _steps_for(channel.peer.name, record.steps)
-            whole = m.Weights(reference.number, files[WEIGHTS_FILE], steps, record.older_split)
+            names = _names_for(channel.peer.name, record.steps)
+            steps = {name: record.candidate.steps.get(office, 0) for office, name in names.items()}
+            unlearnt = {names[office]: own for office, own in commit.unlearnt(record).items()}
+            about = steps, record.older_split, dict(sorted(unlearnt.items()))
+            whole = m.Weights(reference.number, files[WEIGHTS_FILE], *about)
             await send_in_pieces(channel, whole)
 
     async def keep_looking(self) -> None:
@@ -668,14 +671,14 @@ class Node:
 async def send_in_pieces(channel: Channel, whole: m.Weights) -> None:
     for start in range(0, len(whole.payload) + 1, PIECE_BYTES):  # a short piece marks the end
         piece = whole.payload[start : start + PIECE_BYTES]
-        steps = whole.steps if len(piece) < PIECE_BYTES else {}
-        await channel.send_and_wait(m.Weights(whole.checkpoint, piece, steps, whole.older_split))
+        about = whole if len(piece) < PIECE_BYTES else replace(whole, steps={}, unlearnt={})
+        await channel.send_and_wait(replace(about, payload=piece))
 
 
-def _steps_for(office: str, steps: dict[str, int]) -> dict[str, int]:
-    others = sorted((count for name, count in steps.items() if name != office), reverse=True)
-    numbered = {f"another office ({at})": count for at, count in enumerate(others, 1)}
-    return {office: steps.get(office, 0)} | numbered
+def _names_for(office: str, steps: dict[str, int]) -> dict[str, str]:
+    """Numbers the other offices, the largest first."""
+    others = sorted(steps.keys() - {office}, key=lambda name: (-steps[name], name))
+    return {office: office} | {name: f"another office ({at})" for at, name in enumerate(others, 1)}
 
 
 def _client_traffic(channel: Channel) -> int:

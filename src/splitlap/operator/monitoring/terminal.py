@@ -63,14 +63,20 @@ def _servers(status: Status) -> Table:
 def _offices(status: Status, shown: int, in_full: bool) -> Iterator[RenderableType]:
     offices = sorted(status.clients, key=words.ORDERS["attention"])
     # Not all fit a terminal. Only an ended job has both losses, and it needs no timings.
-    kept = [
-        name == "Saved" or (name == "Loss") == bool(status.ending) for name in words.OFFICE_COLUMNS
-    ]
+    learning = words.learning(status)
+    left_out = {"Server", "Round trip", "Upload", "Download", "Compute"}
+    if not status.ending:
+        left_out = {"Loss", "Server", "Download"} if learning else {"Loss"}
+    if not learning:
+        left_out.add("Answers")
+    kept = [name not in left_out for name in words.OFFICE_COLUMNS]
     rows = (
         [printable(office.name), office.state, *compress(words.office_cells(office), kept)]
         for office in offices[:shown]
     )
     yield Text(f"Offices: {words.attendance(status)}", style="bold")
+    if learning:
+        yield Text(learning)
     yield _table(["Office", "State", *compress(words.OFFICE_COLUMNS, kept)], rows)
     yield from _boxes(offices[:shown], in_full)
     if len(offices) > shown:

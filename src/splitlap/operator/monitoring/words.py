@@ -8,6 +8,7 @@ from typing import Any
 
 from splitlap import text
 from splitlap.choices import describe_choices
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.status import ClientStatus, ServerStatus, Stage, Status
 from splitlap.text import printable
 
@@ -42,7 +43,12 @@ _STATES = (
 )  # fmt: skip
 
 ORDERS: dict[str, Callable[[ClientStatus], Any]] = {
-    "attention": lambda office: (_STATES.index(office.state), share_saved(office), office.name),
+    "attention": lambda office: (
+        _STATES.index(office.state),
+        not _is_mostly_wrong(office),
+        share_saved(office),
+        office.name,
+    ),
     "name": lambda office: office.name.casefold(),
     "progress": lambda office: share_saved(office),
     "loss": lambda office: (office.loss_before or 0) - (office.loss_after or math.inf),
@@ -52,7 +58,9 @@ ORDERS: dict[str, Callable[[ClientStatus], Any]] = {
     "compute": lambda office: -office.load.compute_seconds,
 }
 
-OFFICE_COLUMNS = ("Saved", "Loss", "Server", "Round trip", "Upload", "Download", "Compute")
+OFFICE_COLUMNS = (
+    "Saved", "Answers", "Loss", "Server", "Round trip", "Upload", "Download", "Compute",
+)  # fmt: skip
 SERVER_COLUMNS = ("Offices", "Busy", "Held/budget", "RSS", "Refused", "Stale", "Abandoned")
 
 
@@ -175,11 +183,30 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
     ]
 
 
+def answers(own: Standing | None) -> str:
+    if own is None:
+        return NOTHING
+    fixed = own.right + own.wrong
+    return f"{own.state} {own.right:,}/{fixed:,}" if fixed else own.state
+
+
+def learning(status: Status) -> str:
+    """Counts the offices that teach chats, by how far their answers are learnt."""
+    counts = Counter(office.answers.state for office in status.clients if office.answers)
+    each = ", ".join(f"{count:,} {name}" for name, count in counts.most_common())
+    return f"Answers, by office: {each}." if counts else ""
+
+
+def _is_mostly_wrong(office: ClientStatus) -> bool:
+    return office.answers is not None and office.answers.is_mostly_wrong
+
+
 def office_cells(office: ClientStatus) -> list[str]:
     load, losses = office.load, (office.loss_before, office.loss_after)
     stages = (load.rtt_seconds, load.upload_seconds, load.download_seconds, load.compute_seconds)
     return [
         f"{office.saved:,}/{office.micro_batches:,}" if office.micro_batches else NOTHING,
+        answers(office.answers),
         " to ".join(figure(loss, ".3f") for loss in losses[: 1 + bool(office.loss_after)]),
         printable(office.server or NOTHING),
         *(duration(seconds or None) for seconds in stages),

@@ -8,14 +8,16 @@ from msgspec.structs import replace
 
 from splitlap.protocol import marks
 from splitlap.protocol import tier_messages as t
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import Candidate
+from splitlap.protocol.leader.checking import Checking
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.scorecard import Scorecards, scorecards
-from splitlap.protocol.scores import speak_for
+from splitlap.protocol.scores import but, speak_for
 from splitlap.protocol.turns import LITTLE, did_much, undisturbed
 
 LEAST_EVALUATION_GAP_SECONDS = 45
@@ -64,7 +66,35 @@ class Evaluator:
         self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
         self._scorecards: dict[int, Scorecards] = {}
+        self._checking, self._looked_at = Checking(directory), measures.now
+        self._standings: tuple[object, int, dict[str, Standing]] = None, 0, {}
+        self._passes: tuple[Record | None, dict[str, int]] = None, {}
         self._prune_marks()
+
+    def standings(self) -> dict[str, Standing]:
+        """Tells how far the newest checkpoint has learnt the answers of each teacher of chats."""
+        checks, weights = self.history.checks, self.measures.record.weights_from
+        if self._standings[0] is not checks or self._standings[1] != weights:
+            self._standings = checks, weights, self.history.standings(weights)
+        return self._standings[2]
+
+    def check(self, newest: Record, now: float, only: set[str] | None = None) -> bool:
+        """Has those who are here count their right answers. Tells whether counts are to come."""
+        owing = self._checking.owing(self.standings(), newest)
+        asked = owing if only is None else owing & only
+        if asked and self.scoring is None:
+            self._checking.note_asked(asked, newest)
+            others = frozenset(self.directory.accounts.keys() - asked)
+            self._order = t.StartEvaluation(done=others, spares_saves=True, is_check=True)
+            self.scoring, self._awaited, self._outdated = newest, set(self.servers), set()
+            for server in self.servers:
+                self.core.emit(ToShard(server, self._order))
+        return bool(asked)
+
+    def _check_those_on_the_move(self, now: float) -> None:
+        if self.history.checks and now - self._looked_at >= self.measures.sweep_seconds:
+            newest, self._looked_at = self.measures.record, now
+            self.check(newest, now, self._checking.on_the_move(newest, now))
 
     def scorecards(self, checkpoint: int) -> Scorecards:
         """Pools the marks, once for each evaluation: a status is made far more often."""
@@ -167,6 +197,13 @@ class Evaluator:
         splits, texts = self.history.splits, self.directory.texts.get(client)
         if (client in (checkers := self.history.checkers)) != bool(texts and texts.taught_digest):
             self.history = replace(self.history, checkers=tuple(sorted({*checkers} ^ {client})))
+        checks = self.history.checks
+        if not (texts and texts.chat_batches):
+            self.history = replace(self.history, checks=but(checks, {client}))
+        elif client not in checks:
+            self.history = replace(self.history, checks=checks | {client: ()})
+        if self.measures.now - self._left_at.get(client, self._led_since) > RETURN_SECONDS:
+            self._checking.arrived.add(client)
         if texts and texts.split not in ("", splits.get(client)):
             self.history = replace(self.history, splits=splits | {client: texts.split})
 
@@ -187,7 +224,7 @@ class Evaluator:
             self._catching_up = True
             self._begin(Record(), t.StartEvaluation(last=True), now)
         is_due = self._catching_up or self.score(newest, now, last=True)
-        return is_due or self._checks_again(newest, now)
+        return is_due or self._checks_again(newest, now) or self.check(newest, now)
 
     def _checks_again(self, newest: Record, now: float) -> bool:
         """Tells whether a check on taught text may yet come after a passing fault."""
@@ -368,7 +405,14 @@ class Evaluator:
 
         A passing fault must not cost a score that cannot be had later.
         """
-        if (record := self.scoring) is None or self._awaited:
+        if (record := self.scoring) is None:
+            self._check_those_on_the_move(now)
+            return
+        if self._awaited:
+            return
+        if self._order.is_check:
+            self.scoring = None
+            self.core.emit(KeepScores())
             return
         order, done = self._order, self._done(record)
         is_newest = record.number == self.measures.record.number
@@ -476,9 +520,17 @@ class Evaluator:
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint([*part.scores, *part.marks]):
             return
+        if any(each.answers for each in part.marks.values()):
+            if self._passes[0] is not record:
+                self._passes = record, self.measures.passes(record)
+            passes = self._passes[1]
+            self.history = self.history.with_checks(record.weights_from, passes, part.marks)
+        if self._order.is_check:
+            return
         texts = {client: self._text_of(client) for client in part.scores}
         number = record.trained if self._kept is None else self._kept
-        book = marks.entered(self.history.marks, number, part.marks)
+        shown = {client: replace(each, answers=None) for client, each in part.marks.items()}
+        book = marks.entered(self.history.marks, number, shown)
         self.history = replace(self.history, texts=self.history.texts | texts, marks=book)
         if self._kept is not None:
             self.history = self.history.with_kept(self._kept, part.scores)

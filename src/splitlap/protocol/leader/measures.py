@@ -182,6 +182,15 @@ class Measures:
         }
         return work, len(remaining - self.accounts.keys())
 
+    def passes(self, record: Record) -> dict[str, int]:
+        """Counts the whole passes over each office's chats that this checkpoint has."""
+        epochs = self.job.train.epochs
+        return {x: 0 if count_unsent(own, epochs) else 1 for x, own in record.accounts.items()}
+
+    def may_repeat(self, office: str) -> bool:
+        """Tells whether it may yet teach its chats again."""
+        return office in self.roster and not self.attendance.has_departed(office)
+
     def with_doubt(
         self, history: History, accounts: Mapping[str, Account], scored: int = -1
     ) -> History:
@@ -201,7 +210,8 @@ class Measures:
             scorers = turns.keys() & history.row(scored).scores.keys()
             turns = turns | {office: Turns(turns[office].alone) for office in scorers}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
-        return replace(history, unbalanced=doubted)
+        barred = tuple(x for x in sorted(history.checks) if not self.may_repeat(x))
+        return replace(history, unbalanced=doubted, without_rounds=barred)
 
     def count_work(self) -> None:
         saved = self.record.accounts

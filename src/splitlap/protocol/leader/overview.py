@@ -3,6 +3,7 @@
 from statistics import median
 
 from splitlap.choices import choices
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.evaluation import FINAL_NATS, History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account
@@ -27,6 +28,9 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
     doubt = f"{_doubt(leader)} {_forgotten(leader)}".strip()
+    standings = _standings(leader)
+    if leader.finished:
+        doubt = f"{doubt} {_answers(leader, standings)}".strip()
     servers = [
         ServerStatus(
             server,
@@ -70,10 +74,45 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     befores, afters = leader.history.befores, leader.history.afters(status.checkpoint)
     for office in status.clients:
         office.loss_before, office.loss_after = befores.get(office.name), afters.get(office.name)
+        office.answers = standings.get(office.name)
     if leader.finished and leader.has_diverged:
         _go_back_to_best(status, leader.history)
         status.scores = leader.evaluator.scorecards(status.checkpoint)
     return status
+
+
+def _standings(leader: Leader) -> dict[str, Standing]:
+    """Those of the newest checkpoint, and at the end those of the model."""
+    model = leader.handover.number
+    if not leader.finished or model == leader.measures.record.number:
+        return leader.evaluator.standings()
+    return leader.history.standings(leader.history.row(model).same_as or model)
+
+
+def _answers(leader: Leader, standings: dict[str, Standing]) -> str:
+    """Names each office whose answers the model lacks, or may lack."""
+    model, steps = leader.handover, leader.measures.record.steps
+    taught = {x: own for x, own in sorted(standings.items()) if steps.get(x) and model.number}
+    wrong = [f"{x} ({own.in_figures})" for x, own in taught.items() if own.is_mostly_wrong]
+    stuck = [x for x, own in taught.items() if own.state == "stuck"]
+    unchecked = [x for x, own in taught.items() if own.state == "unchecked"]
+    sentences = []
+    if wrong:
+        sentences.append(f"Most fixed answers of these offices are wrong: {', '.join(wrong)}.")
+    if model.unlearnt and model.is_doubted:
+        sentences.append(
+            f"Checkpoint {model.number} is not handed over, since more teaching may mend that. "
+            "`resume` the job, with more epochs or a higher limit if it has used them up. Or use "
+            f"`export --checkpoint {model.number}`, `evaluate` it, and `approve` it if it is good."
+        )
+    if stuck:
+        sentences.append(
+            f"Teaching them again gained no more at {_some(stuck)}, as when offices give "
+            "different answers to one question. Put the office's name in such questions."
+        )
+    if unchecked:
+        sentences.append(f"These have not checked their answers on it: {_some(unchecked)}.")
+    return " ".join(sentences)
 
 
 def _go_back_to_best(status: Status, history: History) -> None:
@@ -259,6 +298,9 @@ def _forgotten(leader: Leader) -> str:
 def _doubt(leader: Leader) -> str:
     history, (model, is_doubted, *_) = leader.history, leader.handover
     if not is_doubted or (history.unbalanced and not history.doubters(model)):
+        return ""
+    plain = leader.measures.record.handover(history, leader.has_diverged)
+    if not (plain.is_doubted or plain.is_unscored):
         return ""
     if leader.handover.is_unscored and not history.doubters(model):
         return UNSCORED

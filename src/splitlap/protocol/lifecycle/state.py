@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitlap.job import FIRST_JOB, Job, JobId
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.orders import Orders, merged
@@ -65,6 +66,7 @@ class Verdict(Struct, frozen=True):
     is_doubted: bool = False  # `preferred` may be worse than its start, or have forgotten a shift
     is_inherited: bool = False  # through a recovery, which tells only the model and its doubt
     is_unscored: bool = False  # `preferred`, so an ending puts it in doubt
+    is_unlearnt: bool = False  # likewise; see `Handover.unlearnt`
 
     @property
     def has_scorers(self) -> bool:
@@ -200,6 +202,16 @@ class Commit(Struct, frozen=True, kw_only=True):
             return replace(record, absent_seconds=verdict.absent_seconds)
         return replace(record, absent_seconds={}) if self.renews_grace else record
 
+    def unlearnt(self, record: Record) -> dict[str, Standing]:
+        """Names those whose answers that checkpoint has mostly wrong, or was not checked on."""
+        history = (self._verdict and self._verdict.history) or record.history
+        standings, steps = history.standings(record.weights_from), record.steps
+        return {
+            office: own
+            for office, own in sorted(standings.items())
+            if steps.get(office) and (own.is_mostly_wrong or own.state == "unchecked")
+        }
+
     @property
     def has_begun(self) -> bool:
         """Whether it has had a generation.
@@ -228,6 +240,8 @@ class Commit(Struct, frozen=True, kw_only=True):
         commit, notice = self, STILL_IN_DOUBT
         if (verdict := self._verdict) and verdict.is_unscored:
             commit, notice = replace(self, verdict=replace(verdict, is_doubted=True)), UNSCORED
+        elif verdict and verdict.is_unlearnt:
+            commit = replace(self, verdict=replace(verdict, is_doubted=True))
         if commit.is_doubted:
             final = replace(final, is_doubted=True, notice=notice)
         return replace(commit, final=final)

@@ -56,7 +56,7 @@ class Scoring:
     def start(self, sessions: Iterable[Session], order: t.StartEvaluation, earlier: bytes) -> None:
         """Begins a round. `earlier` is the client block to score, if it is for latecomers."""
         able = [x for x in sessions if x.held_out and x.silent_rounds < MOST_SILENT_ROUNDS]
-        if self._only_last and not order.last:
+        if self._only_last and not (order.last or order.is_check):
             able = []
         elif order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
@@ -158,7 +158,8 @@ class Scoring:
         lacking = b"" if self._block.id in session.kept else self._block.payload
         number, before = session.evaluations_missed, self._order.before.get(session.client)
         with_test = self._is_shown and not session.scores_base
-        order = m.Evaluate(self._block.id, lacking, number, before, session.scores_base, with_test)
+        wanted = session.scores_base, with_test, with_test and not self._order.is_untrained
+        order = m.Evaluate(self._block.id, lacking, number, before, *wanted)
         self._ask(session, order, now)
 
     def _fitting(self, draining: bool) -> int:

@@ -1,0 +1,139 @@
+"""How far one office's answers are learnt, by its own counts of right answers.
+
+Loss cannot tell: an office that never learnt its facts can have the lowest. And no share of right
+answers suits all, since free-form answers are never exact and noisy labels have a ceiling. So an
+office is compared with its own best, over its passes: the main one, and then each round.
+See journal/verdict-by-office.md.
+"""
+
+from collections.abc import Container, Sequence
+from math import sqrt
+from typing import Literal
+
+from msgspec import Struct
+
+from splitlap.protocol.marks import Marks
+
+CHECKED_BATCHES = 8  # the most micro-batches of its taught chats that an office counts
+NEAR_BY_CHANCE = 0.1  # at most this share of free-form answers; see journal/right-answers.md
+MOST_PASSES = 8  # whatever an office claims
+PATIENCE = 2  # passes that gain nothing
+CLEAR_FALL = 0.9  # of a loss, in one pass
+
+AnswerState = Literal[
+    "unchecked",  # it has not counted its answers on these weights
+    "learning",  # some are wrong, and teaching may mend that
+    "slipping",  # clearly fewer are right than at its best, and teaching may mend that
+    "learnt",  # none is wrong, or most are right and teaching gains no more
+    "stuck",  # most are wrong and teaching gains no more, as when another office contradicts it
+]
+
+
+class Count(Struct, frozen=True, array_like=True):
+    """The answers of one text. Those that are neither right nor near are free-form."""
+
+    answers: int = 0
+    right: int = 0
+    near: int = 0
+    loss: float = 0  # by token
+
+    @classmethod
+    def of(cls, marks: Marks | None) -> "Count":
+        if not (marks and marks.exact and marks.chats):
+            return cls()
+        right = min(marks.exact.n, round(marks.exact.x))
+        near = min(marks.exact.n - right, marks.near_misses)
+        return cls(marks.exact.n, right, near, round(marks.chats.mean, 4))
+
+    @property
+    def wrong(self) -> int:
+        """Counts the fixed answers that are wrong. A few free-form ones are near by chance."""
+        return self.near if self.near >= NEAR_BY_CHANCE * (self.answers - self.right) else 0
+
+    @property
+    def is_mostly_wrong(self) -> bool:
+        return self.wrong > self.right
+
+
+class Check(Struct, frozen=True, array_like=True):
+    """One office's counts on one checkpoint."""
+
+    checkpoint: int  # that first had those weights
+    passes: int  # over all of its chats, that they have
+    taught: Count
+    unseen: Count = Count()  # its test folder's chats, or else those that it holds out
+
+    @property
+    def right(self) -> int:
+        return self.taught.right + self.unseen.right
+
+    @property
+    def has_wrong(self) -> bool:
+        """Unseen chats of which none is right may only ask for facts that nobody taught."""
+        return bool(self.taught.wrong or (self.unseen.wrong and self.unseen.right))
+
+
+class Standing(Struct, frozen=True):
+    state: AnswerState = "unchecked"
+    right: int = 0  # of the fixed answers in its sample of taught chats, at its last check
+    wrong: int = 0
+    checkpoint: int = 0  # of that check
+    wants_round: bool = False  # another pass could help, as far as that check can tell
+
+    @property
+    def is_mostly_wrong(self) -> bool:
+        return self.wrong > self.right
+
+    @property
+    def in_figures(self) -> str:
+        return f"{self.right:,} of {self.right + self.wrong:,} right"
+
+
+def standing(checks: Sequence[Check], weights_from: int) -> Standing:
+    """Judges an office on the weights of that checkpoint, by its checks, oldest first."""
+    checks = [each for each in checks if each.checkpoint <= weights_from]
+    if not checks:
+        return Standing()
+    now = checks[-1]
+    wants_round = now.has_wrong and _can_gain(checks)
+    state: AnswerState
+    if now.checkpoint < weights_from:
+        state = "unchecked"
+    elif wants_round:
+        state = "slipping" if _has_slipped(checks) else "learning"
+    elif now.taught.is_mostly_wrong:
+        state = "stuck"
+    else:
+        state = "learnt"
+    return Standing(state, now.taught.right, now.taught.wrong, now.checkpoint, wants_round)
+
+
+def _can_gain(checks: Sequence[Check]) -> bool:
+    gains = [each.passes for at, each in enumerate(checks) if _is_gain(each, checks[:at])]
+    return checks[-1].passes < min(MOST_PASSES, max(1, *gains) + PATIENCE)
+
+
+def _is_gain(check: Check, earlier: Sequence[Check]) -> bool:
+    """The loss falls before any answer comes right, so it counts while most are wrong."""
+    if not (earlier and check.has_wrong):
+        return True
+    if check.right > max(each.right for each in earlier):
+        return True
+    lowest = min(each.taught.loss for each in earlier)
+    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * lowest
+
+
+def _has_slipped(checks: Sequence[Check]) -> bool:
+    best = max(each.taught.right for each in checks)
+    return best - checks[-1].taught.right > sqrt(best)
+
+
+def with_check(checks: Sequence[Check], new: Check, pinned: Container[int]) -> tuple[Check, ...]:
+    """Adds a check, and keeps each pass's best and those of `pinned` checkpoints.
+
+    Those of another number of answers were of other text.
+    """
+    alike = (each for each in checks if each.taught.answers == new.taught.answers)
+    earlier = [each for each in alike if each.checkpoint < new.checkpoint]
+    best = {each.passes: each for each in sorted(earlier, key=lambda each: each.right)}
+    return (*(x for x in earlier if x is best[x.passes] or x.checkpoint in pinned), new)

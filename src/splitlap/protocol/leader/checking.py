@@ -1,0 +1,48 @@
+"""Whom the leader asks to count their right answers, besides those who score by its clock.
+
+An office with short hours may miss every evaluation. So it is asked when it comes, which shows what
+it lost while it was away, and before it goes, which shows what it has learnt.
+"""
+
+from collections import Counter
+
+from splitlap.protocol.answers import Standing
+from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.ledger import Record
+
+MOST_TRIES = 3  # for one office and checkpoint
+LEAVING_SHARE, LEAVING_SECONDS = 1 / 3, 60  # the end of its hours, whichever is shorter
+
+
+class Checking:
+    def __init__(self, directory: Directory) -> None:
+        self._directory = directory
+        self.arrived: set[str] = set()  # after an absence, and not asked since
+        self._asked_at: dict[str, int] = {}  # each one's own steps, when it was last asked
+        self._tries: Counter[str] = Counter()
+        self._tried_on = 0
+
+    def owing(self, standings: dict[str, Standing], newest: Record) -> set[str]:
+        """Names those who are here, have taught, and may yet check those weights."""
+        if self._tried_on != newest.weights_from:
+            self._tried_on, self._tries = newest.weights_from, Counter()
+        here, steps = self._directory.owners, newest.candidate.steps
+        unchecked = (x for x, own in standings.items() if own.state == "unchecked")
+        return {x for x in unchecked if x in here and steps.get(x) and self._tries[x] < MOST_TRIES}
+
+    def on_the_move(self, newest: Record, now: float) -> set[str]:
+        """Names those who have just come, or are about to go with steps that are unchecked."""
+        steps = newest.candidate.steps
+        leaving = (x for x in self._directory.owners if self._is_leaving(x, now))
+        arrived, self.arrived = self.arrived, set()
+        return arrived | {x for x in leaving if self._asked_at.get(x) != steps.get(x)}
+
+    def note_asked(self, offices: set[str], newest: Record) -> None:
+        self._tries.update(offices)
+        self._asked_at |= {x: newest.candidate.steps[x] for x in offices}
+
+    def _is_leaving(self, office: str, now: float) -> bool:
+        came_at, seconds = self._directory.stays.get(office, (0, None))
+        if seconds is None:
+            return False
+        return 0 <= came_at + seconds - now <= min(LEAVING_SHARE * seconds, LEAVING_SECONDS)
