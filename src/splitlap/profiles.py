@@ -84,3 +84,4 @@ class Facts(Struct, frozen=True):
     delicate: bool = False  # noise in tensor 1 biases its gradients, unless that has 8 bits
     longest_input: int = 0  # tokens that the model reads at once. 0: it names no limit
     in_shifts: bool = False  # the offices' hours do not overlap
+    upgraded: bool = True  # every node knows the newest job keys. See `Rollout.is_upgraded`

@@ -20,6 +20,7 @@ from splitlap.operator.cluster import CLUSTER_FILE, Cluster, init_cluster
 from splitlap.records.pseudonyms.options import local_privacy
 from splitlap.selection import among
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
+from splitlap.storage.rollout import use_newest_formats
 from splitlap.wire.invite import check_name
 from splitlap.wire.sockets import split_address
 
@@ -201,4 +202,6 @@ def _open_operator(folder: Path, job: Job, registry: RegistrySettings) -> Cluste
         return init_cluster(folder, job, registry)
     if registry.endpoints:  # this run's etcd has new addresses and a new certificate
         Cluster.open(folder, registry).keep_settings()
-    return Cluster.open(folder)
+    cluster = Cluster.open(folder)
+    use_newest_formats(cluster.shared)
+    return cluster

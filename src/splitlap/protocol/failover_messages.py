@@ -33,6 +33,7 @@ class View:
     unwritten_since: float | None = None  # a commit has been failing, though reads may work
     sites: Mapping[str, str] = field(default_factory=dict)  # by server
     is_full: bool = False  # so that commit fails, as would any other server's
+    upgraded: bool = True  # see `Rollout.is_upgraded`
 
 
 class Health(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -111,6 +111,7 @@ class Failover(Core):
         self._gone: list[str] = []  # the last leader, and members that fell silent: not waited for
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
+        self._began_upgraded = True  # the generation that this server leads
         self._probing = self._draining = False
         self._has_failed = False  # its last generation
         self._most_are_late = False  # for this gathering
@@ -307,8 +308,9 @@ class Failover(Core):
             self.phase, self._offers = "probing", {self.name: offer}
             self._probe()
 
-    def leads(self, leader: Leader, now: float) -> None:
+    def leads(self, leader: Leader, now: float, upgraded: bool = True) -> None:
         if self.phase == "leading":
+            self._began_upgraded = upgraded
             self.leader, self._stalls = leader, Stalls(self.name, now)
             self._steer_at = self._accompanied_at = now
 
@@ -557,7 +559,7 @@ class Failover(Core):
             leader.lift_stop()
         if laggards := leader.laggards:
             self._leave_out(laggards, leader)
-        if laggards or view.job != leader.job:
+        if laggards or view.job != leader.job or view.upgraded != self._began_upgraded:
             self._regroup(leader)
         is_left = self._leave_by < inf or not lineup.leaving.isdisjoint(self._members)
         is_sick = self.name in self.probation.out(now) and len(self._members) > 1

@@ -18,6 +18,7 @@ GROWTH = 3
 LARGEST_WAVE = 1 / 4  # of the offices
 PRESENT_SECONDS = 300  # an office that was seen within this time can take a place in a wave
 MOST_NAMES = 5  # in one list of a notice
+NEWEST_FORMATS = "0.5.0"  # the last release that added a message, a job key or a stored format
 
 
 class Rollout(Struct, frozen=True):
@@ -28,6 +29,11 @@ class Rollout(Struct, frozen=True):
     @property
     def is_open(self) -> bool:
         return self.to != self.level
+
+    @property
+    def is_upgraded(self) -> bool:
+        """Whether the newest formats may be used. Nodes that lack them are then turned away."""
+        return has_newest_formats(self.level)
 
     @property
     def recency(self) -> tuple[Version, int, bool]:
@@ -105,6 +111,10 @@ class Progress(Struct, frozen=True):
                 said.append(f"These are away, newer, or have no timer: {_listed(self.others)}.")
             said.append("`splitlap upgrade --finish` ends the upgrade.")
         return " ".join(said)
+
+
+def has_newest_formats(release: str) -> bool:
+    return _is_same(release, NEWEST_FORMATS) or _precedes(NEWEST_FORMATS, release)
 
 
 def _is_same(release: str, to: str) -> bool:

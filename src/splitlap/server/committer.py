@@ -124,7 +124,8 @@ async def open_generation(
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
     past = rollback, commit.marks, restore, commit.wary_until
-    return Begin(commit.generation, job, addresses, commit.start, *past)
+    upgraded = watch.server.upgraded.is_set()
+    return Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
 
 
 def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterable[int]) -> Save:

@@ -9,11 +9,13 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from threading import Event
 
 import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
+from splitlap.protocol.rollout import has_newest_formats
 from splitlap.server import peers
 from splitlap.server.guests import Guests, is_guest
 from splitlap.server.vouching import fetch_voucher, vouch
@@ -54,6 +56,7 @@ class ServerIdentity:
     sightings: Sightings
     waves: Waves
     first_peers: tuple[str, ...] = ()  # the addresses in its invite
+    upgraded: Event = field(default_factory=Event)  # once it has heard of `Rollout.is_upgraded`
     overheard: dict[str, peers.TellKnown] = field(default_factory=dict)  # by the caller's serial
     # For what callers need of the registry, so that no save waits behind a crowd of them.
     door: Executor = field(default_factory=lambda: ThreadPoolExecutor(8, "door"))
@@ -186,8 +189,11 @@ async def serve(
     def patience(peer: Identity) -> float:
         return HANDSHAKE_SECONDS if peer.role == "invite" else silence(peer)
 
+    def is_too_old(caller: Caller) -> bool:
+        return server.upgraded.is_set() and not has_newest_formats(caller.release)
+
     return await listen(
-        host, port, server.credentials, dispatch, patience, admit, server.note_caller
+        host, port, server.credentials, dispatch, patience, admit, server.note_caller, is_too_old
     )
 
 

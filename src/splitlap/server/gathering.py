@@ -174,7 +174,8 @@ class Gathering:
             base, job, known, invited, speeds, len(roster.servers), self._is_delicate
         )
         seen = read_sightings(self.registry)
-        facts = replace(facts, in_shifts=work_in_shifts(known, seen, len(awaited)))
+        in_shifts = work_in_shifts(known, seen, len(awaited))
+        facts = replace(facts, in_shifts=in_shifts, upgraded=self.watch.server.upgraded.is_set())
         resolved = resolve(asked := choose_cut(job, facts), facts)
         # Another server may have stored its choices a moment ago, which then seem to be set.
         sizing = None if job == resolved else sizing_of(asked, resolved, facts)

@@ -48,6 +48,7 @@ class Begin(Message, frozen=True):
     wary_until: int = 0  # see `Gatherings`
     # Seeds the audit's projections of gradients. It is never stored or logged.
     secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
+    upgraded: bool = False  # see `Rollout.is_upgraded`. If so, every node has the newest formats
 
 
 class Sealed(Message, frozen=True):

@@ -179,6 +179,7 @@ class Tier:
             unwritten_since=watch.unwritten_since,
             sites=roster.sites,
             is_full=watch.is_full,
+            upgraded=watch.server.upgraded.is_set(),
         )
 
     def _poll(self, now: float) -> None:
@@ -342,6 +343,8 @@ class Tier:
     def _from_leader(self, leader: str, message: Message) -> None:
         match message:
             case Begin():
+                if message.upgraded:
+                    self.watch.server.upgraded.set()
                 self._rules.invited()
                 self._lease = self._lease_of(message)
                 self._spawn(self._serve_under(leader, message))
@@ -511,7 +514,7 @@ class Tier:
         committer.leader.gathered = frozenset(gathered)
         self._spawn(self._see_through(committer))
         self._cleanup.callback(committer.poller.stop)
-        self._rules.leads(committer.leader, time.monotonic())
+        self._rules.leads(committer.leader, time.monotonic(), begin.upgraded)
         while self._early:
             committer.from_shard(*self._early.popleft())
 

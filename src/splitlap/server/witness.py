@@ -139,6 +139,8 @@ class Witness:
     def follow_rollout(self) -> None:
         stored = read_rollout(self._server.registry)
         self._rollout = max(stored, self._rollout, key=lambda each: each.recency)
+        if self._rollout.is_upgraded:
+            self._server.upgraded.set()
 
     def read_commit(self) -> tuple[Commit, int]:
         asked_at, was_resolved = time.monotonic(), self._was_resolved

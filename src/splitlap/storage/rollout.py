@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from packaging.version import Version
 
 from splitlap.errors import UserError
-from splitlap.protocol.rollout import Progress, Rollout
+from splitlap.protocol.rollout import NEWEST_FORMATS, Progress, Rollout
 from splitlap.protocol.status import Sighting
 from splitlap.storage.registry import Registry
 from splitlap.storage.roster import RosterView
@@ -26,6 +26,12 @@ def write_rollout(registry: Registry, rollout: Rollout) -> None:
     registry.put(_KEY, msgspec.json.encode(rollout))
 
 
+def use_newest_formats(registry: Registry) -> None:
+    """For a cluster that has no older node: a new one, or one whose nodes all start together."""
+    if not (rollout := read_rollout(registry)).is_upgraded:
+        write_rollout(registry, replace(rollout, to=NEWEST_FORMATS, level=NEWEST_FORMATS))
+
+
 def read_progress(registry: Registry, roster: RosterView) -> Progress | None:
     """Returns None unless an upgrade is under way."""
     if not (rollout := read_rollout(registry)).is_open:
@@ -38,6 +44,17 @@ def read_progress(registry: Registry, roster: RosterView) -> Progress | None:
     clocks, now = live_clocks(registry), time.time()
     by_our_clock = {name: replace(x, at=now - age(x, clocks, now)) for name, x in offices.items()}
     return Progress.of(rollout.to, servers, by_our_clock, now)
+
+
+def upgrade_notice(registry: Registry, roster: RosterView) -> str:
+    if progress := read_progress(registry, roster):
+        return str(progress)
+    if read_rollout(registry).is_upgraded:
+        return ""
+    return (
+        "The cluster keeps to an earlier release's rules until its upgrade is finished: "
+        f"run `splitlap upgrade` with --to {RELEASE}, and then with --finish."
+    )
 
 
 def require_level(registry: Registry) -> None:

@@ -57,6 +57,7 @@ class Terms:
     peer_silence: float
     bytes_per_second: float = math.inf  # each end holds its own sending to this
     shares_link: bool = False  # with an office's other traffic
+    release: str = ""  # of the peer, if that has dialled
 
 
 class Channel:
@@ -64,6 +65,7 @@ class Channel:
         """`early` is what arrived right behind the handshake."""
         self.peer = terms.peer
         self.path = terms.path
+        self.release = terms.release
         self.limit = DEFAULT_LIMIT
         self.last_progress = self._heard_at = time.monotonic()
         self.queued = 0

@@ -136,9 +136,10 @@ async def listen(
     silence: Callable[[Identity], float],
     admit: Admit | None = None,
     note: Note = lambda caller, refusal: None,
+    is_too_old: Callable[[Caller], bool] = lambda caller: False,
 ) -> "Listener":
     """Runs `handler` for each peer. `admit` turns one away by raising ChannelClosed."""
-    listener = Listener(credentials, handler, silence, admit, note)
+    listener = Listener(credentials, handler, silence, admit, note, is_too_old)
     await listener.bind(host, port)
     return listener
 
@@ -154,11 +155,12 @@ class Listener:
         silence: Callable[[Identity], float],
         admit: Admit | None,
         note: Note,
+        is_too_old: Callable[[Caller], bool],
     ) -> None:
         self._credentials = credentials
         self._handler = handler
         self._silence = silence
-        self._admit, self._note = admit, note
+        self._admit, self._note, self._is_too_old = admit, note, is_too_old
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[TlsStream, None] = {}  # oldest first
         # The other files are for members, checkpoints and the registry.
@@ -234,6 +236,8 @@ class Listener:
         caller = Caller(stream.address, peer, release, stream.peer_expires_at, request.path, timer)
         try:
             _require_our_version(request.headers, peer)
+            if self._is_too_old(caller):
+                raise _needs_our_release(f"of release {RELEASE} and this node that of {release}")
             if self._admit:
                 await self._admit(peer, stream.peer_issuer, request.path)
             peer_silence, rate = _number(request.headers, _SILENCE), _number(request.headers, _RATE)
@@ -254,7 +258,8 @@ class Listener:
         if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
             await opening.hang_up()
             raise ChannelClosed(bytes(response.body).decode())
-        return opening.channel(Terms(peer, request.path, silence, peer_silence, rate))
+        terms = Terms(peer, request.path, silence, peer_silence, rate, release=release)
+        return opening.channel(terms)
 
 
 class _Opening:
@@ -339,12 +344,16 @@ def _release(headers: Headers) -> str:
 def _require_our_version(headers: Headers, dialler: Identity) -> None:
     ours, theirs = _version(dialler), ",".join(headers.get_all(_VERSION))
     if theirs != ours:
-        raise ChannelClosed(
-            f"{_OTHER_PROTOCOL} {ours} and this node {theirs[:20]!r}. Install the same release of "
-            f"splitlap here, which is {RELEASE}. Nothing saved is lost.",
-            refused=True,
-            release=RELEASE,
-        )
+        raise _needs_our_release(f"{ours} and this node {theirs[:20]!r}")
+
+
+def _needs_our_release(difference: str) -> ChannelClosed:
+    return ChannelClosed(
+        f"{_OTHER_PROTOCOL} {difference}. Install the same release of splitlap here, "
+        f"which is {RELEASE}. Nothing saved is lost.",
+        refused=True,
+        release=RELEASE,
+    )
 
 
 def _number(headers: Headers, name: str) -> float:

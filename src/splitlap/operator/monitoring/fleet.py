@@ -29,7 +29,7 @@ from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_commit, read_job
 from splitlap.storage.declines import read_declines
 from splitlap.storage.registry import RegistryUnavailable
-from splitlap.storage.rollout import read_progress
+from splitlap.storage.rollout import upgrade_notice
 from splitlap.storage.roster import Member
 from splitlap.storage.sightings import age, expiry, read_sightings
 from splitlap.text import counted
@@ -64,7 +64,7 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         if not is_run(folder):
             notice = shortage(cluster, roster.servers, {*alive, *up}, status.notice)
             status = replace(status, notice=f"{status.notice} {notice}".strip())
-        if upgrade := read_progress(cluster.shared, roster):
+        if upgrade := upgrade_notice(cluster.shared, roster):
             status = replace(status, notice=f"{status.notice} {upgrade}".strip())
         if not cluster.registry.current:
             return _with_declines(status, declines)
