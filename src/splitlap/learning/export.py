@@ -34,6 +34,7 @@ from splitlap.learning.model_files import (
 )
 from splitlap.learning.start_text import text_folder
 from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.protocol.answers import Standing
 
 BASE_FOLDER = "base-model"
 
@@ -53,6 +54,7 @@ def export(
     taught: tuple[Taught, ...] | None = None,
     run: Path | None = None,
     trained_on: str = "",
+    unlearnt: dict[str, Standing] | None = None,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -81,6 +83,7 @@ def export(
         snapshots,
         taught,
         str(run) if run and run != out.resolve().parent else "",
+        unlearnt or {},
     )
     try:
         with export_folder(out) as place, stock.quiet(), text_folder(job, folder, trained_on) as text:
