@@ -8,12 +8,13 @@ from pathlib import Path
 import pytest
 import torch
 from huggingface_hub import ModelCard, constants
+from peft import PeftModel
 from safetensors.torch import load_file, save_file
-from tiny_models import job_for, write_model
+from tiny_models import job_for, moved_weights, write_model
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.errors import UserError
-from splitlap.learning import large_models, stock
+from splitlap.learning import large_models, older_readers, stock
 from splitlap.learning.base import Base, open_weights
 from splitlap.learning.export import export
 from splitlap.learning.model import initial_weights
@@ -22,6 +23,7 @@ from splitlap.learning.start import with_start
 from splitlap.learning.tokenizer import PLAIN_TEMPLATE, ModelTokenizer
 from splitlap.records.documents import Chat, Message
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
+from splitlap.server.model_check import check_new_job
 
 CHATML = (
     "{% for m in messages %}<|start|>{{ m.role }}\n{{ m.content }}<|stop|>\n{% endfor %}"
@@ -237,3 +239,25 @@ IGNORED = pytest.mark.xfail(
 def test_a_program_that_names_no_revision_gets_the_one_that_was_trained_on(pinned_norm):
     model = AutoModelForCausalLM.from_pretrained("runs/first/model")
     assert torch.equal(model.model.norm.weight, pinned_norm)
+
+
+def test_an_export_that_would_not_load_is_refused_and_replaces_nothing(tmp_path, monkeypatch):
+    base = write_model(tmp_path / "llama", "llama")
+    job, out = job_for(base), tmp_path / "out"
+    export(base, job, *initial_weights(base, job), out)
+    before = {file.name: file.read_bytes() for file in out.iterdir()}
+    wrong = {"rope_scaling": {"rope_type": "linear", "factor": 2.0, "rope_theta": 1e4}}
+    monkeypatch.setattr(older_readers, "rotary_settings", lambda config: wrong)
+    with pytest.raises(UserError, match=r"cannot be exported.*rope_parameters"):
+        export(base, job, *initial_weights(base, job), out, merged=True)
+    assert {file.name: file.read_bytes() for file in out.iterdir()} == before
+    with pytest.raises(UserError, match="cannot be exported"):
+        check_new_job(job)
+
+
+def test_a_whole_model_that_lost_its_training_is_refused(tmp_path, monkeypatch):
+    base = write_model(tmp_path / "llama", "llama")
+    job = job_for(base)
+    monkeypatch.setattr(PeftModel, "merge_and_unload", lambda model: model.unload(), raising=False)
+    with pytest.raises(UserError, match="its logits differ"):
+        export(base, job, *moved_weights(base, job), tmp_path / "out", merged=True)

@@ -5,7 +5,7 @@ import pytest
 import torch
 from tiny_models import LENGTH, job_for, moved_weights, relative_error
 
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import with_settings
 from splitlap.learning.blocks import ServerBlock
 from splitlap.server.gpu import GpuWorker, require_gpu
@@ -67,3 +67,5 @@ def test_an_old_driver_is_not_called_a_missing_build(built, cause, monkeypatch):
     monkeypatch.setattr(torch.cuda, "init", start)
     with pytest.raises(UserError, match=cause):
         require_gpu()
+    with pytest.raises(RunError if built else UserError, match=cause):  # a service tries again
+        require_gpu(RunError)

@@ -10,6 +10,7 @@ from argparse import ArgumentParser, Namespace
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
+from urllib.parse import unquote
 
 import pytest
 from huggingface_hub import close_session, constants, hf_hub_download
@@ -22,7 +23,7 @@ from splitlap.job import Job, Model
 from splitlap.learning import hub as module
 from splitlap.learning import hub_rate
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.model_files import base_folder, fingerprint, pinned, resolve_model
+from splitlap.learning.model_files import INDEX, base_folder, fingerprint, pinned, resolve_model
 from splitlap.operator.control import current_job
 
 NAME, FIRST, SECOND = "maker/model", "1" * 40, "2" * 40
@@ -48,7 +49,7 @@ class Hub(BaseHTTPRequestHandler):
             ]
             status, body = 200, json.dumps(tree).encode()
         elif "resolve" in parts:
-            status, body = 200, files[parts[-1]]
+            status, body = 200, files[unquote(parts[-1])]
             headers["ETag"] = blob_id(body)
             if asked := self.headers["Range"]:
                 first, last = asked.removeprefix("bytes=").split("-")
@@ -101,7 +102,7 @@ def test_init_pins_the_model_so_that_an_edit_on_the_hub_reaches_no_node(hub, tmp
     shutil.rmtree(tmp_path / "cache")
     job = current_job(tmp_path / "cluster")
     assert job.model.revision == FIRST and fingerprint(base_folder(job)) == hub.fingerprint
-    assert pinned(Job(Model(NAME))).model.revision == SECOND
+    assert pinned(Job(Model(NAME)))[0].model.revision == SECOND
     assert main(["resume", init[-1], "--set", f"model.revision='{SECOND}'"]) == 2
     assert FIRST in capsys.readouterr().err
 
@@ -168,15 +169,15 @@ def test_a_file_that_its_owner_linked_into_the_cache_is_not_taken_for_a_damaged_
 
 @pytest.mark.timeout(30)
 def test_a_hub_that_never_answers_is_not_waited_for(hub, monkeypatch):
-    assert pinned(Job(Model(NAME))).model.revision == FIRST
+    assert pinned(Job(Model(NAME)))[0].model.revision == FIRST
     monkeypatch.setattr(module, "KNOCK_SECONDS", 0.05)
     with socket.create_server(("127.0.0.1", 0)) as silent:
         monkeypatch.setattr(constants, "ENDPOINT", f"http://127.0.0.1:{silent.getsockname()[1]}")
-        assert pinned(Job(Model(NAME))).model.revision == FIRST
+        assert pinned(Job(Model(NAME)))[0].model.revision == FIRST
         with pytest.raises(RunError, match="did not supply"):
             pinned(Job(Model(NAME, revision="unseen")))
         with pytest.raises(RunError, match="did not supply"):
-            resolve_model(NAME, FIRST)
+            resolve_model(NAME, SECOND)
 
 
 def test_the_cap_of_an_office_covers_its_downloads(hub, tmp_path, monkeypatch):
@@ -224,3 +225,25 @@ def test_a_download_that_cannot_carry_on_begins_again(hub, tmp_path, monkeypatch
     else:
         hub.range_status = 200
     assert fingerprint(resolve_model(NAME)) == hub.fingerprint
+
+
+def test_the_caches_branch_moves_only_to_a_commit_that_it_has_whole(hub):
+    _, first = pinned(Job(Model(NAME)))
+    hub.commits[SECOND] = hub.commits[FIRST] | {"model.safetensors": b"newer weights"}
+    assert module.has_moved_on(NAME, FIRST)
+    hub.most_sent = hub.sent + 1
+    with pytest.raises(RunError):
+        pinned(Job(Model(NAME)))
+    assert resolve_model(NAME, download=False) == first
+    hub.failures, hub.most_sent = [], 2**40
+    assert pinned(Job(Model(NAME)))[1] == resolve_model(NAME, download=False) != first
+
+
+def test_the_shards_are_those_that_the_index_names(hub):
+    files = hub.commits[FIRST]
+    files["part[1].safetensors"] = files["model.fp16.safetensors"] = files.pop("model.safetensors")
+    files[INDEX] = json.dumps({"weight_map": {"any": "part[1].safetensors"}}).encode()
+    hf_hub_download(NAME, INDEX)
+    folder = resolve_model(NAME)
+    assert fingerprint(folder) == hub.fingerprint and resolve_model(NAME, download=False) == folder
+    assert [file.name for file in folder.glob("*.safetensors")] == ["part[1].safetensors"]

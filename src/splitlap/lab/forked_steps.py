@@ -44,6 +44,10 @@ def check_begun_model(job_json: bytes) -> CheckedModel:
 
 
 def _checked(job: Job, folder: Path, imported: set[str]) -> CheckedModel:
+    if job.local.device != "cpu":  # a server would be started again and again
+        from splitlap.server.gpu import require_gpu
+
+        require_gpu()
     modules = [name for name in list(sys.modules) if name not in imported]
     model, fingerprint = job.model, job_fingerprint(job, folder)
     return CheckedModel(str(folder), model.revision, fingerprint, modules, model.start_text)

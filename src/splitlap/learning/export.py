@@ -86,7 +86,11 @@ def export(
         unlearnt or {},
     )
     try:
-        with export_folder(out) as place, stock.quiet(), text_folder(job, folder, trained_on) as text:
+        with (
+            export_folder(out) as place,
+            stock.quiet(),
+            text_folder(job, folder, trained_on) as text,
+        ):
             scratch, tokenizer = place.scratch, ModelTokenizer(text)
             weights = client_flat, server_flat
             if is_adapter:
@@ -117,6 +121,7 @@ def export(
 
 def require_exportable(folder: Path, job: Job) -> None:
     """Writes all of an export but a whole model's weights, and reads it back."""
+    job = replace(job, model=replace(job.model, lora_rank=1))
     base = Base(folder, job)
     with TemporaryDirectory(prefix="splitlap-") as made, text_folder(job, folder) as text:
         scratch, tokenizer = Path(made), ModelTokenizer(text)
@@ -181,7 +186,9 @@ def _write_adapter(base: Base, client: Tensor, server: Tensor, out: str) -> None
     _write_tensors(base, client, server, config, out)
 
 
-def _write_tensors(base: Base, client: Tensor, server: Tensor, config: LoraConfig, out: str) -> None:
+def _write_tensors(
+    base: Base, client: Tensor, server: Tensor, config: LoraConfig, out: str
+) -> None:
     config.save_pretrained(out)
     tensors = stock.named_weights(base, client, server)
     tensors = {stock.PEFT_PREFIX + name: tensor.clone() for name, tensor in tensors.items()}

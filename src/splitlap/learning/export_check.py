@@ -14,6 +14,7 @@ from splitlap.learning.base import Base
 from splitlap.learning.large_models import is_large, load_with_adapter
 from splitlap.learning.model import PROBE_TOKENS, TOLERANCE
 from splitlap.learning.older_readers import understood
+from splitlap.learning.start_text import probe_ids
 from splitlap.learning.tokenizer import ModelTokenizer
 
 
@@ -22,8 +23,12 @@ class Unloadable(Exception):
 
 
 def check_text(folder: Path, taught: ModelTokenizer) -> None:
-    stops = GenerationConfig.from_pretrained(folder).eos_token_id
-    if stops != taught.stops or not taught.encodes_like(folder):
+    GenerationConfig.from_pretrained(folder)
+    ours, theirs = (
+        (each.stock.get_vocab(), probe_ids(each), each.end_of_text)
+        for each in (taught, ModelTokenizer(folder))
+    )
+    if ours != theirs:
         raise Unloadable("its tokenizer is read back as another")
 
 

@@ -34,11 +34,21 @@ T = TypeVar("T")
 _log = logging.getLogger(__name__)
 
 
-def current_commit(name: str, revision: str | None) -> str:
+def current_commit(name: str, revision: str | None, patient: bool = True) -> str:
     """What a branch or tag means now. With the hub down, what it meant when last seen."""
     if revision and _COMMIT.fullmatch(revision):
         return revision
-    return _patiently(name, lambda: _commit(name, revision))
+    return _patiently(name, lambda: _commit(name, revision), patient)
+
+
+def remember(revision: str | None, folder: Path) -> None:
+    """Points the cache's branch at a snapshot. Only a whole one lets programs load it offline."""
+    if revision != folder.name:
+        ref = folder.parent.parent / "refs" / (revision or constants.DEFAULT_REVISION)
+        with suppress(OSError):  # a cache that is shared may be read-only
+            if not ref.exists() or ref.read_text() != folder.name:
+                ref.parent.mkdir(parents=True, exist_ok=True)
+                ref.write_text(folder.name)
 
 
 def has_moved_on(name: str, commit: str) -> bool:
@@ -50,18 +60,15 @@ def has_moved_on(name: str, commit: str) -> bool:
 
 
 def _commit(name: str, revision: str | None) -> str:
-    def resolve(offline: bool) -> str:
-        found = hub.HfApi().resolve_revision(name, revision=revision, local_files_only=offline)
-        return found.resolved
-
+    """Changes nothing in the cache, as `resolve_revision` does when it may ask the hub."""
     try:
-        knock(name, revision)
+        return knock(name, revision)
     except Exception as error:
         if _may_pass(error) or constants.is_offline_mode():
             with suppress(errors.RevisionResolutionError):
-                return resolve(offline=True)
+                last = hub.HfApi().resolve_revision(name, revision=revision, local_files_only=True)
+                return last.resolved
         raise
-    return resolve(offline=False)
 
 
 def cached(
@@ -165,9 +172,12 @@ def _complete(draft: Path, url: str, size: int | None) -> None:
         raise
 
 
-def knock(name: str, revision: str | None) -> None:
-    """The hub's client lists files and commits with no time limit, and a hub may be silent."""
-    hub.HfApi().model_info(name, revision=revision, timeout=KNOCK_SECONDS)
+def knock(name: str, revision: str | None) -> str:
+    """Returns the commit. The hub's client lists files with no time limit, and may get no reply."""
+    commit = hub.HfApi().model_info(name, revision=revision, timeout=KNOCK_SECONDS).sha or ""
+    if not _COMMIT.fullmatch(commit):
+        raise ValueError("its answer names no commit")
+    return commit
 
 
 def _is_sound(path: Path) -> bool:

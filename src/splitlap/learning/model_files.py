@@ -1,5 +1,6 @@
 """Finds the base model's files and identifies them, without the seconds that torch takes."""
 
+import glob
 import hashlib
 import json
 import os
@@ -27,11 +28,11 @@ TEXT_FILES = (
 )
 NAMED_TEMPLATES = "additional_chat_templates/*.jinja"  # all but the default one
 PROCESSOR_TEMPLATE = "chat_template.json"  # which `AutoTokenizer` does not read
-DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model*.safetensors", "model*.index.json"]
+INDEX = "model.safetensors.index.json"
+DOWNLOADS = [*TEXT_FILES, "generation_config.json", "model.safetensors", INDEX]  # and its shards
 DOWNLOADS += [NAMED_TEMPLATES, "adapter_config.json"]  # so that an adapter is refused as one
 DOWNLOADS += [PROCESSOR_TEMPLATE]
 ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
-INDEX = "model.safetensors.index.json"
 CATALOGUES = "splitlap-layers-*.json"  # in a folder that has only an office's own tensors
 SAMPLES, SAMPLE_BYTES = 4096, 4096
 
@@ -56,21 +57,41 @@ def resolve_model(
     """A folder as it is; a hub model from the cache if it is whole there, else downloaded."""
     if (folder := Path(name).expanduser()).is_dir():
         return folder.resolve()
-    if whole := hub.cached(name, revision, DOWNLOADS):
+    if whole := _cached(name, revision, DOWNLOADS):
         return whole
     try:
         if not download:
             raise UserError(f"{name!r} has not been downloaded yet.")
-        return hub.download(name, revision, DOWNLOADS, patient)
+        commit = hub.current_commit(name, revision, patient)
+        folder = hub.download(name, commit, DOWNLOADS, patient)
+        if shards := _shards(folder):
+            hub.download(name, commit, shards, patient)
+        hub.remember(revision, folder)
+        return folder
     except (UserError, RunError):
         # Another program's cache has no list of the model's files, and the hub cannot give it now.
         needed = [each for each in DOWNLOADS if each != PROCESSOR_TEMPLATE]
-        unlisted = hub.cached(name, revision, needed, listed=False)
+        unlisted = _cached(name, revision, needed, listed=False)
         if unlisted and not has_tokenizer_template(unlisted):
-            unlisted = hub.cached(name, revision, DOWNLOADS, listed=False)
+            unlisted = _cached(name, revision, DOWNLOADS, listed=False)
         if unlisted is None or not _has_every_part(unlisted):
             raise
         return unlisted
+
+
+def _cached(
+    name: str, revision: str | None, patterns: list[str], listed: bool = True
+) -> Path | None:
+    folder = hub.cached(name, revision, patterns, listed)
+    shards = _shards(folder) if folder else []
+    return hub.cached(name, revision, shards, listed) if shards else folder
+
+
+def _shards(folder: Path) -> list[str]:
+    """Patterns for the files that the index names, which may be called anything."""
+    if (folder / "model.safetensors").is_file() or not (folder / INDEX).is_file():
+        return []
+    return [glob.escape(file.name) for file in weight_files(folder)]
 
 
 def _has_every_part(folder: Path) -> bool:
@@ -115,11 +136,16 @@ def name_for_readers(job: Job, folder: Path) -> str:
     return name if on_hub and not is_path else str(folder.resolve())
 
 
-def pinned(job: Job) -> Job:
-    """With `model.revision` as a commit, so that an edit on the hub reaches no node."""
+def pinned(job: Job) -> tuple[Job, Path]:
+    """With `model.revision` as a commit, so that an edit on the hub reaches no node.
+
+    Also returns the base model's folder.
+    """
     if Path(job.model.name).expanduser().is_dir():
-        return job
-    return at_revision(job, hub.current_commit(job.model.name, job.model.revision))
+        return job, base_folder(job)
+    fixed = at_revision(job, hub.current_commit(job.model.name, job.model.revision))
+    hub.remember(job.model.revision, folder := base_folder(fixed))
+    return fixed, folder
 
 
 def relocated(saved: Job, new: Job) -> Job:

@@ -79,16 +79,23 @@ def text_folder(job: Job, base: Path, digest: str = "") -> Iterator[Path]:
         yield taught_folder(job, digest, base, Path(scratch, "text"))
 
 
+def probe_ids(tokenizer: ModelTokenizer) -> list[int]:
+    """Two tokenizers with one vocabulary that cut this alike are taken to be the same."""
+    return list(tokenizer.stock.encode(PROBE, add_special_tokens=False))
+
+
 def _read(start: Path) -> StartText:
     config = json_file(start / TOKENIZER)
     try:
         files = {file.stem: file for file in sorted(start.glob(NAMED_TEMPLATES))}
-        files |= {"default": file for file in start.glob(TEMPLATE)}
+        if (start / TEMPLATE).is_file():
+            files["default"] = start / TEMPLATE
         templates = {name: file.read_text("utf-8") for name, file in files.items()}
-        inline = config.get("chat_template") or processor_template(start) or []
+        inline: Any = config.get("chat_template") or processor_template(start) or []
         if not templates and isinstance(inline, str):
             templates = {"default": inline}
-        templates = templates or {each["name"]: each["template"] for each in inline}
+        elif not templates:
+            templates = {each["name"]: each["template"] for each in inline}
         end = config.get("eos_token") or json_file(start / SPECIAL_TOKENS).get("eos_token") or ""
         generation = json_file(start / GENERATION)
         found = {
@@ -135,7 +142,5 @@ def _require_same_tokens(start: Path, base: ModelTokenizer) -> None:
     other = [x for x, at in theirs.stock.get_vocab().items() if ours.get(x) != at and x != pad]
     if other:
         raise refusal(start, f"has a token that its base has not ({min(other)!r})", MERGE)
-    if theirs.backend.encode(PROBE, add_special_tokens=False).ids != (
-        base.backend.encode(PROBE, add_special_tokens=False).ids
-    ):
+    if probe_ids(theirs) != probe_ids(base):
         raise refusal(start, "has a tokenizer that cuts text otherwise than its base's", MERGE)

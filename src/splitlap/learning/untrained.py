@@ -21,7 +21,7 @@ ROWS_AT_ONCE = 4096
 
 
 def untrained_tokens(folder: Path, tokens: set[int]) -> set[int]:
-    if not any(folder.glob("model*.safetensors")):
+    if not any(folder.glob("*.safetensors")):
         return set()
     files = open_weights(folder)
     head, norm = (_named(list(files), names) for names in (HEADS, FINAL_NORMS))

@@ -38,6 +38,7 @@ from splitlap.storage.jobs import (
     other_jobs,
 )
 from splitlap.storage.registry import Registry
+from splitlap.storage.rollout import read_rollout
 from splitlap.wire.transfer import FILES_FOLDER
 
 STOP_POLL_SECONDS, STOP_WAIT_SECONDS = 0.2, 120
@@ -103,6 +104,11 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     model = job_fingerprint(job, base)
     with commanding(folder) as cluster:
         require_matched(job, cluster.roster.read().clients)
+        if job.model.start_text and not read_rollout(cluster.shared).is_upgraded:
+            raise UserError(
+                f"{job.model.start_from} has its own chat template or tokens to stop at, which "
+                "earlier releases would drop. Finish the upgrade first, with `splitlap upgrade`."
+            )
         keep_start(cluster.folder, job)
         if given:
             note_given(cluster.folder, model, base)

@@ -18,13 +18,14 @@ from splitlap.server.worker import Done, Task, Worker, added
 SHARE_FOR_GRAPHS = 0.5  # of the free memory. The head's logits and the gradients need the rest
 
 
-def require_gpu() -> None:
+def require_gpu(not_ready: type[Exception] = UserError) -> None:
+    """A driver that is still starting looks like one that never will, so a service tries again."""
     if not torch.backends.cuda.is_built():
         raise UserError("this torch was built without CUDA. Install a CUDA build, or use the CPU.")
     try:
         torch.cuda.init()
     except RuntimeError as error:
-        raise UserError(
+        raise not_ready(
             f"CUDA {torch.version.cuda} cannot start: {str(error).splitlines()[0]} Check the GPU "
             "and its driver with nvidia-smi, or use the CPU."
         ) from error

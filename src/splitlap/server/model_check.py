@@ -73,8 +73,7 @@ def check_optimizer(job: Job) -> None:
 def check_new_job(job: Job, given: Path | None = None) -> tuple[Job, Path]:
     """Returns it with its base model and its adapter fixed, and the base model's folder."""
     job = with_start(job)
-    job = job if given else pinned(job)
-    base = base_folder(job, given)
+    job, base = (job, base_folder(job, given)) if given else pinned(job)
     return checked_with_start(base, job), base
 
 

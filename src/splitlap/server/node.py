@@ -15,7 +15,7 @@ import psutil
 from msgspec.structs import asdict, replace
 
 from splitlap import activity
-from splitlap.errors import UserError
+from splitlap.errors import RunError, UserError
 from splitlap.job import Job, Local, job_number
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
@@ -153,7 +153,7 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
 
     async def train() -> None:
         if options.device != "cpu":  # before the job is resolved for a GPU's speed
-            await asyncio.to_thread(require_gpu)
+            await asyncio.to_thread(require_gpu, RunError)
         with activity.doing("model"):
             folder = await supplies.base()
             if not watch.commit.start:
