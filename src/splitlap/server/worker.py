@@ -1,8 +1,10 @@
-"""Runs the passes that the shard asks for: payloads in, payloads and one summed gradient out."""
+"""Runs the passes that the shard asks for: payloads in, payloads and one summed gradient out.
+
+`Worker._learn` is a micro-batch's whole way back through the server.
+"""
 
 import math
 import time
-from typing import Any, Literal
 
 import torch
 from msgspec import Struct
@@ -13,23 +15,19 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
-from splitlap.learning.model import base_weights
+from splitlap.learning.objective import CrossEntropy, Divergence, Objective
 from splitlap.learning.rehearsal import Rehearsal
-from splitlap.learning.screening import (
-    FEWEST_TO_FOLLOW,
-    SURPRISE,
-    TripScreen,
-    ends_of_answers,
-    follows_text,
-    longest_tokens,
-    tokens_to_fit,
-)
 from splitlap.lengths import trip_scale
 from splitlap.protocol.shard.admission import Costs
-from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW
+from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.server.batch import Batch
 from splitlap.server.checksums import change, checksum
+from splitlap.server.objections import Objections
+from splitlap.server.tasks import Done, Item, Task
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
+
+__all__ = ["Done", "Item", "Sizes", "Task", "Worker", "added", "require_room"]
 
 FRAMING_BYTES = 1024
 SAVED_BYTES, EXACT_SAVED_BYTES = 12, 36  # at most, for a weight with its optimizer's state
@@ -39,50 +37,6 @@ SKETCH_CHANNELS = 16
 CHANGE_SAMPLE = 2**16
 PASS_VALUES = {"cpu": 2**18, "cuda": 2**23}  # tokens times width: past this, batching gains nothing
 LARGEST_PASS = {"cpu": 8, "cuda": 32}  # micro-batches: other servers wait for a longer one's end
-
-
-class Item(Struct, array_like=True):
-    """As much of one micro-batch as a pass needs."""
-
-    activation: bytes
-    output: bytes = b""
-    gradient: bytes = b""
-    mask: bytes = b""
-    graph: Any = None
-    examine: bool = False  # whether its gradient must be shown to fit, however harmless it looks
-    cut: int | None = None  # its office's, if offices have their own
-    cost: float = 1
-    weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
-    stops: tuple[int, ...] = ()  # the tokens that end its office's answers
-    is_late: bool = False  # its office has few steps left to teach them in
-
-
-class Task(Struct, array_like=True):
-    kind: Literal["forward", "backward", "held out", "anchor", "target"]
-    items: list[Item]
-    spare_bytes: int = 0
-    replay: bool = False
-    aged: bool = False  # the weights have changed since a forward pass
-    draft: bool = False
-    screened: bool = True  # all but the made-up tensors of a timing
-
-
-class Done(Struct, array_like=True):
-    outcomes: list[Outcome]
-    gradient: Any = None
-    seconds: float = 0
-    length: float = 0  # of the gradient
-    rehearsed: Any = None  # a rehearsal's gradient for the client block
-    checksum: Any = None  # of what the gradient should be, from where its parts were made
-
-    def with_gradient(self, gradient: Tensor | None) -> "Done":
-        """Attaches the pass's gradient, or refuses its trips if that has overflowed."""
-        if gradient is self.gradient:
-            return self
-        length = 0 if gradient is None else float(gradient.norm())
-        if math.isfinite(length) and (self.rehearsed is None or self.rehearsed.norm().isfinite()):
-            return replace(self, gradient=gradient, length=length)
-        return Done([Outcome(refusal=OVERFLOW) for _ in self.outcomes], seconds=self.seconds)
 
 
 class Sizes:
@@ -159,13 +113,23 @@ def require_room(job: Job, width: int, client_size: int) -> None:
         )
 
 
+class Backward(Struct, frozen=True):
+    """What a backward pass made of a batch."""
+
+    outputs: Tensor  # at the pass's own weights
+    gradients: Tensor  # the objective's, at those outputs
+    returned: Tensor  # tensor 4
+    gradient: Tensor | None  # of the weights. A replay has none
+    checksums: list[Tensor]  # of that gradient's parts, as autograd gave them
+
+
 class Worker(Sizes):
     """Computes one lane's passes. Use it from one thread."""
 
     def __init__(self, block: ServerBlock, job: Job, device: str) -> None:
         super().__init__(job, block.width, device)
         self.block, self.job, self.device = block, job, device
-        self._screen = TripScreen(block.head, self.codec_errors()[0], bool(job.wire.predicted))
+        self._objections = Objections(block, job, self.codec_errors()[0])
         self._graph_bytes = 0.0  # for each token of a trip's length
         self._checksums: list[tuple[Outcome, Tensor]] = []  # each with one of its trips' outcomes
         # Many sequences go back a few at a time: large graphs would leave large holes in the heap.
@@ -210,47 +174,26 @@ class Worker(Sizes):
         return gradient[len(gradient) - self.block.layout.size :]
 
     def _run_at_one_cut(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
-        if task.kind == "backward":
-            return self._backward(task, task.items, weights)
-        if task.kind == "anchor":
-            return [Outcome() for _ in task.items], self._distil(task, weights)
-        return (self._forward if task.kind == "forward" else self._evaluate)(task, weights), None
-
-    def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
-        """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
-        block, items, cut = self.block, task.items, task.items[0].cut
-        activations = self.codec.decode(1, [item.activation for item in items], self.device)
-        mask, opens = self._mask(items), self._opens(items)
-        taught = self.held_out_codec.decode(2, [item.output for item in items], self.device)
-        graph = block.trace(weights, activations, cut, opens=opens)
-        drift, target = torch.zeros_like(taught), block.head.target(taught[mask])
-        drift[mask] = block.head.drift(graph.outputs.detach()[mask], target)
-        weighted = self._weighted(drift, items)
-        if (raised := self._answer_weights(items)) is not None:
-            weighted = weighted * raised
-        return block.backward(weights, activations, weighted, mask, None, graph)[0]
-
-    def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
-        codec, payloads = self._codec_of(task), [item.activation for item in task.items]
-        activations = codec.decode(1, payloads, self.device)
-        cut, opens = task.items[0].cut, codec.opens(payloads)
-        outputs, _ = self.block.forward(weights, activations, False, cut, opens)
-        finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
-        return [Outcome(each) for each in self.held_out_codec.encode(2, finite)]
-
-    def _each(self, tensor: Tensor) -> Tensor:
-        return tensor.view(-1, self.shape[0], *tensor.shape[-2:])
+        match task.kind:
+            case "forward":
+                return self._forward(task, weights), None
+            case "backward":
+                return self._learn_or_refuse(task, weights)
+            case "anchor":
+                return [Outcome() for _ in task.items], self._distil(task, weights)
+            case "held out" | "target":
+                return self._evaluate(task, weights), None
 
     def _forward(self, task: Task, weights: Tensor) -> list[Outcome]:
-        activations = self.codec.decode(1, [item.activation for item in task.items], self.device)
-        rows, cut, opens = self.shape[0], task.items[0].cut, self._opens(task.items)
-        length = activations.shape[1]
+        batch = self._decode(task)
+        activations, cut = batch.activations, batch.cut
+        rows, length = self.shape[0], activations.shape[1]
         if not self._graph_bytes and rows > self._rows_a_piece:  # a whole one may have no room
             one = self.block.trace(weights, activations[:1], cut)
             self._graph_bytes = rows * one.nbytes / length
         has_room = task.spare_bytes > self._graph_bytes * length
         outputs, graph = self.block.forward(
-            weights, activations, self.keeps_graphs and has_room, cut, opens
+            weights, activations, self.keeps_graphs and has_room, cut, batch.opens
         )
         draft = self.sends_drafts(has_room)
         kind = output_kind(draft)
@@ -264,206 +207,170 @@ class Worker(Sizes):
             outcomes[0].graph, outcomes[0].graph_bytes = graph, graph.nbytes
         return outcomes
 
-    def _backward(
-        self, task: Task, items: list[Item], weights: Tensor
-    ) -> tuple[list[Outcome], Tensor | None]:
+    def _evaluate(self, task: Task, weights: Tensor) -> list[Outcome]:
+        batch = self._decode(task)
+        outputs, _ = self.block.forward(weights, batch.activations, False, batch.cut, batch.opens)
+        finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
+        return [Outcome(each) for each in self.held_out_codec.encode(2, finite)]
+
+    def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
+        """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
+        batch = self._decode(task)
+        targets = self.held_out_codec.decode(2, [item.output for item in task.items], self.device)
+        objective = Divergence(self.block.head, targets, batch.mask)
+        emphasis = self._answer_weights(batch)
+        return self._differentiate(batch, objective, weights, emphasis, len(targets)).gradient
+
+    def _learn_or_refuse(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         """The gradient is the sum for those that are not refused.
 
         In shared layers each micro-batch's is evened before it is summed, as its office would.
         """
-        if len(items) == 1 or not self._runs_shared_layers(items[0]):
-            found = self._backward_together(task, items, weights)
+        items = task.items
+        if len(items) == 1 or not self._runs_shared_layers(items[0].cut):
+            found = self._learn(task, weights)
             if not isinstance(found, str):
                 return found
             if len(items) == 1:
                 return [Outcome(refusal=found)], None
-        singly = [self._backward(task, [item], weights) for item in items]
+        singly = [self._learn_or_refuse(replace(task, items=[item]), weights) for item in items]
         parts = [part for _, part in singly if part is not None]
         return [each[0] for each, _ in singly], torch.stack(parts).sum(0) if parts else None
 
-    def _runs_shared_layers(self, item: Item) -> bool:
-        return (item.cut or math.inf) < self.job.model.cut
+    def _learn(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None] | str:
+        """Runs one backward pass for all these trips, or returns why one must be refused.
 
-    def _backward_together(
-        self, task: Task, items: list[Item], weights: Tensor
-    ) -> tuple[list[Outcome], Tensor | None] | str:
-        """Runs one backward pass for all these trips, or returns why one must be refused."""
-        block, decode, mask = self.block, self.codec.decode, self._mask(items)
-        activations = decode(1, [item.activation for item in items], self.device)
-        sent = decode(3, [item.gradient for item in items], self.device)
+        Screening follows the pass. It needs the outputs of all the pieces, whose graphs would not
+        fit together, and a GPU would wait in the middle of its pass for each number that it reads.
+        """
+        batch = self._decode(task)
+        objective = self._objective(batch)
+        backward = self._backward(batch, objective, weights)
+        if refusal := self._screen(batch, objective, backward, weights):
+            return refusal
+        return self._encode(batch, backward)
+
+    def _decode(self, task: Task) -> Batch:
+        return Batch(task, self._codec_of(task), self.device)
+
+    def _objective(self, batch: Batch) -> CrossEntropy:
+        task = batch.task
         refreshes = task.draft or (task.aged and self.refreshes) or self.codec.cancels_output_error
-        expected = self._expected(task, items) if refreshes or block.head.cap else None
-        # Before any check, since reading a number would make a GPU wait in the middle of its pass.
-        graph, gradient, pieces, opens = items[0].graph, None, [], self._opens(items)
-        rows = len(mask) if graph or self.pass_size > 1 else self._rows_a_piece
-        if mask.shape[1] > self.shape[1] and not graph:
-            rows = 1
-        made, raised = list[Tensor](), self._answer_weights(items)
+        expected = self._expected(batch) if refreshes or self.block.head.cap else None
+        return CrossEntropy(self.block, batch.gradients, batch.mask, expected)
 
-        def note(flat: Tensor) -> None:
-            made.append(checksum(self._own(flat)))
-
-        for at in (slice(first, first + rows) for first in range(0, len(mask), rows)):
-            traced = graph or block.trace(weights, activations[at], items[0].cut, opens=opens[at])
-            outputs = traced.outputs.detach()
-            theirs = None if expected is None else expected[at]
-            gradients = block.refresh(outputs, sent[at], mask[at], theirs)
-            weighted = self._weighted(gradients, items)
-            ours = weighted if raised is None else weighted * raised[at]
-            part, returned = block.backward(
-                weights, activations[at], ours, mask[at], None, traced, not task.replay, note
-            )
-            gradient = added(gradient, part)
-            pieces.append((outputs, gradients, weighted, returned))
-        outputs, gradients, weighted, returned = map(_joined, zip(*pieces, strict=True))
-        if raised is not None:  # a short chat that stood out in a merge would show its words
-            returned = returned / raised
-            if gradient is not None:
-                gradient[: -block.layout.size] /= raised.max()
-        if task.screened:
-            each = map(self._each, (activations, sent, gradients, outputs))
-            if refusal := self._objection(task, items, weights, mask, expected, *each):
-                return refusal
-        if gradient is not None and self._runs_shared_layers(items[0]):
-            self.block.learnt.even_in_place(gradient[: -block.layout.size])
-        payloads = self.codec.encode(4, returned)
-        finite = gradient is None or math.isfinite(gradient.norm())
-        if task.screened and (
-            self._screen.overflowed(self._each(weighted), self._each(returned))
-            or not (finite and all(self.codec.check(4, payload) for payload in payloads))
-        ):
-            return OVERFLOW
-        outcomes = [
-            Outcome(payload, padding=padding, is_prose=is_prose)
-            for payload, (padding, is_prose) in zip(payloads, self._paddings(items), strict=True)
-        ]
-        if self.job.train.has_limit:
-            counted = mask.view(len(items), -1, 1)
-            channels = outputs[..., :SKETCH_CHANNELS].float().reshape(*counted.shape[:2], -1)
-            means = channels.where(counted, 0).sum(1) / counted.sum(1).clamp_min(1)
-            for outcome, sketch in zip(outcomes, means.tolist(), strict=True):
-                outcome.sketch = tuple(sketch)
-        self._checksums += [(outcomes[0], each) for each in made]
-        return outcomes, gradient
-
-    def _weighted(self, gradients: Tensor, items: list[Item]) -> Tensor:
-        if all(item.weight == 1 for item in items):
-            return gradients
-        each = zip(gradients.chunk(len(items)), items, strict=True)
-        return torch.cat([gradient * item.weight for gradient, item in each])
-
-    def _answer_weights(self, items: list[Item]) -> Tensor | None:
-        """Returns each place's weight in the server block's gradient, or None if all are 1."""
-        tokens, opens = self.job.train.answer_tokens, self._opens(items)
-        if not (tokens and opens.any()):
-            return None
-        each = zip(self._host_mask(items).chunk(len(items)), opens.chunk(len(items)), strict=True)
-        more = prominence(self.job, self.block.model_layers)
-        weights = [
-            answer_weights(*x, tokens, y.is_late, more) for x, y in zip(each, items, strict=True)
-        ]
-        return torch.cat(weights).unsqueeze(2).to(self.device)
-
-    def _objection(
-        self,
-        task: Task,
-        items: list[Item],
-        weights: Tensor,
-        mask: Tensor,
-        expected: Tensor | None,
-        activations: Tensor,
-        sent: Tensor,
-        gradients: Tensor,
-        outputs: Tensor,
-    ) -> str:
-        screen, mask = self._screen, mask.view(sent.shape[:3])
-        if screen.too_long(sent):
-            return MISFIT
-
-        def picked(index: int, at: tuple[Tensor, ...]) -> tuple[Tensor, Tensor]:
-            """Returns tensor 3 at these tokens of one trip, and m(h) as its office had it."""
-            if expected is None:
-                return sent[index][at], self.block.expected(self._output(task, [items[index]])[at])
-            return sent[index][at], self._each(expected)[index][at]
-
-        def follows(index: int) -> bool:
-            at = tokens_to_fit(mask[index])
-            gradient, mean = picked(index, at)
-            return follows_text(mean - gradient, activations[index], at)
-
-        has_chats = self._opens(items).to(mask.device).view_as(mask).any(2, keepdim=True)
-        brief = set()  # answers that end as they should, and are too few tokens to judge further
-        for index, could_harm in enumerate(screen.could_harm(gradients, mask)):
-            item, learnt = items[index], mask[index]
-            examined = could_harm or item.examine
-            if examined and not screen.fits(*picked(index, tokens_to_fit(learnt))):
-                return MISFIT
-            if not _has_prompts(learnt):
-                continue
-            if not screen.each_fits(*picked(index, longest_tokens(sent[index], learnt))):
-                return MISFIT
-            ends = ends_of_answers(learnt & has_chats[index])  # a form's answers have no stops
-            if item.stops and len(ends[0]):
-                if not screen.ends_in(item.stops, *picked(index, ends)):
-                    return SURPRISE
-                if learnt.sum() < FEWEST_TO_FOLLOW:
-                    brief.add(index)
-        rows = self._each(expected) - sent if self.block.head.cap and expected is not None else None
-        surprised = screen.surprised(gradients, outputs, mask, rows)
-        doubted = {x for x in surprised - brief if not follows(x)}
-        if not doubted:
-            return ""
-        untrained = self._at_base_model(task, items, weights, sent.flatten(0, 1))
-        gradients, outputs = map(self._each, untrained)
-        return SURPRISE if doubted & screen.surprised(gradients, outputs, mask, rows) else ""
-
-    def _at_base_model(
-        self, task: Task, items: list[Item], weights: Tensor, sent: Tensor
-    ) -> tuple[Tensor, Tensor]:
-        """Tensors 3 and 2, had training not made the model sure of the common answers."""
-        block, base = self.block, base_weights(self.block.folder, self.job, weights)
-        activations = self.codec.decode(1, [item.activation for item in items], self.device)
-        outputs, _ = block.forward(base, activations, False, items[0].cut, self._opens(items))
-        expected = self._expected(task, items)
-        return block.refresh(outputs, sent, self._mask(items), expected), outputs
-
-    def _expected(self, task: Task, items: list[Item]) -> Tensor:
+    def _expected(self, batch: Batch) -> Tensor:
         """Computes m(h) as the office did: for chats with the whole head, even of a draft.
 
         Most of their answers soon become certain. A draft's head would leave those a long tensor 3,
         whose rounding drowns the few answers that are still to be learnt.
         """
-        outputs, opens = self._output(task, items), self._opens(items)
-        expected = self.block.expected(outputs, task.draft)
-        if task.draft and opens.any():
-            has_chats = opens.view(len(items), -1).any(1).repeat_interleave(self.shape[0])
-            at = self._mask(items) & has_chats[:, None].to(self.device)
-            expected[at] = self.block.expected(outputs[at])
+        expected = self.block.expected(batch.outputs, batch.task.draft)
+        if batch.task.draft and batch.opens.any():
+            has_chats = batch.opens.view(batch.trips, -1).any(1).repeat_interleave(self.shape[0])
+            at = batch.mask & has_chats[:, None].to(self.device)
+            expected[at] = self.block.expected(batch.outputs[at])
         return expected
 
-    def _output(self, task: Task, items: list[Item]) -> Tensor:
-        """Decodes tensor 2, exactly as the office did."""
-        payloads = [item.output for item in items]
-        return self.codec.decode(output_kind(task.draft), payloads, self.device)
+    def _backward(self, batch: Batch, objective: Objective, weights: Tensor) -> Backward:
+        """Answers' weights reach the server block alone."""
+        emphasis, rows = self._answer_weights(batch), self._rows_at_once(batch)
+        backward = self._differentiate(batch, objective, weights, emphasis, rows)
+        if emphasis is not None:  # a short chat that stood out in a merge would show its words
+            backward = replace(backward, returned=backward.returned / emphasis)
+        if backward.gradient is not None:
+            shared = backward.gradient[: -self.block.layout.size]
+            if emphasis is not None:
+                shared /= emphasis.max()
+            if self._runs_shared_layers(batch.cut):
+                self.block.learnt.even_in_place(shared)
+        return backward
 
-    def _paddings(self, items: list[Item]) -> list[tuple[float, bool]]:
-        """Finds for each trip the share of a micro-batch left empty, and if it is plain prose."""
-        masks, shares = self._host_mask(items).chunk(len(items)), []
-        for mask, opens in zip(masks, self._opens(items).chunk(len(items)), strict=True):
-            is_plain = mask.any() and not (opens.any() or _has_prompts(mask))
-            used = (mask.flip(1).cumsum(1) > 0).sum(1).clamp_max(self.shape[1])
-            shares.append((1 - float(used.double().mean()) / self.shape[1], bool(is_plain)))
-        return shares
+    def _answer_weights(self, batch: Batch) -> Tensor | None:
+        """Returns each place's weight in the server block's gradient, or None if all are 1."""
+        tokens = self.job.train.answer_tokens
+        if not (tokens and batch.opens.any()):
+            return None
+        more = prominence(self.job, self.block.model_layers)
+        each = zip(batch.items, batch.each(batch.host_mask), batch.each(batch.opens), strict=True)
+        weights = [
+            answer_weights(mask, opens, tokens, item.is_late, more) for item, mask, opens in each
+        ]
+        return torch.cat(weights).unsqueeze(2).to(self.device)
 
-    def _mask(self, items: list[Item]) -> Tensor:
-        return self._host_mask(items).to(self.device)
+    def _rows_at_once(self, batch: Batch) -> int:
+        sequences, length = batch.mask.shape
+        if batch.graph:
+            return sequences
+        if length > self.shape[1]:
+            return 1
+        return sequences if self.pass_size > 1 else self._rows_a_piece
 
-    def _host_mask(self, items: list[Item]) -> Tensor:
-        length = self.codec.length_of(1, items[0].activation)
-        return self.codec.decode_masks([item.mask for item in items], length)
+    def _differentiate(
+        self,
+        batch: Batch,
+        objective: Objective,
+        weights: Tensor,
+        emphasis: Tensor | None,
+        rows: int,
+    ) -> Backward:
+        """Takes the objective's gradient back through the layers, `rows` sequences at a time."""
+        gradient, pieces, checksums = None, [], []
+        for first in range(0, len(batch.mask), rows):
+            at = slice(first, first + rows)
+            graph = batch.graph or self.block.trace(
+                weights, batch.activations[at], batch.cut, opens=batch.opens[at]
+            )
+            outputs = graph.outputs.detach()
+            gradients = objective.gradient(outputs, at)
+            weighted = batch.weighted(gradients, at)
+            if emphasis is not None:
+                weighted = weighted * emphasis[at]
+            part, returned = graph.backward(weighted, not batch.task.replay)
+            assert returned is not None
+            if part is not None:
+                checksums.append(checksum(self._own(part)))
+            gradient = added(gradient, part)
+            pieces.append((outputs, gradients, returned))
+        outputs, gradients, returned = map(_joined, zip(*pieces, strict=True))
+        return Backward(outputs, gradients, returned, gradient, checksums)
 
-    def _opens(self, items: list[Item]) -> Tensor:
-        return self.codec.opens([item.activation for item in items])
+    def _runs_shared_layers(self, cut: int | None) -> bool:
+        return (cut or math.inf) < self.job.model.cut
+
+    def _screen(
+        self, batch: Batch, objective: CrossEntropy, backward: Backward, weights: Tensor
+    ) -> str:
+        """Returns why one of the trips must be refused, or nothing."""
+        if not batch.task.screened:
+            return ""
+        if refusal := self._objection(batch, objective, backward, weights):
+            return refusal
+        grew = self._objections.overflowed(batch, backward.gradients, backward.returned)
+        is_finite = backward.gradient is None or math.isfinite(backward.gradient.norm())
+        return OVERFLOW if grew or not is_finite else ""
+
+    def _objection(
+        self, batch: Batch, objective: CrossEntropy, backward: Backward, weights: Tensor
+    ) -> str:
+        return self._objections.to(batch, objective, backward.outputs, backward.gradients, weights)
+
+    def _encode(
+        self, batch: Batch, backward: Backward
+    ) -> tuple[list[Outcome], Tensor | None] | str:
+        payloads = self.codec.encode(4, backward.returned)
+        if batch.task.screened and not all(self.codec.check(4, each) for each in payloads):
+            return OVERFLOW
+        paddings = batch.paddings(self.shape[1])
+        outcomes = [
+            Outcome(payload, padding=padding, is_prose=is_prose)
+            for payload, (padding, is_prose) in zip(payloads, paddings, strict=True)
+        ]
+        if self.job.train.has_limit:
+            for outcome, sketch in zip(outcomes, _sketches(batch, backward.outputs), strict=True):
+                outcome.sketch = tuple(sketch)
+        self._checksums += [(outcomes[0], each) for each in backward.checksums]
+        return outcomes, backward.gradient
 
 
 def added(first: Tensor | None, second: Tensor | None) -> Tensor | None:
@@ -475,8 +382,11 @@ def added(first: Tensor | None, second: Tensor | None) -> Tensor | None:
     return longer
 
 
-def _has_prompts(mask: Tensor) -> bool:
-    return not mask.all() and len(ends_of_answers(mask)[0]) > 0
+def _sketches(batch: Batch, outputs: Tensor) -> list[list[float]]:
+    """Returns each trip's mean of a few channels, over its tokens with a loss."""
+    counted = batch.mask.view(batch.trips, -1, 1)
+    channels = outputs[..., :SKETCH_CHANNELS].float().reshape(*counted.shape[:2], -1)
+    return (channels.where(counted, 0).sum(1) / counted.sum(1).clamp_min(1)).tolist()
 
 
 def _joined(pieces: tuple[Tensor, ...]) -> Tensor:

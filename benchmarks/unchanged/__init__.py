@@ -1,0 +1,1 @@
+"""Shows that a refactor has changed no result."""

@@ -1,0 +1,48 @@
+"""The losses that a server differentiates. It has no labels, so each is known by its gradient."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+import torch
+from torch import Tensor
+
+from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.head import Head
+
+ALL_ROWS = slice(None)
+
+
+class Objective(Protocol):
+    """The loss of one batch, summed over its tokens. Tensors are [sequences, tokens, width]."""
+
+    def gradient(self, outputs: Tensor, rows: slice = ALL_ROWS) -> Tensor:
+        """At these outputs of the batch's sequences `rows`. It is 0 where a token has no loss."""
+
+
+@dataclass(frozen=True)
+class CrossEntropy:
+    """The offices' own loss: their tensor 3, refreshed to the outputs if there is an `expected`."""
+
+    block: ServerBlock
+    sent: Tensor  # m(h) - W[label]
+    mask: Tensor
+    expected: Tensor | None  # m(h), as the offices had it
+
+    def gradient(self, outputs: Tensor, rows: slice = ALL_ROWS) -> Tensor:
+        expected = None if self.expected is None else self.expected[rows]
+        return self.block.refresh(outputs, self.sent[rows], self.mask[rows], expected)
+
+
+@dataclass(frozen=True)
+class Divergence:
+    """An anchor's loss: how far the predictions are from those of the outputs `taught`."""
+
+    head: Head
+    taught: Tensor
+    mask: Tensor
+
+    def gradient(self, outputs: Tensor, rows: slice = ALL_ROWS) -> Tensor:
+        taught, mask = self.taught[rows], self.mask[rows]
+        drift = torch.zeros_like(taught)
+        drift[mask] = self.head.drift(outputs[mask], self.head.target(taught[mask]))
+        return drift

@@ -1,0 +1,73 @@
+"""A task's payloads as tensors."""
+
+from functools import cached_property
+
+import torch
+from torch import Tensor
+
+from splitlap.learning.objective import ALL_ROWS
+from splitlap.learning.screening import ends_of_answers
+from splitlap.learning.stack import Graph
+from splitlap.server.tasks import Task
+from splitlap.wire.codec import Codec, output_kind
+
+
+class Batch:
+    """Trips of one cut and one length. A tensor has all their sequences, trip after trip.
+
+    Each payload is decoded once, and only if the pass reads it.
+    """
+
+    def __init__(self, task: Task, codec: Codec, device: str) -> None:
+        self.task, self.items, self.trips = task, task.items, len(task.items)
+        self._codec, self._device = codec, device
+        self.cut = self.items[0].cut
+        self.graph: Graph | None = self.items[0].graph  # which its forward pass kept
+        payloads = [item.activation for item in self.items]
+        self.activations = codec.decode(1, payloads, device)
+        self.opens = codec.opens(payloads)  # whether a chat begins at each place. On the host
+        self._weights: Tensor | None = None
+        if any(item.weight != 1 for item in self.items):
+            each = self.activations.new_tensor([item.weight for item in self.items])
+            self._weights = each.repeat_interleave(len(self.opens) // self.trips).view(-1, 1, 1)
+
+    @cached_property
+    def outputs(self) -> Tensor:
+        """Tensor 2, exactly as the offices decoded it."""
+        payloads = [item.output for item in self.items]
+        return self._codec.decode(output_kind(self.task.draft), payloads, self._device)
+
+    @cached_property
+    def gradients(self) -> Tensor:
+        """Tensor 3."""
+        return self._codec.decode(3, [item.gradient for item in self.items], self._device)
+
+    @cached_property
+    def host_mask(self) -> Tensor:
+        """Whether each token has a loss. Reading this one makes no GPU wait."""
+        return self._codec.decode_masks([item.mask for item in self.items], self.opens.shape[1])
+
+    @cached_property
+    def mask(self) -> Tensor:
+        return self.host_mask.to(self._device)
+
+    def each(self, tensor: Tensor) -> Tensor:
+        """Views [sequences, ...] as [trips, sequences, ...]."""
+        return torch.unflatten(tensor, 0, (self.trips, -1))
+
+    def weighted(self, gradients: Tensor, rows: slice = ALL_ROWS) -> Tensor:
+        """Multiplies the gradients of the sequences `rows` by their trips' weights."""
+        return gradients if self._weights is None else gradients * self._weights[rows]
+
+    def paddings(self, usual_length: int) -> list[tuple[float, bool]]:
+        """Finds for each trip the share of a micro-batch left empty, and if it is plain prose."""
+        shares = []
+        for mask, opens in zip(self.each(self.host_mask), self.each(self.opens), strict=True):
+            is_plain = mask.any() and not (opens.any() or has_prompts(mask))
+            used = (mask.flip(1).cumsum(1) > 0).sum(1).clamp_max(usual_length)
+            shares.append((1 - float(used.double().mean()) / usual_length, bool(is_plain)))
+        return shares
+
+
+def has_prompts(mask: Tensor) -> bool:
+    return not mask.all() and len(ends_of_answers(mask)[0]) > 0
