@@ -7,8 +7,9 @@ import pytest
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
+from splitlap.learning.step_size import share_for_lag, share_for_padding
 from splitlap.profiles import Facts, OfficeProfile, Speed
-from splitlap.recipe import resolve, share_for_lag, share_for_padding
+from splitlap.recipe import resolve
 
 PHI, PYTHIA = (2048, 24, 18432), (128, 6, 1152)
 BUSY = Speed(layer_seconds=0.06, fixed_seconds=0.1)

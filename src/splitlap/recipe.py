@@ -48,8 +48,6 @@ USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
-PADDED_TOKENS = 512  # the batch below whose rate padding cuts no step
-NOISIEST_TOKENS = 128  # the smallest for which the rate was tuned
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
 UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
@@ -233,11 +231,12 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     higher = max(1, job.model.rank / RATE_RANK)
-    noise = _noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE * _calm(job) / longer ** (1 / 3) / sqrt(higher) / noise)
+    batch_noise = noise((job.train.batch or 1) * trip_tokens(job))
+    return float(RATE * calm(job) / longer ** (1 / 3) / sqrt(higher) / batch_noise)
 
 
-def _calm(job: Job) -> float:
+def calm(job: Job) -> float:
+    """Returns how many times higher a rate the job's batch bears for its size."""
     tokens = min((job.train.batch or 1) * trip_tokens(job), LARGEST_BATCH_TOKENS)
     return float(max(1, tokens / CALM_TOKENS) ** CALM_POWER)
 
@@ -252,7 +251,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
     if any(teaches_answers(job, office) for office in facts.offices):
         return 0
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
-    borne = LAG_HEADROOM * (1 + _depth(job, facts)) * _harmless_lag(job)
+    borne = LAG_HEADROOM * (1 + _depth(job, facts)) * harmless_lag(job)
     versions = _versions(job, facts)
     if job.train.max_seconds and _tier_rate(job, facts) == inf:
         versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
@@ -265,44 +264,13 @@ def teaches_answers(job: Job, office: OfficeProfile) -> bool:
     return 0 < 2 * office.tokens < (office.per_epoch - 1) * trip_tokens(job)
 
 
-def _harmless_lag(job: Job) -> float:
+def harmless_lag(job: Job) -> float:
     rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
     return LAGGED_RATE / rate
 
 
-def share_for_lag(job: Job, lag: float) -> float:
-    """Shortens SOAP's step on gradients with this mean lag, so that it does not overshoot.
-
-    A large batch overshoots sooner, since less noise shortens its steps.
-    """
-    excess = lag * _calm(job) / _harmless_lag(job)
-    return 1 / max(1, excess) if job.train.optimizer == "soap" else 1
-
-
-def share_of_rate(tokens: float, fullest: float) -> float:
-    """For a batch with few tokens to learn, in a job whose fullest has had more.
-
-    SOAP would step as far for a few short answers as for pages of prose, and undo the prose.
-    """
-    return min(1, _noise(fullest) / _noise(max(tokens, NOISIEST_TOKENS)))
-
-
-def share_for_padding(job: Job, padding: float) -> float:
-    """Shortens the step of a batch with this share of padding: the rate suits a full one.
-
-    Chats are padded where they are few, and then have too few steps to be learnt by short ones.
-    So SOAP's rate stays at least that of a small batch.
-    """
-    if job.train.optimizer == "sgd":
-        return 1
-    share = float((1 - padding) ** NOISE_POWER)
-    if job.train.optimizer != "soap":
-        return share
-    least = _noise((job.train.batch or 1) * trip_tokens(job)) / _noise(PADDED_TOKENS)
-    return min(1, max(share, least))
-
-
-def _noise(tokens: float) -> float:
+def noise(tokens: float) -> float:
+    """Returns how many times lower a rate a batch of so few tokens needs."""
     return float(max(1, QUIET_TOKENS / tokens) ** NOISE_POWER)
 
 

@@ -9,15 +9,14 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train, Wire, with_settings
 from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.optimizer import (
-    WARM_UP_STEPS,
     BlockOptimizer,
     OwnSteps,
     Step,
     owners,
-    schedule,
     server_step,
     shared_step,
 )
+from splitlap.learning.step_size import WARM_UP_STEPS, schedule
 from splitlap.server.model_check import check_optimizer
 from splitlap.storage.contents import read_sealed, to_file
 

@@ -10,8 +10,8 @@ from tier_helpers import on_tier
 
 from splitlap.job import Job, Model, OwnCut, Train, Wire
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import server_step
 from splitlap.learning.rare_steps import AGE, RareSteps
+from splitlap.learning.step_size import step_size
 from splitlap.operator.audit.checks import audit_events
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.tier_messages import Tally
@@ -165,6 +165,7 @@ def audited(replica, side, counts):
         replica.step(BATCH, 0, merging=Merging() if side == "client" else None)
         fields = step_event(b"", side, number, [], replica.summed) | replica.made._asdict()
         lines.append({"event": "step", "generation": 1, "servers": 1, **fields})
+        lines[-1] |= replica.factors.logged()
     resume = {"event": "resume", "generation": 1, "checkpoint": 0, "version": 0, "merges": 0}
     return audit_events({"server": [resume, *lines]}, job_with()).broken
 
@@ -179,12 +180,12 @@ def test_the_audit_sees_a_step_of_a_on_gradients_that_are_too_old(monkeypatch, i
 
 @pytest.mark.parametrize("is_faulty", [False, True])
 def test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch(monkeypatch, is_faulty):
-    def capped(job, progress, tokens, batches, lag):
-        step = server_step(job, progress, tokens, batches, lag)
-        return replace(step, rate=step.rate / max(1, batches))
+    def capped(job, sums, *more):
+        step, factors = step_size(job, sums, *more)
+        return replace(step, rate=step.rate / max(1, sums.batches)), factors
 
     if is_faulty:
-        monkeypatch.setattr("splitlap.server.replica.server_step", capped)
+        monkeypatch.setattr("splitlap.server.replica.step_size", capped)
     replica = Replica(LAYOUT, job_with(), Collective.alone("cpu"), torch.zeros(LAYOUT.size), None)
     assert audited(replica, "server", [6, 12, 18]) == {*["once"] * is_faulty}
 

@@ -1,4 +1,4 @@
-"""How a gradient becomes a change of a block's weights.
+"""How a gradient becomes a change of a block's weights. `step_size.py` says how long it is.
 
 The server block takes fresh gradients, by the job's optimizer. The shared client block takes sums
 of gradients that arrive late and that no refresh can mend, so its rule differs:
@@ -14,7 +14,7 @@ of gradients that arrive late and that no refresh can mend, so its rule differs:
 import math
 import os
 from collections import defaultdict
-from dataclasses import dataclass
+from functools import partial
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -27,84 +27,32 @@ from splitlap.job import Job, Train
 from splitlap.learning.layout import Layout, first_layers_a, is_a
 from splitlap.learning.rare_steps import COUNTS, RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
+from splitlap.learning.step_size import Pace, Step, Sums, schedule, step_size, warm_up
 from splitlap.learning.threads import executor
-from splitlap.recipe import share_for_lag
 
-WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
-WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most
 BETAS = (0.9, 0.999)
 SOAP_MOMENTUM = 0.6
 CLIP_NORM = 1.0
 LARGEST_STEP = 7  # in rates, for Adam without momentum: what momentum would allow
 OWN_SHARE = 5e-5  # of the rate, for an office's own step: longer ones tell servers its answer
-SHARED_SHARE = 2.5  # of the rate: B makes up for A, which stays as it is
-SPARSE_RANK = 1 / 8  # of the width. An A that sees more of its input leaves less to make up for
-UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the model
-# The loss's curvature over one token's variance. It is far above 1 because many tensors move the
-# model's output the same way at once.
-STIFFNESS = 150
-NOISY_TOKENS = 4096  # a larger batch's variance is mostly the gradient's drift, and not its noise
-SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step goes unseen
 RANK_FOR_EACH_STEEP, STEEP_SHARE = 16, 0.25  # see `levelled_apart`
 WHOLE_MERGES = 8  # are levelled whole: a few merges' steepest directions show their words
-STIFFNESS_NORM = 2  # the longest gradient, before clipping, that those two allow for
+STIFFNESS_NORM = 2  # the longest gradient, before clipping, that a step's damping allows for
 LARGE_BLOCK = 2**20  # weights: from here a step's time is in its arithmetic and its bytes
 MOST_THREADS = 8
 STACKED_WEIGHTS = 2**18
 
 
-@dataclass(frozen=True)
-class Step:
-    """How to take one step, from a sum of gradients."""
-
-    scale: float  # of that sum
-    rate: float
-    damping: float = 0
-    tokens: float = 0  # in a merge
-    means: float = 1  # mean gradients in the scaled sum
-
-
 def server_step(job: Job, progress: float, tokens: float, batches: float, lag: float = 0) -> Step:
-    """The sum has `tokens`, and is `batches` of a batch.
-
-    The step is that long, so a micro-batch has the same weight in a version of any size.
-    Adam's momentum is mostly older gradients, so a long version weighs more in that instead.
-    """
-    own = job.train.server_learning_rate
-    rate = job.rate if own is None else own
-    noisy = min(tokens / batches, NOISY_TOKENS * (1 + lag) ** 2)
-    damping = STIFFNESS * rate * max(1, batches) * noisy if job.train.optimizer == "soap" else 0
-    rate *= share_for_lag(job, lag)
-    means = max(1, batches) if job.train.optimizer == "adam" else 1
-    rate = rate * schedule(job.train, progress) * batches / means
-    return Step(means / tokens, rate, damping, means=means)
+    """`step_size` for a loop that has no padding and no absent office."""
+    return step_size(job, Sums(tokens, batches, lag), Pace(progress))[0]
 
 
 def shared_step(
     job: Job, progress: float, tokens: float, batches: float, age: float, width: int
 ) -> Step:
-    """`age` is the mean of the merge's micro-batches, in versions. `width` is the model's."""
-    rate = job.rate * schedule(job.train, progress)
-    if job.train.optimizer == "sgd":
-        return Step(batches / tokens, rate)
-    rank = max(16, job.model.rank)
-    if job.model.adapter == "lora":
-        rate *= SHARED_SHARE * math.sqrt(min(rank, max(16, SPARSE_RANK * width)) / rank)
-    if job.train.schedule in (None, "constant"):
-        rate *= UNDECAYED_SHARE
-    damping = SHARED_STIFFNESS * rank * (2 + age) * rate * tokens / batches
-    # One root keeps the gradient's noise that of a batch, and the other makes up the weight.
-    return Step(math.sqrt(batches) / tokens, rate * math.sqrt(batches), damping, tokens)
-
-
-def schedule(train: Train, progress: float) -> float:
-    """None ends at zero, so that text which arrives after the expected end still counts."""
-    progress = min(1.0, max(0.0, progress))
-    if train.schedule == "linear":
-        return min(1.0, max(0.02, (1 - progress) / 0.8))
-    if train.schedule == "cosine":
-        return 0.55 + 0.45 * math.cos(math.pi * progress)
-    return 1.0
+    """Likewise, for a merge."""
+    return step_size(job, Sums(tokens, batches, age), Pace(progress), width)[0]
 
 
 class Adam:
@@ -258,9 +206,7 @@ class BlockOptimizer:
         has_a = self._levels and any(map(is_a, layout.names))
         self.rare = RareSteps(job, layout, self.layout, device) if has_a else None
         self._frozen = set(first_layers_a(layout) if has_a else ())
-        soap = shared or job.train.optimizer == "soap"
-        self.steps, self._warm_up = 0, SOAP_WARM_UP_STEPS if soap else WARM_UP_STEPS
-        self._warm_up += 0 if shared else WARM_UP_FOR_EACH_LAG * job.train.lag_bound
+        self.steps, self._warm_up = 0, partial(warm_up, job.train, shared=shared)
 
     def change(
         self,
@@ -323,7 +269,7 @@ class BlockOptimizer:
                 list(pool.map(direct, self._rules, self._rules.values()))
         else:
             list(map(direct, self._rules, self._rules.values()))
-        return change.mul_(-step.rate * min(1.0, self.steps / self._warm_up))
+        return change.mul_(-step.rate * self._warm_up(self.steps))
 
     def gathered(self) -> dict[str, Tensor]:
         """Returns the part of the state that holds A's gradients until its next step."""

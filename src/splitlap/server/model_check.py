@@ -47,7 +47,8 @@ def check_optimizer(job: Job) -> None:
     import torch
 
     from splitlap.learning.layout import Layout
-    from splitlap.learning.optimizer import BlockOptimizer, Step
+    from splitlap.learning.optimizer import BlockOptimizer
+    from splitlap.learning.step_size import Step
     from splitlap.storage.contents import read_sealed, to_file
 
     exact, layout = replace(job, wire=Wire(codec="fp32")), Layout(("matrix",), ((4, 6),))

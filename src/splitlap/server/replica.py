@@ -5,8 +5,6 @@ that addition is done twice, so replicas stay bit-identical even on different pr
 """
 
 import math
-from dataclasses import replace
-from functools import partial
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -16,15 +14,8 @@ from torch.nn.functional import hardshrink
 
 from splitlap.job import Job
 from splitlap.learning.layout import Layout
-from splitlap.learning.optimizer import (
-    BlockOptimizer,
-    Step,
-    owners,
-    server_step,
-    shared_step,
-    squared_norm,
-)
-from splitlap.recipe import share_for_padding, share_of_rate
+from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
+from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
 from splitlap.server import checksums
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
@@ -104,6 +95,7 @@ class Replica:
 
     summed: Summed  # by the last step
     made = Made()
+    factors = Factors()  # of its length
 
     def __init__(
         self,
@@ -186,7 +178,7 @@ class Replica:
 
         A merge has no `merging` while a server of 0.3.0 takes part.
         """
-        self.made = Made()
+        self.made, self.factors = Made(), Factors()
         if (rare := self._optimizer.rare) is None:
             return self._step(batch, progress, share, merging)
         steps, steps_of_a, drops = self._optimizer.steps, rare.steps, rare.drops
@@ -217,25 +209,26 @@ class Replica:
         if self._shared_width is None:
             if not tokens:
                 return self.weights
-            step_for = partial(server_step, self._job, progress, lag=age_sum / count)
         elif filled < self._job.fewest_merged or not tokens:  # a server may have run some layers
             self._waiting = total
             return self.weights
         else:
-            age, (gradient, tokens) = age_sum / count, self._by_layer(total)
-            step_for = partial(shared_step, self._job, progress, age=age, width=self._shared_width)
-        step, usual = step_for(tokens, count / batch), step_for(tokens * batch / count, 1)
-        own_share, fullest = share_for_padding(self._job, padding / count), self._fullest
+            gradient, tokens = self._by_layer(total)
+        a_batch, fullest = tokens * batch / count, self._fullest
         if self._job.train.optimizer == "soap":
-            fullest = max(fullest, math.ceil(tokens * batch / count))
-            own_share = min(own_share, share_of_rate(tokens * batch / count, fullest))
-        step = replace(step, rate=step.rate * (share * own_share))
+            fullest = max(fullest, math.ceil(a_batch))
+        sums = Sums(tokens, count / batch, age_sum / count, padding / count)
+        pace = Pace(progress, fullest, share, self._optimizer.steps + 1)
+        step, factors = step_size(self._job, sums, pace, self._shared_width)
         if merging and self._must_wait(total, step, merging):
             self._waiting = total
             return self.weights
         self._fullest = fullest
-        if usual_weight := usual.rate * usual.scale * own_share:
-            self.made = Made(round(step.rate * step.scale / usual_weight, 6), share)
+        if step.rate:
+            whole = sums._replace(tokens=a_batch, batches=1)
+            usual, _ = step_size(self._job, whole, pace._replace(share=1), self._shared_width)
+            weight = round(step.rate * step.scale / (usual.rate * usual.scale), 6)
+            self.made, self.factors = Made(weight, share), factors
         if self._shared_width and self._job.model.rehearsal:
             gradient = gradient + self._reduce_rehearsed() * (tokens / count)
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)

@@ -1,0 +1,36 @@
+"""The factors that a step is logged with are those that it is taken with."""
+
+import math
+
+import pytest
+import torch
+
+from splitlap.job import Job, Model, Train
+from splitlap.learning.layout import Layout
+from splitlap.learning.step_size import Pace, Sums, step_size
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Replica
+
+
+def job_with(**train):
+    return Job(model=Model(name="unused"), train=Train(batch=4, learning_rate=2.5e-3, **train))
+
+
+def test_a_lag_that_halves_every_step_shows_by_name():
+    job = job_with(optimizer="soap", schedule="constant")
+    step, factors = step_size(job, Sums(tokens=2048, batches=1, age=1), Pace(progress=0.5))
+    assert factors.logged() == {"by_rate": 2.5e-3, "by_lag": 0.5}
+    assert step.rate == 1.25e-3
+
+
+def test_the_logged_factors_multiply_to_how_far_the_weights_moved():
+    """Adam's step on a gradient that never changes is as long as its rate."""
+    job, weights = job_with(optimizer="adam", schedule="linear"), torch.zeros(8)
+    replica = Replica(Layout(("bias",), ((8,),)), job, Collective.alone("cpu"), weights, None)
+    for _ in range(3):
+        replica.accumulate(torch.ones(8), tokens=100, count=2, padding=1)
+        before, weights = weights, replica.step(batch=4, progress=0.6, share=0.25)
+        factors = replica.factors.logged()
+        names = "rate", "schedule", "batches", "few_tokens", "absent", "warm_up"
+        assert [*factors] == [f"by_{name}" for name in names]
+        assert float((before - weights).mean()) == pytest.approx(math.prod(factors.values()), 1e-3)
