@@ -3,6 +3,7 @@
 `opens` says of each place in a sequence whether a chat begins there. See `apart`.
 """
 
+from collections.abc import Callable
 from copy import copy
 from pathlib import Path
 
@@ -175,16 +176,20 @@ class ServerBlock:
         expected_sent: Tensor | None,
         graph: Graph | None = None,
         need_weights: bool = True,
+        witness: Callable[[Tensor], None] | None = None,
     ) -> tuple[Tensor | None, Tensor]:
         """The summed flat gradient and the gradients of the activations.
 
         With `expected_sent`, m of the outputs as the client decoded them, `gradients` is first
         refreshed to what the client would have returned for this pass's own outputs.
+        `witness` is shown the gradient as autograd gave it, before anything is done with it.
         """
         graph = graph or self.trace(weights, activations)
         gradients = self.refresh(graph.outputs.detach(), gradients, mask, expected_sent)
         flat, returned = graph.backward(gradients, need_weights)
         assert returned is not None
+        if witness and flat is not None:
+            witness(flat)
         return flat, returned
 
     @torch.no_grad()

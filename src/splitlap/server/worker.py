@@ -316,20 +316,22 @@ class Worker(Sizes):
     ) -> Backward:
         """Takes the objective's gradient back through the layers, `rows` sequences at a time."""
         gradient, pieces, checksums = None, [], []
+
+        def note(part: Tensor) -> None:
+            checksums.append(checksum(self._own(part)))
+
         for first in range(0, len(batch.mask), rows):
             at = slice(first, first + rows)
-            graph = batch.graph or self.block.trace(
-                weights, batch.activations[at], batch.cut, opens=batch.opens[at]
-            )
+            inputs, opens = batch.activations[at], batch.opens[at]
+            graph = batch.graph or self.block.trace(weights, inputs, batch.cut, opens=opens)
             outputs = graph.outputs.detach()
             gradients = objective.gradient(outputs, at)
             weighted = batch.weighted(gradients, at)
             if emphasis is not None:
                 weighted = weighted * emphasis[at]
-            part, returned = graph.backward(weighted, not batch.task.replay)
-            assert returned is not None
-            if part is not None:
-                checksums.append(checksum(self._own(part)))
+            part, returned = self.block.backward(
+                weights, inputs, weighted, batch.mask[at], None, graph, not batch.task.replay, note
+            )
             gradient = added(gradient, part)
             pieces.append((outputs, gradients, returned))
         outputs, gradients, returned = map(_joined, zip(*pieces, strict=True))
