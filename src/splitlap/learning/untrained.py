@@ -12,6 +12,7 @@ from pathlib import Path
 import torch
 
 from splitlap.learning.base import FINAL_NORMS, open_weights
+from splitlap.learning.model_files import INDEX
 
 HEADS = ("lm_head", "embed_out", "embed_tokens", "embed_in", "wte")  # the last three if tied
 # <|im_end|> can lead by 2 nats in SmolLM2-135M, by 8 in SmolLM2-360M and by 20 in 135M-Instruct.
@@ -21,7 +22,7 @@ ROWS_AT_ONCE = 4096
 
 
 def untrained_tokens(folder: Path, tokens: set[int]) -> set[int]:
-    if not any(folder.glob("*.safetensors")):
+    if not any((folder / name).is_file() for name in ("model.safetensors", INDEX)):
         return set()
     files = open_weights(folder)
     head, norm = (_named(list(files), names) for names in (HEADS, FINAL_NORMS))
