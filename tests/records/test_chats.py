@@ -146,7 +146,53 @@ def test_reasoning_is_learnt_even_if_the_template_drops_it(make):
     first, second = examples(make(RICH), document)
     assert first.endswith("«[Hm]No.<|stop|>»\n")
     assert "assistant\nNo.<|stop|>" in second and second.count("«") == 1
-    assert "«<think>\nHm\n</think>\n\nNo.<|stop|>»" in examples(make(CHATML), document)[0]
+
+
+THINKING = {"role": "assistant", "content": "No.", "reasoning_content": "Hm"}
+IN_PARTS = CHATML.replace(
+    "{{ m.content }}",
+    "{% if m.content is string %}{{ m.content }}{% else %}{% for part in m.content %}"
+    "{{ '(' + part.thinking + ')' if part.type == 'thinking' else part.text }}"
+    "{% endfor %}{% endif %}",
+)
+
+
+@pytest.mark.parametrize("answer", [THINKING, ("assistant", "<think>Hm</think>No.")])
+def test_reasoning_goes_to_a_template_that_takes_it_as_a_part(make, answer):
+    tokeniser, document = make(IN_PARTS), chat([TURNS[1], answer])
+    assert examples(tokeniser, document)[0].endswith("«(Hm)No.<|stop|>»\n")
+    assert tokeniser.left_out_of(document) is None
+
+
+def test_reasoning_that_a_template_has_no_place_for_is_left_out_and_named(make):
+    tokeniser, document = make(CHATML), chat([TURNS[1], THINKING])
+    assert examples(tokeniser, document)[0].endswith("assistant\n«No.<|stop|>»\n")
+    assert "has reasoning" in tokeniser.left_out_of(document)
+    written = chat([TURNS[1], ("assistant", "<think>Hm</think>No.")])
+    assert examples(tokeniser, written)[0].endswith("«<think>Hm</think>No.<|stop|>»\n")
+    assert "«<think>" in examples(make(None), document)[0].replace("« ", "«")
+
+
+def test_documents_go_to_the_template_or_else_before_their_question(make):
+    document = chat(TURNS[1:3], documents=[{"title": "Lease", "text": "Rent is due monthly."}])
+    takes = "{% for d in documents or [] %}[{{ d.title }}: {{ d.text }}]{% endfor %}" + CHATML
+    (example,) = examples(make(takes), document)
+    assert example.startswith("[Lease: Rent is due monthly.]<|start|>user\nDue?")
+    (example,) = examples(make(CHATML), document)
+    assert example.startswith("<|start|>user\nLease\nRent is due monthly.\n\nDue?")
+
+
+def test_each_part_of_a_long_chat_keeps_its_documents(make):
+    document = chat(TURNS[1:] * 3, context="Rent is due monthly.")
+    parts = examples(make(CHATML), document, 100)
+    assert len(parts) > 1 and all(part.count("Rent is due monthly.") == 1 for part in parts)
+
+
+def test_a_rows_switch_for_thinking_reaches_the_template(make):
+    template = "{{ 'Be quick.' if enable_thinking is false }}" + CHATML
+    off = chat(TURNS[1:3], chat_template_kwargs={"enable_thinking": False})
+    assert examples(make(template), off)[0].startswith("Be quick.")
+    assert "Be quick." not in examples(make(template), chat(TURNS[1:3]))[0]
 
 
 def test_a_template_without_a_system_role_has_it_before_the_question(make):

@@ -6,6 +6,7 @@ import json
 import pytest
 from making_files import read_back
 
+from splitlap.records.chat_file import UNREAD
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
 from splitlap.records.formats.delimited import MIXED, PARTED, TABBED
@@ -21,6 +22,10 @@ PAIR = {"question": "What is the rent?", "answer": "500"}
 def read(name, text):
     found = [each for _, each in readers.read(name, io.BytesIO(text.encode()))]
     return [str(each) if isinstance(each, Unusable) else each for each in found]
+
+
+def unread(field):
+    return [f"{UNREAD} `{field}`; check it"]
 
 
 def csv(*lines):
@@ -78,7 +83,7 @@ def test_an_unquoted_comma_in_a_short_row_makes_no_answer():
     "table", ["q,a\nIf late, can we evict?", "q,a,source\nRent?,£1,200", "id,text,by\n1,Met, paid"]
 )
 def test_a_row_whose_commas_settle_nothing_is_kept_and_named(table):
-    why, kept = read("a.csv", table)
+    why, kept, *_ = read("a.csv", table)
     assert why == PARTED and not isinstance(kept, str)
 
 
@@ -93,15 +98,18 @@ def test_a_doubt_does_not_make_cleared_notes_look_unreadable():
 
 def test_a_rows_weight_is_one_or_is_about_something_else():
     assert "weight other than" in read("a.jsonl", json.dumps(PAIR | {"weight": 0.5}))[0]
-    for other in {"weight": 1}, {"weight": ""}, {"weight": "3 kg"}, {"loss": 0}:
-        assert read("a.jsonl", json.dumps(PAIR | other)) == read("a.jsonl", json.dumps(PAIR))
+    plain = read("a.jsonl", json.dumps(PAIR))
+    for other in {"weight": 1}, {"weight": ""}:
+        assert read("a.jsonl", json.dumps(PAIR | other)) == plain
+    for other in {"weight": "3 kg"}, {"loss": 0}:
+        assert read("a.jsonl", json.dumps(PAIR | other)) == plain + unread(*other)
 
 
 @pytest.mark.parametrize("name", ["contract", "Context", "system"])
 def test_listed_questions_keep_what_they_are_about(name):
     about = {name: "The lease says that the rent is 500."}
     wrapped = json.dumps(about | {"version": "1", "questions": [PAIR]})
-    assert read("a.jsonl", wrapped) == read("a.jsonl", json.dumps(about | PAIR))
+    assert read("a.jsonl", wrapped) == read("a.jsonl", json.dumps(about | PAIR)) + unread("version")
 
 
 def test_listed_questions_are_not_learnt_if_they_are_bad_or_are_one_chats_turns():
@@ -135,7 +143,7 @@ def test_a_mailboxs_separator_may_be_bare_or_doubled(start):
 @pytest.mark.parametrize("column", ["Loss", "Training"])
 def test_a_tick_box_about_something_else_marks_no_bad_answer(column):
     lines = f"Question,Answer,{column}\nWhat is the rent?,500,FALSE"
-    assert read("a.csv", lines) == read("a.jsonl", json.dumps(PAIR))
+    assert read("a.csv", lines) == read("a.jsonl", json.dumps(PAIR)) + unread(column.lower())
 
 
 def test_a_chat_with_an_unknown_role_is_named():
@@ -146,7 +154,7 @@ def test_a_chat_with_an_unknown_role_is_named():
 
 def test_only_questions_under_turns_are_refused():
     for wrapped, row in (
-        ({"turns": 2, "data": [PAIR]}, PAIR),
+        ({"turns": 2, "data": [PAIR]}, PAIR | {"turns": 2}),
         ({"turns": [{"text": NOTE}]}, {"text": NOTE}),
     ):
         assert read("a.jsonl", json.dumps(wrapped)) == read("a.jsonl", json.dumps(row))

@@ -15,11 +15,20 @@ from copy import deepcopy
 from functools import cached_property
 from typing import Any, NamedTuple
 
-from splitlap.learning.tokenizer import ANSWER, QUESTION, ModelTokenizer, Refused, Turn
+from splitlap.learning.tokenizer import (
+    ANSWER,
+    PLAIN_TEMPLATE,
+    QUESTION,
+    ModelTokenizer,
+    Refused,
+    Turn,
+)
 
 PROBE = "probe-field"
-REASONING = "reasoning_content"
+REASONING, DOCUMENTS = "reasoning_content", "documents"
 THOUGHT_FIELDS = (REASONING, "reasoning", "thinking")
+IN_PARTS = "parts"  # in place of a field: the template takes a content of typed parts
+PRINTED_PART = re.compile(r"""["']type["']: ?["']thinking""")  # by one that expects a string
 # A model writes only the closing tag if its prompt had the other. Inside a line, that is a mention.
 UNOPENED = r"(?=.*\n</think>|.*</think>\n)(?!.*<think>)"
 THOUGHT = re.compile(rf"\A(?:\s*<think>|{UNOPENED})(.*?)</think>(?:\s*\n| (?=\S))?", re.DOTALL)
@@ -51,8 +60,10 @@ class Exchange(NamedTuple):
 
 
 class ChatLayout:
-    def __init__(self, model: ModelTokenizer) -> None:
-        self._model, self._render = model, model.render
+    def __init__(self, model: ModelTokenizer, thinks: bool | None = None) -> None:
+        """`thinks` is the template's `enable_thinking`, if a chat sets that."""
+        self._model = model
+        self._settings = {} if thinks is None else {"enable_thinking": thinks}
         self._end = model.name(model.end_of_text)
         self._stop = re.compile("|".join(re.escape(model.name(token)) for token in model.stops))
 
@@ -86,6 +97,21 @@ class ChatLayout:
         encodings = self._model.backend.encode_batch_fast(list(texts), add_special_tokens=False)
         return [each.ids for each in encodings]
 
+    def _render(
+        self, turns: list[Turn], tools: list[Turn] | None = None, prompt: bool = False
+    ) -> str:
+        """A question's `documents` go to the template, or if it takes none, before the question."""
+        documents = [each for turn in turns for each in turn.get(DOCUMENTS, ())]
+        settings: dict[str, Any] = dict(self._settings)
+        if documents and self._takes_documents:
+            settings[DOCUMENTS] = documents
+        else:
+            turns = list(map(_after_its_documents, turns))
+        turns = [{x: value for x, value in turn.items() if x != DOCUMENTS} for turn in turns]
+        if any(REASONING in turn for turn in turns) and self._thought_field == IN_PARTS:
+            turns = list(map(_in_parts, turns))
+        return self._model.render(turns, tools, prompt, **settings)
+
     def _texts(self, turns: list[Turn], tools: list[Turn]) -> tuple[str, str, str]:
         *context, last = map(self._with_calls_in_form, map(self._with_thought_in_place, turns))
         if [turn["role"] for turn in context[:2]] == ["system", "user"] and not self._takes_system:
@@ -108,7 +134,7 @@ class ChatLayout:
         if is_written and finished.startswith(prompt):
             return finished.removeprefix(prompt)
         asked = self._render([QUESTION], tools, prompt=True)
-        header = self._render([QUESTION, ANSWER], tools).partition(ANSWER["content"])[0]
+        header = self._header(tools)
         # What a prompt has beyond the header, other than spaces, may close the thought.
         heads = [asked] if thought and asked.split() != header.split() else [asked, header]
         tag = OPENING_TAG.search(prompt.rstrip())
@@ -126,6 +152,8 @@ class ChatLayout:
 
     def _with_thought_in_place(self, turn: Turn) -> Turn:
         thought, bare = split_thought(turn)
+        if self._thought_field == IN_PARTS:
+            return bare | {REASONING: thought} if thought else bare
         if self._thought_field in THOUGHT_FIELDS:
             return bare | {self._thought_field: thought} if thought else bare
         if REASONING in turn:
@@ -145,13 +173,39 @@ class ChatLayout:
     @cached_property
     def _thought_field(self) -> str:
         """The field from which the template writes the last answer's reasoning, if any."""
-        probes = dict.fromkeys(THOUGHT_FIELDS, PROBE) | {"content": _in_tags(PROBE) + "."}
-        shown = (x for x, text in probes.items() if self._shows([QUESTION, ANSWER | {x: text}]))
-        return next(shown, "")
+        probes = {field: ANSWER | {field: PROBE} for field in THOUGHT_FIELDS}
+        probes[IN_PARTS] = _in_parts(ANSWER | {REASONING: PROBE})
+        probes["content"] = ANSWER | {"content": _in_tags(PROBE) + "."}
+        for field, answer in probes.items():
+            with suppress(Refused):
+                text = self._model.render([QUESTION, answer], **self._settings)
+                if PROBE in text and not PRINTED_PART.search(text):
+                    return field
+        return ""
+
+    @cached_property
+    def has_place_for_thought(self) -> bool:
+        """Whether the model has a form of its own for reasoning. It is taught no other."""
+        prompt = self._render([QUESTION], prompt=True)
+        tag, header = OPENING_TAG.search(prompt.rstrip()), self._header([])
+        is_opened = bool(tag and not header.rstrip().endswith(tag[0]))
+        template = str(self._model.template)
+        has_tags = "<think>" in self._model.added or "think>" in template
+        is_written = self._thought_field not in ("", "content")
+        return is_written or is_opened or has_tags or PLAIN_TEMPLATE in template
+
+    def _header(self, tools: list[Turn]) -> str:
+        return self._render([QUESTION, ANSWER], tools).partition(ANSWER["content"])[0]
 
     @cached_property
     def _takes_system(self) -> bool:
         return self._shows([{"role": "system", "content": PROBE}, QUESTION], prompt=True)
+
+    @cached_property
+    def _takes_documents(self) -> bool:
+        with suppress(Refused):
+            return PROBE in self._model.render([QUESTION], prompt=True, documents=[{"text": PROBE}])
+        return False
 
     @cached_property
     def _end_size(self) -> int:
@@ -171,6 +225,21 @@ def split_thought(turn: Turn) -> tuple[str, Turn]:
         thoughts.append(inline[1].strip())
         bare["content"] = turn["content"][inline.end() :]
     return "\n\n".join(dict.fromkeys(filter(None, thoughts))), bare
+
+
+def _after_its_documents(turn: Turn) -> Turn:
+    if DOCUMENTS not in turn:
+        return turn
+    texts = (f"{each.get('title', '')}\n{each['text']}".lstrip("\n") for each in turn[DOCUMENTS])
+    return turn | {"content": "\n\n".join([*texts, turn["content"]])}
+
+
+def _in_parts(turn: Turn) -> Turn:
+    if REASONING not in turn:
+        return turn
+    parts = [{"type": "thinking", "thinking": turn[REASONING]}]
+    parts += [{"type": "text", "text": turn["content"]}] if turn["content"] else []
+    return {x: value for x, value in turn.items() if x != REASONING} | {"content": parts}
 
 
 def _with_json(turn: Turn) -> Turn:
@@ -198,6 +267,10 @@ class _Marks:
         awaited: list[str] = []
         for turn in turns:
             turn["content"] = self._marked(turn["content"], CONTENTS[turn["role"]])
+            if documents := turn.get(DOCUMENTS):
+                turn[DOCUMENTS] = [
+                    each | {"text": self._marked(each["text"], "a document")} for each in documents
+                ]
             if calls := turn.get("tool_calls"):
                 turn["tool_calls"] = [self._function(call, "a tool call") for call in calls]
                 awaited = [call.get("id") for call in calls]

@@ -123,9 +123,14 @@ class ModelTokenizer:
         return untrained_tokens(self.folder, {*used, *self._ends(own), self.end_of_text})
 
     def render(
-        self, turns: list[Turn], tools: list[Turn] | None = None, prompt: bool = False
+        self,
+        turns: list[Turn],
+        tools: list[Turn] | None = None,
+        prompt: bool = False,
+        **settings: Any,
     ) -> str:
-        return self._render(self._dated, turns, tools, prompt)
+        """`settings` are the template's other variables, such as `documents`."""
+        return self._render(self._dated, turns, tools, prompt, **settings)
 
     @staticmethod
     def opening(question: str, system: str = "") -> list[Turn]:
@@ -212,7 +217,12 @@ class ModelTokenizer:
             ) from refusal
 
     def _render(
-        self, template: Any, turns: list[Turn], tools: list[Turn] | None, prompt: bool
+        self,
+        template: Any,
+        turns: list[Turn],
+        tools: list[Turn] | None,
+        prompt: bool,
+        **settings: Any,
     ) -> str:
         if isinstance(template, dict):
             template = template["tool_use" if tools and "tool_use" in template else "default"]
@@ -224,6 +234,7 @@ class ModelTokenizer:
                     chat_template=template,
                     add_generation_prompt=prompt,
                     tokenize=False,
+                    **settings,
                 )
             )
         except Exception as error:  # a template is a program, and can raise anything

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from splitlap.learning.chat_layout import ChatLayout, Exchange, Unfit
+from splitlap.learning.chat_layout import REASONING, ChatLayout, Exchange, Unfit
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, Turn
 from splitlap.records.documents import Chat, Message, Unusable
 from splitlap.records.report import TOO_LONG
@@ -29,7 +29,13 @@ SEPARATOR = re.compile(r"\A (?=\S)(?!.*\n \S)", re.DOTALL)
 
 class ChatEncoder:
     def __init__(self, model: ModelTokenizer) -> None:
-        self._model, self._layout = model, ChatLayout(model)
+        self._model = model
+        self._layouts = {thinks: ChatLayout(model, thinks) for thinks in (None, True, False)}
+
+    @property
+    def drops_reasoning(self) -> bool:
+        """That of a field. What an answer's own text has between tags is a part of that text."""
+        return not self._layouts[None].has_place_for_thought
 
     def encode(self, chat: Chat, length: int) -> list[Tokens]:
         try:
@@ -73,11 +79,20 @@ class ChatEncoder:
         kept = [message for message in chat.messages[:first] if message.role == "system"]
         kept += chat.messages[first : answer + 1]
         turns: list[Turn] = msgspec.json.decode(msgspec.json.encode(kept))
+        cut_off = [x for message in chat.messages[:first] for x in message.documents]
+        if cut_off:
+            question = next(turn for turn in turns if turn["role"] == "user")
+            question["documents"] = [*msgspec.to_builtins(cut_off), *question.get("documents", ())]
+        thinks = [each.enable_thinking for each in chat.messages[:answer]]
         for turn in turns:
             turn.pop("weight", None)
+            turn.pop("enable_thinking", None)
+            if REASONING in turn and self.drops_reasoning:
+                del turn[REASONING]
             turn["content"] = SEPARATOR.sub("", turn["content"].lstrip("\n").rstrip())
-        self._layout.require_whole(turns, list(chat.tools))
-        exchange = self._layout.exchange(turns, list(chat.tools))
+        layout = self._layouts[next((x for x in reversed(thinks) if x is not None), None)]
+        layout.require_whole(turns, list(chat.tools))
+        exchange = layout.exchange(turns, list(chat.tools))
         if never := self._model.unlearnable.intersection(exchange.answer):
             raise Unusable(
                 f"needs {self._model.name(min(never))}, a token that this model was never trained "

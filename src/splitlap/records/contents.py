@@ -24,11 +24,10 @@ from splitlap.records.formats.plain import LONG_LINE
 from splitlap.records.formats.readers import reader
 from splitlap.records.formats.rows import NO_HEADER, TOO_WIDE
 from splitlap.records.layouts import (
-    BAD_ANSWER,
     MISWRITTEN,
-    NO_ANSWER,
     NO_NOTES,
     NO_PROSE,
+    NOT_TO_LEARN,
     ODD_WEIGHT,
 )
 from splitlap.records.lines import DIGEST_BYTES, KEY_BYTES, Piece, settings
@@ -49,7 +48,7 @@ from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
 # A file that gives nothing for one of these reasons was read, and its author took the text out.
-TAKEN_OUT = NO_TEXT, NO_NOTES, ONLY_QUOTES, found.CONCEALED, mail.DELETED, BAD_ANSWER, NO_ANSWER
+TAKEN_OUT = NO_TEXT, NO_NOTES, ONLY_QUOTES, found.CONCEALED, mail.DELETED, *NOT_TO_LEARN
 # These begin the reasons for which a sheet, a page or many rows can be there and yet unread.
 # A missing field is none of them, since an export may leave out one that was cleared.
 FAULTS = (

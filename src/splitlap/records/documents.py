@@ -33,6 +33,14 @@ class ToolCall(msgspec.Struct, frozen=True):
     type: str = "function"
 
 
+class Excerpt(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A text that an answer rests on, as templates take each of their `documents`."""
+
+    text: str
+    title: str = ""
+    doc_id: str = ""
+
+
 class Message(msgspec.Struct, frozen=True, omit_defaults=True):
     """The fields are those that chat templates read."""
 
@@ -43,6 +51,8 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
     tool_call_id: str = ""
     name: str = ""  # of the tool that replies
     weight: int = 1  # an answer with 0 is read but not learnt
+    documents: tuple[Excerpt, ...] = ()  # that come with a question
+    enable_thinking: bool | None = None  # from this question on
 
     @property
     def learnt(self) -> bool:
@@ -99,9 +109,14 @@ def _changed(document: Document, change: Change) -> Document:
         name, arguments = visit("label", old.function.name), visit("turn", old.function.arguments)
         return ToolCall(Function(name, arguments), visit("label", old.id))
 
+    def excerpt(old: Excerpt) -> Excerpt:
+        title, text = visit("turn", old.title), visit("turn", old.text)
+        return Excerpt(text, title, visit("label", old.doc_id))
+
     def message(old: Message) -> Message:
         return replace(
             old,
+            documents=tuple(map(excerpt, old.documents)),
             reasoning_content=visit("turn", old.reasoning_content),
             content=visit("instruction" if old.role == "system" else "turn", old.content),
             tool_calls=tuple(map(call, old.tool_calls)),

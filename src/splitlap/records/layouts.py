@@ -1,18 +1,19 @@
 """How a table's row or a JSON object becomes a document.
 
-The names are those of TRL, axolotl, LLaMA-Factory and OpenAI's files. What would change the meaning
+The names are those of TRL, axolotl, LLaMA-Factory, verl and OpenAI. What would change the meaning
 of a row is either kept or is the reason to skip it: an answer is never learnt without a part of its
 question, nor when the row marks it as one not to learn.
 """
 
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.records.documents import (
     LONGEST_DOCUMENT,
@@ -26,14 +27,35 @@ from splitlap.records.documents import (
     field_name,
     tidy,
 )
-
-Row = Mapping[str, Any]
+from splitlap.records.excerpts import EXCERPTS, excerpts_in
+from splitlap.records.fields import (
+    PROSE_WORDS,
+    decoded,
+    first_of,
+    is_leaf,
+    is_prose,
+    levels,
+    named,
+    string,
+    text_of,
+    unpacked,
+)
+from splitlap.records.fields import Row as Row
+from splitlap.records.fields import by_name as by_name
+from splitlap.records.fields import has_prose as has_prose
+from splitlap.records.ratings import (
+    ROW_WEIGHTS,
+    UNCLEAR,
+    WEIGHTS,
+    Rating,
+    rating_of,
+    unclear,
+    weights_in,
+)
 
 MOST_MESSAGES = 1000
 DEEPEST_JSON = 32  # in a tool's definition or arguments
 SAMPLE_ROWS = 200  # whose names count
-PROSE_WORDS = 4  # in the average filled cell
-PLAIN_SHARE = 0.35  # of those words, that are neither numbers nor capitalised
 LINK_SHARE = 0.08  # of the words of prose in capitals, that are among these
 LINKS = {"A", "AND", "AT", "FOR", "IN", "IS", "NO", "NOT", "OF", "ON", "RE", "THE", "TO", "WITH"}
 REMARK_SHARE = 0.02  # of a table's prose; a column with less holds only remarks
@@ -41,7 +63,7 @@ MOST_COLUMNS_NAMED = 20
 
 CHATS = ("messages", "conversations", "conversation")
 NOTES = ("note", "body", "content", "narrative")  # never only remarks, however few are filled
-SYSTEMS = ("system", "system_prompt")
+SYSTEMS = ("system", "system_prompt", "custom_instructions")
 # All of these that are filled in make the question, in this order.
 QUESTIONS: tuple[str, ...] = ("instruction", "prompt", "context", "passage", "input", "inputs")
 QUESTIONS += ("question", "query", "problem")
@@ -52,7 +74,9 @@ ANSWERS += ("solution", "outputs", "target", "targets")
 REJECTIONS = ("rejected", *(f"rejected_{name}" for name in ANSWERS))
 CHOICES = ("choices", "options", "option b", "option_b", "option 2", "choice b", "choice_b")
 REASONING = ("reasoning_content", "reasoning", "thinking")
-WEIGHTS = ("weight", "train", "training", "loss")
+SETTINGS = "chat_template_kwargs"
+SETTINGS_READ = "documents", "custom_instructions", "enable_thinking"
+OUTER = "(outer)"  # holds the other fields of an object that lists its rows
 PARTLY_LEARNT = ("train_detail", "training_detail")
 MEDIA = ("image", "images", "videos", "audios")
 ROLES = {
@@ -73,28 +97,25 @@ NOT_TEXT = "has a picture, a recording or another part that is not text; remove 
 BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
 MARKED_OFF = "is marked as not to be learnt"
 ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
+RATED_QUESTION = f"{UNCLEAR}, on a question; put it on the answer that it is about"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
+NOT_TO_LEARN = BAD_ANSWER, NO_ANSWER, UNCLEAR  # a reread withdraws such a row
 NO_ROLE = "has a message without `role` or `content`; give each message both"
 PARTLY_MARKED = "marks only a part of an answer to be learnt; mark whole messages"
 NO_PROSE = "has no one column of prose"
 NO_NOTES = "has no prose"
 MISWRITTEN = "`", "has different text in two columns"  # how the reasons for a bad field begin
 NO_PROMPT = "has an answer but no prompt; add the question"
+# These hold text to learn, whose own words and keys rate nothing.
+CONTENTS = {*CHATS, *SYSTEMS, *QUESTIONS, *SOURCES, *ANSWERS, *REASONING, *EXCERPTS, *CHOICES}
+CONTENTS |= {"text", "content", "value", "history", "tools", "functions", "tool_calls", "q", "a"}
+CONTENTS |= {"function_call", "name", *REJECTIONS}
 
 
-class _Twice(str):
-    """What two columns of one name hold, where they differ. It matters only if it is to be read."""
+class RatedBad(Unusable):
+    """The row's last answer is a bad one."""
 
-
-def by_name(cells: Iterable[tuple[str, Any]]) -> dict[str, Any]:
-    fields: dict[str, Any] = {}
-    for written, cell in cells:
-        name = field_name(written)
-        if name not in fields or _first(fields, [name]) is None:
-            fields[name] = cell
-        elif _first({name: cell}, [name]) is not None and cell != fields[name]:
-            fields[name] = _Twice(f"{fields[name]} {cell}")
-    return fields
+    exchange = "", ""  # its question, and that answer
 
 
 def names_a_document(names: Iterable[str]) -> bool:
@@ -105,27 +126,34 @@ def names_a_document(names: Iterable[str]) -> bool:
 
 def is_named(first_rows: Sequence[Row], columns: Sequence[str]) -> bool:
     """Whether names say what to read, so that the prose need not be looked for."""
-    rows = [_by_name(row) for row in first_rows]
+    rows = [named(row) for row in first_rows]
     is_chosen = any(field_name(name) in row for name in columns for row in rows)
-    return is_chosen or names_a_document(name for row in rows for name in _meant(row))
+    return is_chosen or names_a_document(name for row in rows for name in meant(row))
 
 
 def shared_by_rows(wrapper: Row) -> dict[str, Any]:
     """What an object says for each of the questions that it lists, such as their contract."""
-    fields = _by_name(wrapper)
+    fields = named(wrapper)
     names = "context", "passage", *SOURCES, *SYSTEMS
-    marks = {name: False for name in ("label", "kto_tag") if fields.get(name) is False}
-    marks |= {name: fields[name] for name in ("weight", "train") if _is_leaf(fields.get(name, []))}
-    return {name: fields[name] for name in names if _is_prose([fields.get(name)])} | marks
+    shared = {name: fields[name] for name in names if is_prose([fields.get(name)])}
+    shared |= {name: fields[name] for name in ROW_WEIGHTS if is_leaf(fields.get(name, []))}
+    rest = {name: x for name, x in fields.items() if name not in shared and not _lists_rows(x)}
+    shared |= {name: rest.pop(name) for name in (*EXCERPTS, "label", "kto_tag") if name in rest}
+    return shared | {OUTER: rest} if rest else shared
+
+
+def _lists_rows(value: Any) -> bool:
+    is_list = isinstance(value, list)
+    return is_list and all(isinstance(row, dict) and names_a_document(row) for row in value)
 
 
 def with_shared(row: Row, shared: dict[str, Any]) -> Row:
     """A question's own fields come first, and prose needs none."""
-    own = _by_name(row) if shared else {}
+    own = named(row) if shared else {}
     if not own.keys() & {*QUESTIONS, *CHATS, "q", "chosen"}:
         return row
-    own |= dict.fromkeys(SYSTEMS, _first(own, SYSTEMS))
-    return {**row, **{name: text for name, text in shared.items() if _first(own, [name]) is None}}
+    own |= dict.fromkeys(SYSTEMS, first_of(own, SYSTEMS))
+    return {**row, **{name: text for name, text in shared.items() if first_of(own, [name]) is None}}
 
 
 def for_table(
@@ -135,7 +163,7 @@ def for_table(
 
     The office's chosen `columns` come first, then the known names, then the one column of prose.
     """
-    rows = [_by_name(row) for row in first_rows]
+    rows = [named(row) for row in first_rows]
     names = list(dict.fromkeys(name for row in rows for name in row if name))
     if chosen := [name for name in map(field_name, columns) if name in names]:
         return partial(_from_columns, chosen)
@@ -153,9 +181,9 @@ def prose_columns(first_rows: Sequence[Row]) -> tuple[list[str], list[str]]:
     """The columns that may hold a table's notes, and those that hold only a few remarks."""
     cells = defaultdict(list)
     for row in first_rows:
-        for name, cell in _by_name(row).items():
+        for name, cell in named(row).items():
             cells[name].append(cell if name and isinstance(cell, str) else "")
-    sizes = {name: sum(map(len, column)) for name, column in cells.items() if _is_prose(column)}
+    sizes = {name: sum(map(len, column)) for name, column in cells.items() if is_prose(column)}
     least, known = REMARK_SHARE * sum(sizes.values()), {*NOTES, *QUESTIONS, *ANSWERS}
     remarks = [
         name
@@ -177,55 +205,59 @@ def _holds_notes(column: str, rows: list[dict[str, Any]], names: list[str]) -> b
 
 def from_fields(row: Row) -> Document | None:
     """The document in one row or object, or None if it is blank."""
-    fields = _meant(_by_name(row))
+    fields = meant(row)
     if not names_a_document(fields):
         raise Unusable(f"has no {FIELDS}; rename the field that holds the text")
     if turns := _turns(fields):
         return _chat(turns, fields)
-    if text := _text(fields.get("text"), "text"):
-        if _says_no(fields, "weight", "train"):
+    if text := text_of(fields.get("text"), "text"):
+        if 0 in weights_in(fields, ROW_WEIGHTS):
             raise Unusable(MARKED_OFF)
         return Text(text)
-    if _first(fields, QUESTIONS):
+    if first_of(fields, QUESTIONS):
         raise Unusable("has a prompt but no completion; add the answer")
     return None
 
 
 def has_rejected(row: Row) -> bool:
-    return bool(_first(_by_name(row), REJECTIONS))
+    return bool(first_of(named(row), REJECTIONS))
 
 
-def _meant(fields: dict[str, Any]) -> dict[str, Any]:
+def meant(row: Row) -> dict[str, Any]:
     """Without the everyday words that hold something else here, such as a conversation's id."""
 
-    def meant(name: str, value: Any) -> bool:
+    def is_meant(name: str, value: Any) -> bool:
         if name in CHATS[1:]:
             return isinstance(value, list) or str(value).lstrip().startswith("[")
         return name not in ANSWERS[1:] or "text" not in fields or bool(fields.keys() & QUESTIONS)
 
+    fields = named(row)
     if {"q", "a"} <= fields.keys():
         fields = {"question": fields["q"], "answer": fields["a"]} | fields
+    if isinstance(settings := unpacked(fields.get(SETTINGS)), dict):
+        given = (x for x in named(settings).items() if x[0] in SETTINGS_READ)
+        fields |= {name: value for name, value in given if first_of(fields, [name]) is None}
     return {
         name: _messages_in(value) if name in ("prompt", "completion", "chosen") else value
         for name, value in fields.items()
-        if meant(name, value)
+        if is_meant(name, value)
     }
 
 
 def _messages_in(cell: Any) -> Any:
     """A table's cell holds a list of messages as JSON. Any other JSON is text."""
     with suppress(Unusable):
-        turns = _objects(_decoded(cell, "messages"), "messages")
-        if turns and all(_message(_by_name(turn)) for turn in turns):
+        turns = _objects(decoded(cell, "messages"), "messages")
+        if turns and all(_said(named(turn)) for turn in turns):
             return turns
     return cell
 
 
 def _from_columns(columns: list[str], row: Row) -> Document | None:
-    fields = _by_name(row)
+    fields = named(row)
     if not fields.keys() & columns:
         raise Unusable(f"has no `{columns[0][:30]}`; rename the field that holds the text")
-    text = "\n\n".join(filter(None, (_text(fields.get(name), name[:30]) for name in columns)))
+    text = "\n\n".join(filter(None, (text_of(fields.get(name), name[:30]) for name in columns)))
     return Text(text) if text else None
 
 
@@ -233,46 +265,22 @@ def _cells(rows: list[dict[str, Any]]) -> list[Any]:
     return [cell for row in rows for cell in row.values()]
 
 
-def _is_prose(cells: list[Any]) -> bool:
-    """Names, addresses and dates may be long too, but nearly all their words have capitals."""
-    texts = [cell for cell in cells if isinstance(cell, str) and cell.strip()]
-    words = [word for text in texts for word in text.split()]
-    plain = sum(word[0].isalpha() and not word.istitle() for word in words)
-    return len(words) >= PROSE_WORDS * len(texts) > 0 and plain >= PLAIN_SHARE * len(words)
-
-
-def has_prose(value: Any) -> bool:
-    return any(_is_prose([leaf]) for level in _levels(value) for leaf in level)
-
-
-def _levels(value: Any) -> Iterable[list[Any]]:
-    level = [value]
-    while level:
-        yield level
-        inner = (item.values() if isinstance(item, dict) else item for item in level)
-        level = [each for items in inner if not _is_leaf(items) for each in items]
-
-
-def _is_leaf(value: Any) -> bool:
-    return isinstance(value, str | int | float | None)
-
-
 def _turns(fields: dict[str, Any]) -> list[Any]:
     """The row's messages as they are written, or none if it has neither a chat nor an answer."""
-    if chat := _first(fields, CHATS):
-        turns = _objects(_decoded(chat, "messages"), "messages")
-        return turns + (_as_turns(fields["chosen"], "assistant") if _awaits(turns, fields) else [])
-    answer = _first(fields, ANSWERS)
+    if chat := first_of(fields, CHATS):
+        turns = _objects(decoded(chat, "messages"), "messages")
+        return turns + _awaited(turns, fields)
+    answer = first_of(fields, ANSWERS)
     if not answer or not (fields.keys() & QUESTIONS or isinstance(answer, list)):
-        if answer and not _first(fields, ["text"]):
+        if answer and not first_of(fields, ["text"]):
             raise Unusable(NO_PROMPT)
         return []
     answers = _as_turns(answer, "assistant")
     if isinstance(answer, str):
-        answers[0]["reasoning"] = _first(fields, REASONING)
-    roles = [_role(_by_name(turn)) for turn in answers]
+        answers[0]["reasoning"] = first_of(fields, REASONING)
+    roles = [_role(named(turn)) for turn in answers]
     first = roles.index("assistant") if "assistant" in roles else 0
-    said = _message(_by_name(answers[first])).content
+    said = _said(named(answers[first])).content
     if "user" in roles[: first + 1]:  # the whole chat, with the prompt repeated in it
         _require_question_in(answers, fields, said)
         return answers
@@ -286,7 +294,7 @@ def _turns(fields: dict[str, Any]) -> list[Any]:
 
 
 def _require_question_in(turns: list[Any], fields: dict[str, Any], answer: str) -> None:
-    said = [_message(_by_name(turn)).content for turn in turns]
+    said = [_said(named(turn)).content for turn in turns]
     beside = fields | {"prompt": None} if isinstance(fields.get("prompt"), list) else fields
     if not all(part in "\n".join(said) for part in _question(beside, answer, said)):
         raise Unusable("has a part of its question apart from its messages; write it into them")
@@ -294,18 +302,19 @@ def _require_question_in(turns: list[Any], fields: dict[str, Any], answer: str) 
 
 def _question(fields: dict[str, Any], answer: str, messages: Sequence[str] = ()) -> list[str]:
     """The parts of a row's question. A `completion` follows its prompt, and no other source."""
-    parts = [_text(fields.get(name), name) for name in QUESTIONS]
-    if not _first(fields, ["completion"]):
-        if (choices := _first(fields, CHOICES)) or "b" in fields:
+    asked = (name for name in QUESTIONS if name not in EXCERPTS or is_leaf(fields.get(name)))
+    parts = [text_of(fields.get(name), name) for name in asked]
+    if not first_of(fields, ["completion"]):
+        if (choices := first_of(fields, CHOICES)) or "b" in fields:
             if not messages:
                 raise Unusable("has choices apart from its question; write them into the question")
-            leaves = (each for level in _levels(choices or fields["b"]) for each in level)
+            leaves = (each for level in levels(choices or fields["b"]) for each in level)
             parts += [tidy(each) for each in leaves if isinstance(each, str)]
-        parts += [_text(fields[name], name) for name in SOURCES if _is_prose([fields.get(name)])]
-        text = _text(fields.get("text"), "text")
+        parts += [text_of(fields[name], name) for name in SOURCES if is_prose([fields.get(name)])]
+        text = text_of(fields.get("text"), "text")
         if text and all(each.strip() in text for each in (answer, *parts)):
             earlier = [tidy(turn["content"]) for turn in _history(fields)]
-            system = _text(_first(fields, SYSTEMS), "system")
+            system = text_of(first_of(fields, SYSTEMS), "system")
             text = _beyond_example(text, [system, *earlier, *parts, *messages], answer)
         parts.append(text)
     return list(dict.fromkeys(filter(None, parts)))
@@ -325,25 +334,28 @@ def _beyond_example(text: str, others: list[str], answer: str) -> str:
 
     before, _, after = text.rpartition(answer.strip() or text)
     words = (x for x in map(str.strip, others) if x[-1:].isalnum() and x in before)
-    is_prose = RUNS_ON.match(after) or any(
+    runs_on = RUNS_ON.match(after) or any(
         all(map(RUNS_ON.match, before.split(x)[1:])) for x in words
     )
-    return text if is_prose or without_others(after) else without_others(before)
+    return text if runs_on or without_others(after) else without_others(before)
 
 
-def _awaits(turns: list[Any], fields: dict[str, Any]) -> bool:
-    return bool(turns and fields.get("chosen")) and _role(_by_name(turns[-1])) != "assistant"
+def _awaited(turns: list[Any], fields: dict[str, Any]) -> list[Any]:
+    """The answer beside messages that end with a question."""
+    answer = first_of(fields, ["chosen", *ANSWERS])
+    is_open = bool(turns and answer) and _role(named(turns[-1])) != "assistant"
+    return _as_turns(answer, "assistant") if is_open else []
 
 
 def _as_turns(value: Any, role: str) -> list[Any]:
     if isinstance(value, list | dict):
         return _objects(value if isinstance(value, list) else [value], "completion")
-    return [{"role": role, "content": _text(value, "completion")}]
+    return [{"role": role, "content": text_of(value, "completion")}]
 
 
 def _history(fields: dict[str, Any]) -> list[Any]:
     try:
-        pairs = _decoded(_first(fields, ["history"]) or [], "history")
+        pairs = decoded(first_of(fields, ["history"]) or [], "history")
         return [
             {"role": role, "content": content}
             for pair in msgspec.convert(pairs, list[tuple[str, str]])
@@ -356,14 +368,13 @@ def _history(fields: dict[str, Any]) -> list[Any]:
 def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
     if len(turns) > MOST_MESSAGES:
         raise Unusable(f"has more than {MOST_MESSAGES:,} messages; split it")
-    if _first(fields, MEDIA):
+    if first_of(fields, MEDIA):
         raise Unusable(NOT_TEXT)
-    is_bad = field_name(str(fields.get("label"))) == "false"  # 0 is most often a class's number
-    if is_bad or _says_no(fields, "kto_tag", "weight", "train") or not _row_weight(fields):
-        raise Unusable(BAD_ANSWER)
-    messages = [_message(_by_name(turn)) for turn in turns]
+    messages = [_message(named(turn)) for turn in turns]
+    _require_right(messages, turns, fields)
+    messages = _with_sources(messages, turns, fields)
     messages = [message for message in messages if message.content or message.role != "system"]
-    system = _text(_first(fields, SYSTEMS), "system")
+    system = text_of(first_of(fields, SYSTEMS), "system")
     if system and not any(message.role == "system" for message in messages[:1]):
         messages.insert(0, Message("system", system))
     while messages and not messages[-1].learnt:
@@ -374,7 +385,7 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
         raise Unusable("has an empty answer; fill it in or remove it")
     if any(m.role == "user" and not m.content for m in messages) or len(messages) == 1:
         raise Unusable(NO_PROMPT)
-    tools = _objects(_decoded(_first(fields, ["tools", "functions"]) or [], "tools"), "tools")
+    tools = _objects(decoded(first_of(fields, ["tools", "functions"]) or [], "tools"), "tools")
     tools = [
         tool if isinstance(tool.get("function"), dict) else {"type": "function", "function": tool}
         for tool in tools
@@ -385,8 +396,74 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
     return chat
 
 
+def _require_right(messages: list[Message], turns: list[Any], fields: dict[str, Any]) -> None:
+    """Raises if the row, or its only answers, are marked as bad or in a way that is unclear."""
+    last = max((at for at, each in enumerate(messages) if each.role == "assistant"), default=0)
+    answer, weights = messages[last], weights_in(fields, ROW_WEIGHTS)
+    chosen, rejected = (_last_said(first_of(fields, x)) for x in (["chosen"], REJECTIONS))
+    is_rejected = rejected in (answer.content, "true") and chosen != answer.content
+    if 0 in weights or is_rejected or rating_in(fields, answer.content) is Rating.BAD:
+        problem = RatedBad(BAD_ANSWER)
+        problem.exchange = messages[last - 1].content, answer.content
+        raise problem
+    if weights - {1, None}:
+        raise Unusable(ODD_WEIGHT)
+    if chosen not in (None, answer.content, "true"):
+        raise unclear("chosen")
+    if not any(each.learnt for each in messages) and is_rated_bad(named(turns[last])):
+        raise Unusable(BAD_ANSWER)
+
+
+def _last_said(value: Any) -> str | None:
+    """The text of a `chosen` or `rejected` answer. A flag is spelt as JSON spells it."""
+    value = _messages_in(value)
+    if isinstance(value, list | dict):
+        return _said(named(_as_turns(value, "assistant")[-1])).content if value else None
+    if str(value).lower() in ("true", "false"):
+        return str(value).lower()
+    return None if value is None else tidy(str(value))
+
+
+def rating_in(fields: Row, answer: str = "") -> Rating:
+    return rating_of({x: value for x, value in fields.items() if x not in CONTENTS}, answer)
+
+
+def is_rated_bad(turn: Row, answer: str = "") -> bool:
+    """A message's own weight is no rating."""
+    rest = {name: value for name, value in turn.items() if name not in (*WEIGHTS, "masked")}
+    return rating_in(rest, answer) is Rating.BAD
+
+
+def _with_sources(messages: list[Message], turns: list[Any], fields: Row) -> list[Message]:
+    """Gives each question the documents that its answer rests on, and the row's to the first."""
+    said = [each.content for each in messages]
+    beside = () if first_of(fields, ["completion"]) else ("passage", *SOURCES)
+    questions = [at for at, each in enumerate(messages) if each.role == "user"]
+    if not questions:
+        return messages
+    found = {questions[0]: excerpts_in(fields, beside, said)}
+    thinks = {questions[0]: fields.get("enable_thinking")}
+    for at, turn in enumerate(map(named, turns)):
+        question = max((each for each in questions if each <= at), default=questions[0])
+        found[question] = found.get(question, []) + excerpts_in(turn, (), said)
+        if turn.get("enable_thinking") is not None:
+            thinks[question] = turn["enable_thinking"]
+    return [
+        replace(
+            each,
+            documents=tuple(dict.fromkeys(found.get(at, ()))),
+            enable_thinking={"true": True, "false": False}.get(field_name(str(thinks.get(at)))),
+        )
+        for at, each in enumerate(messages)
+    ]
+
+
+def is_answer(turn: Row) -> bool:
+    return ROLES.get(field_name(str(first_of(turn, ["role", "from"])))) == "assistant"
+
+
 def _role(turn: dict[str, Any]) -> str:
-    written = field_name(_text(_first(turn, ["role", "from"]), "role"))
+    written = field_name(text_of(first_of(turn, ["role", "from"]), "role"))
     if not written:
         raise Unusable(NO_ROLE)
     if written not in ROLES:
@@ -395,49 +472,64 @@ def _role(turn: dict[str, Any]) -> str:
 
 
 def _message(turn: dict[str, Any]) -> Message:
-    role, written = _role(turn), _first(turn, ["content", "value"])
-    calls = _first(turn, ["tool_calls", "function_call"])
+    """An answer that is rated bad or masked is still read, for the answers after it."""
+    message, weights = _said(turn), weights_in(turn, WEIGHTS)
+    if message.role == "tool":  # whose scores and errors are its own
+        return message
+    is_bad = is_rated_bad(turn, message.content)
+    if message.role != "assistant":
+        if is_bad:  # which may be about the answer before it, or the one after
+            raise Unusable(RATED_QUESTION)
+        return message
+    if first_of(turn, PARTLY_LEARNT):
+        raise Unusable(PARTLY_MARKED)
+    if not weights <= {0, 1}:
+        raise Unusable(ODD_WEIGHT)
+    is_off = is_bad or 0 in weights or weights_in(turn, ("masked",)) - {0}
+    return replace(message, weight=0) if is_off else message
+
+
+def _said(turn: dict[str, Any]) -> Message:
+    role, written = _role(turn), first_of(turn, ["content", "value"])
+    calls = first_of(turn, ["tool_calls", "function_call"])
     if not calls and not turn.keys() & {"content", "value"}:
         raise Unusable(NO_ROLE)
-    if field_name(_first(turn, ["role", "from"])) == "function_call":
+    if field_name(first_of(turn, ["role", "from"])) == "function_call":
         calls, written = written, None
     if role == "tool":
         if isinstance(written, dict | int | float):
             written = msgspec.json.encode(_shallow(written)).decode()
-        reply_to, name = (_text(turn.get(key), key) for key in ("tool_call_id", "name"))
+        reply_to, name = (text_of(turn.get(key), key) for key in ("tool_call_id", "name"))
         return Message(role, _content(written)[0], tool_call_id=reply_to, name=name)
     content, thought = _content(written)
     if role != "assistant":
         return Message(role, content)
-    if _first(turn, PARTLY_LEARNT):
-        raise Unusable(PARTLY_MARKED)
-    calls = _decoded(calls or [], "tool_calls")
+    calls = decoded(calls or [], "tool_calls")
     return Message(
         role,
         content,
-        _text(_first(turn, REASONING), "reasoning") or thought,
+        text_of(first_of(turn, REASONING), "reasoning") or thought,
         tuple(map(_call, _objects([calls] if isinstance(calls, dict) else calls, "tool_calls"))),
-        weight=_weight(turn),
     )
 
 
 def _content(written: Any) -> tuple[str, str]:
     """The text and the reasoning, from a string or a list of parts."""
     if not isinstance(written, list):
-        return _text(written, "content"), ""
+        return text_of(written, "content"), ""
     texts: list[str] = []
     thoughts: list[str] = []
     for part in written:
-        part = _by_name(part) if isinstance(part, dict) else {"text": part}
+        part = named(part) if isinstance(part, dict) else {"text": part}
         kind = part.get("type") or "text"
         if kind not in ("text", "input_text", "output_text", *REASONING):
             raise Unusable(NOT_TEXT)
-        if not _weight(part):
+        if weights_in(part, WEIGHTS) - {1} or is_rated_bad(part):
             raise Unusable(PARTLY_MARKED)
-        text = _first(part, ["text", "value", "content", *REASONING])
+        text = first_of(part, ["text", "value", "content", *REASONING])
         if text is None and not part.keys() & {"text", "value", "content", *REASONING}:
             raise Unusable(NOT_TEXT)
-        (thoughts if kind in REASONING else texts).append(_string(text, "content"))
+        (thoughts if kind in REASONING else texts).append(string(text, "content"))
     return _joined(texts), _joined(thoughts)
 
 
@@ -449,62 +541,14 @@ def _joined(parts: list[str]) -> str:
     return tidy(text)
 
 
-def _weight(turn: dict[str, Any]) -> int:
-    if _first(turn, WEIGHTS) not in (None, 0, 1):
-        raise Unusable(ODD_WEIGHT)
-    return 0 if _says_no(turn, *WEIGHTS) else 1
-
-
-def _says_no(fields: dict[str, Any], *marks: str) -> bool:
-    """Whether any of these is false or zero, as a value or as a table's cell writes it."""
-    return any(re.fullmatch(r"false|0(\.0+)?", field_name(str(fields.get(x)))) for x in marks)
-
-
-def _row_weight(fields: dict[str, Any]) -> int:
-    """A table's cells are strings, and its `loss` or `training` may be about something else."""
-    said = field_name(str(fields.get("weight")))
-    return _weight({"weight": float(said)}) if re.fullmatch(r"-?\d*\.?\d+", said) else 1
-
-
 def _call(written: dict[str, Any]) -> ToolCall:
     function = written.get("function", written)
     if isinstance(function, dict) and isinstance(function.get("name"), str):
-        arguments = _decoded(_first(function, ["arguments", "parameters"]) or {}, "arguments")
+        arguments = decoded(first_of(function, ["arguments", "parameters"]) or {}, "arguments")
         if isinstance(arguments, dict):
-            call_id = _text(written.get("id"), "id")
+            call_id = text_of(written.get("id"), "id")
             return ToolCall(Function(function["name"], _shallow(arguments)), call_id)
     raise Unusable("has a tool call without a `name` and an object of `arguments`; give it both")
-
-
-def _by_name(fields: Row) -> dict[str, Any]:
-    return by_name(fields.items())
-
-
-def _first(fields: Row, names: Iterable[str]) -> Any:
-    """The first of these fields that is filled in. A zero counts as filled."""
-    values = (fields.get(name) for name in names)
-    filled = (v for v in values if (v.strip() if isinstance(v, str) else v) not in ("", [], {}))
-    return next((value for value in filled if value is not None), None)
-
-
-def _string(value: Any, name: str) -> str:
-    if isinstance(value, _Twice):
-        raise Unusable(f"has different text in two columns that are both `{name}`; rename one")
-    if not isinstance(value, str | None):
-        raise Unusable(f"`{name}` is not a string; put it in quotes")
-    return value or ""
-
-
-def _text(value: Any, name: str) -> str:
-    return tidy(_string(value, name))
-
-
-def _decoded(value: Any, name: str) -> Any:
-    """A table's cell holds JSON as a string, and so do some fields of JSON files."""
-    try:
-        return msgspec.json.decode(value) if isinstance(value, str) else value
-    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
-        raise Unusable(f"`{name}` is not valid JSON; correct it") from error
 
 
 def _objects(value: Any, name: str) -> list[Any]:
@@ -514,6 +558,6 @@ def _objects(value: Any, name: str) -> list[Any]:
 
 
 def _shallow(value: Any) -> Any:
-    if sum(1 for _ in _levels(value)) > DEEPEST_JSON:
+    if sum(1 for _ in levels(value)) > DEEPEST_JSON:
         raise Unusable(f"has JSON nested over {DEEPEST_JSON} deep; flatten it")
     return value

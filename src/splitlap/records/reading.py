@@ -258,6 +258,8 @@ class _Part:
                 self.segment.skip(entry, str(problem))
             else:
                 self.entries.append(entry)
+                if reason := self.reading.tokeniser.left_out_of(document):
+                    self.report.skip(entry.file, reason, entry.place)
                 for example in passage if isinstance(passage, list) else ():
                     self.longest_example = max(self.longest_example, len(example) - 1)
                 yield passage

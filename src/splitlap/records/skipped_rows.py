@@ -12,7 +12,7 @@ import msgspec
 
 from splitlap.records.contents import Contents
 from splitlap.records.documents import Message, Unusable, tidy
-from splitlap.records.layouts import BAD_ANSWER, NO_ANSWER
+from splitlap.records.layouts import NOT_TO_LEARN
 from splitlap.records.lines import digest, digests_of, lines_of, sentences
 
 
@@ -22,7 +22,7 @@ class SkippedRows:
         self._found: dict[str, set[bytes]] = defaultdict(set)
 
     def add(self, file: str, row: Unusable) -> None:
-        if file in self._earlier.held and not str(row).startswith((BAD_ANSWER, NO_ANSWER)):
+        if file in self._earlier.held and not str(row).startswith(NOT_TO_LEARN):
             for text in map(tidy, _strings(row.cells)):
                 said = digest(msgspec.json.encode(Message("assistant", text)))
                 lines = lines_of(self._unwrap(text))

@@ -23,6 +23,10 @@ from splitlap.records.documents import Chat, Document, Text, Unusable, strings
 os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
 TASK_SIZE = 2**16  # characters of prose, or tokens of chats
+NO_REASONING = (
+    "has reasoning, which is left out since the model's chat template has no place for it; the "
+    "answer is learnt alone"
+)
 
 # Prose may be cut anywhere. A chat is a list of examples, each of which stays whole.
 Passage = str | list[Tokens]
@@ -42,6 +46,12 @@ class Tokeniser:
         """Raises `Unusable` for a document that cannot be learnt in sequences of that length."""
         document = self.without_controls(document)
         return self._chats.encode(document, length) if isinstance(document, Chat) else document.text
+
+    def left_out_of(self, document: Document) -> str | None:
+        """What `lay_out` leaves out of a document that it takes, for the report."""
+        messages = document.messages if isinstance(document, Chat) else ()
+        has_reasoning = any(each.learnt and each.reasoning_content for each in messages)
+        return NO_REASONING if has_reasoning and self._chats.drops_reasoning else None
 
     def without_controls(self, document: Document) -> Document:
         """Text for other trainers often has the start and end tokens, which are added here anyway.

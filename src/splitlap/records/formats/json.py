@@ -8,7 +8,7 @@ from typing import IO, Any
 
 import msgspec
 
-from splitlap.records import layouts
+from splitlap.records import front_ends, layouts
 from splitlap.records.documents import Unusable, field_name
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import CHECK, LARGEST_FILE, Found, damage, require_small
@@ -57,6 +57,7 @@ def _values(text: str) -> Iterator[rows.Placed]:
 
 
 def _rows(place: str, value: Any, is_line: bool = True) -> Iterator[rows.Placed]:
+    value = front_ends.as_row(value)
     if isinstance(value, dict) and not layouts.names_a_document(value):
         # An export often wraps its rows, as in {"version": 1, "data": [...]}.
         lists = [item for item in value.values() if isinstance(item, list) and item]
@@ -109,7 +110,8 @@ def _row(value: Any) -> layouts.Row | Unusable:
         return Unusable(TWICE)
     except RecursionError as error:
         return damage(error)
-    return value
+    row: layouts.Row | Unusable = front_ends.as_row(value)
+    return row
 
 
 def _decoded(line: str) -> Any:

@@ -6,6 +6,7 @@ from itertools import chain, islice
 from statistics import median_high
 
 from splitlap.records import layouts
+from splitlap.records.chat_file import ChatFile
 from splitlap.records.documents import Chat, Unusable, field_name
 from splitlap.records.formats.found import CHECK, Found, damage
 
@@ -16,7 +17,6 @@ NUMBER_SIGN = re.compile(r"(?<=\bno)\.$", re.I)  # "Matter No." ends no sentence
 NO_HEADER = "has no row of column names; add one, and call the column of prose `text`"
 TOO_WIDE = "has more cells than the header; put text with delimiters in quotes"
 REMARKS = "has a few remarks beside its notes, which are left out; choose columns with --column"
-REJECTED = "has a `rejected` answer, which is left out; the chosen one is learnt as a plain answer"
 
 Placed = tuple[str, layouts.Row | Unusable]
 
@@ -43,15 +43,19 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
         cleared.cells = cells
         raise cleared from None
     yield from ((f"column `{name[:30]}`", Unusable(REMARKS)) for name in remarks)
+    chats = ChatFile()
     for place, row in chain(first, rows):
         try:
-            if found := row if isinstance(row, Unusable) else read(row):
+            found = row if isinstance(row, Unusable) else read(row)
+            if isinstance(found, Chat) and isinstance(row, Mapping):
+                yield from ((place, each) for each in chats.take(row, found))
+            elif found:
                 yield place, found
-            if isinstance(found, Chat) and isinstance(row, Mapping) and layouts.has_rejected(row):
-                yield place, Unusable(REJECTED)
         except Unusable as problem:
+            chats.note(problem)
             problem.cells = row
             yield place, problem
+    yield from ((None, each) for each in chats.unread_fields())
 
 
 def _usable(rows: list[Placed]) -> list[layouts.Row]:

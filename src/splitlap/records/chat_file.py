@@ -1,0 +1,108 @@
+"""What the report says of a file's chats, beside the rows that are skipped.
+
+A field counts as read only if its text is found in the chat, or if it is a mark that was obeyed.
+So a new layout cannot drop one in silence.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+from msgspec.structs import replace
+
+from splitlap.records import layouts
+from splitlap.records.documents import Chat, Message, Unusable, strings, tidy
+from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
+from splitlap.records.fields import Row, is_filled, levels, named, unpacked
+from splitlap.records.formats.found import CHECK
+from splitlap.records.ratings import ROW_WEIGHTS, WEIGHTS, Kind, kind_of, marks, weights_in
+
+MOST_NAMED = 100
+REJECTED = "has a `rejected` answer, which is left out; the chosen one is learnt as a plain answer"
+RATED_BAD = "has an answer that is rated bad, which is left out; its other answers are learnt"
+UNREAD = "has fields beside its chats that are not read:"
+TOOLS = "tools", "functions"
+FRAMES = {"role", "from", "type", "tool_calls", "function_call", "enable_thinking", "masked"}
+WORDS = {*layouts.CONTENTS, *TEXTS, *TITLES, "doc_id", "tool_call_id"}
+
+
+class ChatFile:
+    def __init__(self) -> None:
+        self._unread: dict[str, None] = {}
+        self._rated_bad: set[tuple[str, ...]] = set()
+
+    def note(self, problem: Unusable) -> None:
+        """A log with a row for each turn repeats a bad answer in the rows after it, unrated."""
+        if isinstance(problem, layouts.RatedBad):
+            self._rated_bad.add(problem.exchange)
+
+    def take(self, row: Row, chat: Chat) -> Iterator[Chat | Unusable]:
+        """Yields the chat as it is to be learnt, and then what was left out of it."""
+        fields, said = named(row), "\n".join(text for _, text in strings(chat))
+        if len(self._unread) <= MOST_NAMED:
+            self._unread |= dict.fromkeys(_unread(fields, said))
+        earlier = map(self._unless_bad, chat.messages, chat.messages[1:-1])
+        messages = chat.messages[0], *earlier, chat.messages[-1]
+        yield replace(chat, messages=messages)
+        if layouts.has_rejected(row):
+            yield Unusable(REJECTED)
+        if messages != chat.messages or any(map(layouts.is_rated_bad, _answers(fields))):
+            yield Unusable(RATED_BAD)
+
+    def unread_fields(self) -> Iterator[Unusable]:
+        if names := [f"`{name[:60]}`" for name in self._unread]:
+            more = " and more" if len(names) > MOST_NAMED else ""
+            yield Unusable(f"{UNREAD} {', '.join(names[:MOST_NAMED])}{more}{CHECK}")
+
+    def _unless_bad(self, question: Message, answer: Message) -> Message:
+        is_bad = (question.content, answer.content) in self._rated_bad
+        return replace(answer, weight=0) if is_bad and answer.learnt else answer
+
+
+def _answers(fields: Row) -> Iterator[Row]:
+    for name in (*layouts.CHATS, "completion", "chosen"):
+        turns = unpacked(fields.get(name))
+        for turn in turns if isinstance(turns, list) else ():
+            if isinstance(turn, dict) and layouts.is_answer(named(turn)):
+                yield named(turn)
+
+
+def _unread(fields: Row, said: str, path: str = "") -> Iterator[str]:
+    """Names a row's fields, and as `messages.id` those of the objects in the ones that are read."""
+    for name, written in fields.items():
+        value = unpacked(written)
+        if not is_filled(value) or _is_obeyed(name, value, is_row=not path):
+            continue
+        if name == layouts.OUTER and isinstance(value, dict):
+            yield from _unread(value, said="")
+        elif name not in WORDS and name != layouts.SETTINGS:
+            yield path + name
+        elif isinstance(written, str) and tidy(written).strip() in said:
+            continue
+        elif objects := [x for x in _listed(value) if isinstance(x, dict)]:
+            for each in objects:
+                yield from _unread(named(each), said, f"{path}{name}.")
+        elif not all(_is_in(leaf, said) for level in levels(value) for leaf in level):
+            yield path + name
+
+
+def _is_obeyed(name: str, value: Any, is_row: bool = True) -> bool:
+    """Marks, and what every message has. Its text may be missing, if no answer follows it."""
+    if name in (ROW_WEIGHTS if is_row else WEIGHTS):
+        return None not in weights_in({name: value}, (name,))
+    if is_row and name in (*TOOLS, *layouts.REJECTIONS, "enable_thinking"):
+        return True
+    if not is_row and name in (*FRAMES, "content", "value", "text"):
+        return not isinstance(value, list) or name in FRAMES
+    kind = Kind.OTHER if name in EXCERPTS else kind_of(name)
+    if kind is Kind.OBJECTION:
+        return True
+    is_rating = kind is not Kind.OTHER and not isinstance(value, dict | list)
+    return is_rating and any(mark.is_clear for mark in marks({name: value}))
+
+
+def _listed(value: Any) -> list[Any]:
+    return value if isinstance(value, list) else [value]
+
+
+def _is_in(leaf: Any, said: str) -> bool:
+    return isinstance(leaf, dict | list | None) or tidy(str(leaf)).strip() in said

@@ -1,0 +1,114 @@
+"""Turns a chat that a front end or OpenAI's preference format wrote into a row of `messages`.
+
+Every field that is not used here is passed on, so that its rating is obeyed, or it is named.
+ChatGPT's export is not read: its ratings are in another file, so bad answers would pass for good.
+"""
+
+import re
+from typing import Any, TypeGuard
+
+from splitlap.records.documents import Unusable
+
+Object = dict[str, Any]
+
+LINKS = ("id", "parentId"), ("messageId", "parentMessageId"), ("uuid", "parent_message_uuid")
+THOUGHT = re.compile(r'\A\s*<details type="reasoning".*?</summary>(.*?)</details>\s*', re.DOTALL)
+QUOTATION = re.compile(r"^> ?", re.MULTILINE)
+NO_RATED = "rates a message that its chat does not have; export it again"
+
+
+def as_row(value: Any) -> Any:
+    """Returns anything else as it is."""
+    match value:
+        case {"snapshot": {"chat": {"chat": dict(chat)}}, "meta": dict(meta), "data": dict(data)}:
+            return _open_webui_feedback(_without(value, "snapshot", "data"), chat, meta, data)
+        case {"chat": {"messages": list()} as chat} | {"chat": {"history": dict()} as chat}:
+            return _without(value, "chat") | _open_webui(chat)
+        case {"history": {"messages": dict()}}:
+            return _open_webui(value)
+        case {"chat_messages": list(turns)} if _are_objects(turns):
+            return _without(value, "chat_messages") | _branch([_claude(x) for x in turns])
+        case {"messages": [{"isCreatedByUser": _}, *_] as turns} if _are_objects(turns):
+            return value | _branch([_librechat(each) for each in turns])
+        case {"input": {"messages": list(turns)} as given, "preferred_output": chosen}:
+            rest = _without(value, "input", "preferred_output", "non_preferred_output")
+            pair = {"chosen": chosen, "rejected": value.get("non_preferred_output")}
+            return rest | _without(given, "messages") | {"prompt": turns} | pair
+    return value
+
+
+def _open_webui(chat: Object, last: Any = None) -> Object:
+    """Its `history` has every branch, and its `messages` are a copy of one."""
+    row, turns = _without(chat, "history", "messages"), chat.get("messages")
+    match chat.get("history"):
+        case {"messages": dict(by_id), **history}:
+            turns, last = list(by_id.values()), last or history.get("currentId")
+    match chat.get("params"):
+        case {"system": system, **params}:
+            row |= {"system": system, "params": params}
+    if not _are_objects(turns):
+        return row | {"messages": turns}
+    return row | _branch([_open_webui_turn(each) for each in turns], last)
+
+
+def _open_webui_turn(turn: Object) -> Object:
+    turn = dict(turn)
+    if isinstance(note := turn.get("annotation"), dict) and note.get("rating") is not None:
+        # Its 1 is a thumb. The mark out of ten in its `details` only grades that.
+        turn |= {"thumbs_up": note["rating"], "annotation": _without(note, "rating", "details")}
+    if isinstance(text := turn.get("content"), str) and (thought := THOUGHT.match(text)):
+        turn |= {"content": text[thought.end() :], "reasoning": QUOTATION.sub("", thought[1])}
+    if turn.get("done") is False:
+        turn["unfinished"] = True
+    return _without(turn, "done")
+
+
+def _open_webui_feedback(row: Object, chat: Object, meta: Object, data: Object) -> Any:
+    """Only the rated answer is learnt, since the others may have been rated after this copy."""
+    own = _open_webui(chat, meta.get("message_id"))
+    turns = own["messages"]
+    if not (turns and _are_objects(turns) and turns[-1].get("id") == meta.get("message_id")):
+        return Unusable(NO_RATED)
+    rated = _without(turns[-1], "annotation", "thumbs_up")  # which may be older than the record
+    own["messages"] = [*(each | {"weight": 0} for each in turns[:-1]), rated]
+    rating = {"thumbs_up": data.get("rating"), "data": _without(data, "rating", "details")}
+    return row | own | rating
+
+
+def _librechat(turn: Object) -> Object:
+    role = "user" if turn.get("isCreatedByUser") else "assistant"
+    content = turn.get("content") or turn.get("text")
+    if _are_objects(content):
+        content = [_librechat_part(each) for each in content]
+    return _without(turn, "isCreatedByUser", "text") | {"role": role, "content": content}
+
+
+def _librechat_part(part: Object) -> Object:
+    is_thought = part.get("type") == "think"
+    return {"type": "thinking", "thinking": part.get("think")} if is_thought else part
+
+
+def _claude(turn: Object) -> Object:
+    content = turn.get("content") or turn.get("text")
+    return _without(turn, "sender", "text") | {"role": turn.get("sender"), "content": content}
+
+
+def _branch(turns: list[Object], last: Any = None) -> Object:
+    """The messages that lead to `last`, or to the latest. The rest were edited or answered anew."""
+    for own, parent in LINKS:
+        if turns and all(own in x for x in turns) and any(parent in x for x in turns):
+            waiting, branch = {str(each[own]): each for each in turns}, []
+            at = str(last or turns[-1][own])
+            while at in waiting:
+                branch.append(waiting.pop(at))
+                at = str(branch[-1].get(parent))
+            return {"messages": branch[::-1], "other branches": len(waiting) or None}
+    return {"messages": turns}
+
+
+def _are_objects(value: Any) -> TypeGuard[list[Object]]:
+    return isinstance(value, list) and all(isinstance(each, dict) for each in value)
+
+
+def _without(fields: Object, *names: str) -> Object:
+    return {name: value for name, value in fields.items() if name not in names}

@@ -1,0 +1,180 @@
+"""What a row or a message says of its answer: a rating, or a mask. Both are read only here.
+
+A field is known by the words in its name, since every front end has its own. A value counts only
+if it can mean one thing: `"rating": 1` is a thumb up in one file, and one star in the next.
+"""
+
+import re
+from collections.abc import Iterator
+from enum import Enum, auto
+from typing import Any, NamedTuple
+
+from splitlap.records.documents import Unusable
+from splitlap.records.fields import Row, is_filled, named, unpacked
+
+UNCLEAR = "has a rating or a mask that is not understood"  # begins that reason
+DEEPEST = 4  # objects within objects, such as `metadata.feedback.rating`
+
+
+class Rating(Enum):
+    NONE = auto()
+    GOOD = auto()
+    BAD = auto()
+    UNCLEAR = auto()
+
+
+class Kind(Enum):
+    """How a field's value is to be read."""
+
+    APPROVAL = auto()  # true or 1 is good
+    OBJECTION = auto()  # true or 1 is bad
+    SCALE = auto()  # a number, of which only a negative one is known to be bad
+    CORRECTION = auto()  # somebody found it necessary to write the answer anew
+    LABEL = auto()  # TRL's approval, or the name or number of a class
+    MASK = auto()  # of tokens or turns, or a flag that trainers read in opposite ways
+    TAGS = auto()  # or, as numbers, the labels of tokens or steps
+    STATE = auto()  # most often about something else
+    OTHER = auto()
+
+
+def _words(*stems: str) -> re.Pattern[str]:
+    """Names come in lower case, so the words of `userRating` have run together."""
+    before = "is|was|has|user|human|answer|response|overall|final|avg|star|total|my|quality|review"
+    after = "s|value|type|text|count|score|rating|answer|response|reply"
+    return re.compile(rf"(?<![a-z])(?:{before})?(?:{'|'.join(stems)})(?:{after})?(?![a-z])")
+
+
+NAMES = {  # the first that matches
+    re.compile(r"[\W_](?:id|by|at|on|date|time|url|model|tokens)\Z|\Adate[\W_]"): Kind.OTHER,
+    # A pair's own scores do not change which is chosen, and verl's `reward_model` names a checker.
+    _words("chosen", "rejected_.+", ".+_rejected", "attention_mask"): Kind.OTHER,
+    re.compile(r"\A(?:is_?)?(?:error|bad|wrong|skip|ignore|exclude|deleted)\Z"): Kind.OBJECTION,
+    _words(r"thumbs?\W?_?down", "disliked?", r"down\W?_?voted?", "flagged", "incorrect"): (
+        Kind.OBJECTION
+    ),
+    _words(r"(?:un|not\W?_?)(?:helpful|correct)", r"hallucinat\w+", "unfinished"): Kind.OBJECTION,
+    _words("correction", "corrected", r"(?:edited|revised|better)\W?_?(?:answer|response)"): (
+        Kind.CORRECTION
+    ),
+    _words("rating", "rated", "score", "stars", "grade", "reward", "quality", "rank"): Kind.SCALE,
+    _words("feedback", "correctness", "helpfulness", "accuracy", "reaction"): Kind.SCALE,
+    _words(r"thumbs?(?:\W?_?up)?", "liked?", r"(?:up\W?_?)?voted?", "kto_tag"): Kind.APPROVAL,
+    _words("helpful", "correct", "approved", "accepted", "desirable", "is_?good"): Kind.APPROVAL,
+    re.compile(r"\Alabel\Z"): Kind.LABEL,
+    re.compile(r"mask|loss_scale|train_on|to_train"): Kind.MASK,
+    re.compile(r"\Alabels\Z"): Kind.TAGS,
+    _words("status", "verdict", "review", "evaluation", "judge?ment", "rejected"): Kind.STATE,
+}
+EXPLICIT = "label", "kto_tag"  # one that is true settles what the row's other fields leave unclear
+WEIGHTS = "weight", "train", "training", "trainable", "loss", "loss_mask", "step_loss_mask"
+ROW_WEIGHTS = "weight", "train"  # a table's `loss` or `training` may be about something else
+
+THUMB_UP = re.compile(r"thumbs?[ _-]?up|up[ _-]?voted?|liked?|👍.?")
+THUMB_DOWN = re.compile(r"thumbs?[ _-]?down|down[ _-]?voted?|disliked?|👎.?")
+PRAISE = {"good", "up", "positive", "correct", "helpful", "approved", "accepted", "desirable"}
+BLAME = {"bad", "down", "negative", "incorrect", "wrong", "unhelpful", "rejected", "undesirable"}
+FLAGS = {"true": True, "yes": True, "y": True, "false": False, "no": False, "n": False}
+NOTHING = {"none", "null", "nan", "n/a"}
+NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
+
+
+class Mark(NamedTuple):
+    field: str
+    rating: Rating
+
+    @property
+    def is_clear(self) -> bool:
+        return self.rating is not Rating.UNCLEAR
+
+
+def rating_of(fields: Row, answer: str = "") -> Rating:
+    """Raises `Unusable` in place of `UNCLEAR`. A field that repeats the `answer` is no rating."""
+    found = list(marks(fields, answer))
+    ratings = {mark.rating for mark in found}
+    if Rating.BAD in ratings:
+        return Rating.BAD
+    is_settled = any(Mark(name, Rating.GOOD) in found for name in EXPLICIT)
+    for field, rating in found:
+        if rating is Rating.UNCLEAR and (not is_settled or kind_of(field) is Kind.MASK):
+            raise unclear(field)
+    return Rating.GOOD if Rating.GOOD in ratings else Rating.NONE
+
+
+def unclear(field: str) -> Unusable:
+    return Unusable(f"{UNCLEAR}, `{field[:30]}`; write true or false there, or rename the field")
+
+
+def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
+    """Each field that rates the answer, or holds an object that does."""
+    for name, value in named(fields).items():
+        kind, word = kind_of(name), _word(value)
+        may_be_a_flag = word == "false" or (word in FLAGS and kind is not Kind.LABEL)
+        if is_filled(value) and (word != _word(answer) or may_be_a_flag):
+            yield from (Mark(name, rating) for rating in _ratings(kind, value, answer, depth))
+
+
+def kind_of(name: str) -> Kind:
+    return next((kind for words, kind in NAMES.items() if words.search(name)), Kind.OTHER)
+
+
+def weights_in(fields: Row, names: tuple[str, ...]) -> set[float | None]:
+    """What these fields give, where 0 is not to be learnt. None is for one that is no number."""
+    return {_number(_word(fields[name])) for name in names if is_filled(fields.get(name))}
+
+
+def _ratings(kind: Kind, value: Any, answer: str, depth: int) -> list[Rating]:
+    value = unpacked(value)
+    if not isinstance(value, dict | list):
+        rating = _rating(kind, _word(value))
+        return [] if rating is Rating.NONE else [rating]
+    is_about_it = kind not in (Kind.OTHER, Kind.STATE, Kind.LABEL)
+    if kind is Kind.TAGS:
+        return [] if all(isinstance(each, str) for each in value) else [Rating.UNCLEAR]
+    if kind is Kind.MASK:
+        return [Rating.UNCLEAR] if value else []
+    if kind in (Kind.OBJECTION, Kind.CORRECTION):
+        return [Rating.BAD] if value else []
+    found: list[Rating] = []
+    if isinstance(value, dict) and depth < DEEPEST:
+        found = [mark.rating for mark in marks(value, answer, depth + 1)]
+        found += _ratings(kind, named(value).get("value"), answer, depth + 1)
+    elif is_about_it and depth < DEEPEST:
+        found = [x for each in value for x in _ratings(kind, each, answer, depth + 1)]
+    is_said = any(map(is_filled, value.values() if isinstance(value, dict) else value))
+    return found or ([Rating.UNCLEAR] if is_about_it and is_said else [])
+
+
+def _rating(kind: Kind, word: str) -> Rating:
+    if not word or word in NOTHING:
+        return Rating.NONE
+    if THUMB_DOWN.fullmatch(word):
+        return Rating.BAD
+    if THUMB_UP.fullmatch(word) and kind is not Kind.OTHER:
+        return Rating.GOOD
+    number = _number(word)
+    match kind:
+        case Kind.OTHER:
+            return Rating.NONE
+        case Kind.STATE | Kind.TAGS:
+            return Rating.BAD if word in BLAME else Rating.NONE
+        case Kind.MASK:
+            return Rating.UNCLEAR
+        case Kind.OBJECTION | Kind.CORRECTION:
+            return Rating.NONE if number == 0 else Rating.BAD
+    if word in PRAISE or FLAGS.get(word) is True or (kind is Kind.APPROVAL and number == 1):
+        return Rating.GOOD
+    if word in BLAME or FLAGS.get(word) is False or (number is not None and number < 0):
+        return Rating.BAD
+    if number == 0 and kind is Kind.APPROVAL:
+        return Rating.BAD
+    return Rating.NONE if kind is Kind.LABEL and number != 0 else Rating.UNCLEAR
+
+
+def _word(value: Any) -> str:
+    return "" if value is None else str(value).strip().lower()
+
+
+def _number(word: str) -> float | None:
+    if NUMBER.fullmatch(word):
+        return float(word.replace(",", "."))
+    return FLAGS.get(word)

@@ -1,0 +1,234 @@
+"""No answer is taught against its rating or mask, or without its sources. No field goes unnamed."""
+
+import csv
+import io
+import json
+import re
+
+import msgspec
+import pytest
+
+from splitlap.records.chat_file import RATED_BAD, UNREAD
+from splitlap.records.documents import Chat, Excerpt, Unusable, strings, with_strings
+from splitlap.records.formats import readers
+from splitlap.records.layouts import BAD_ANSWER, from_fields
+from splitlap.records.ratings import UNCLEAR
+
+WRONG, RIGHT, LEASE = "You have 90 days.", "You have 21 days.", "Notice must be given in writing."
+ASKED = {"role": "user", "content": "How long to appeal?"}
+PAIR = {"prompt": ASKED["content"], "completion": WRONG}
+
+
+def said(text, **fields):
+    return {"role": "assistant", "content": text} | fields
+
+
+def read(*rows, name="a.jsonl"):
+    """The answers that are learnt, the reasons, and the fields that are named as unread."""
+    if name.endswith(".csv"):
+        table = csv.writer(text := io.StringIO())
+        cells = ([x if isinstance(x, str) else json.dumps(x) for x in y.values()] for y in rows)
+        table.writerows([list(rows[0]), *cells])
+        content = text.getvalue()
+    else:
+        content = json.dumps(rows) if name.endswith(".json") else "\n".join(map(json.dumps, rows))
+    found = [each for _, each in readers.read(name, io.BytesIO(content.encode()))]
+    chats = [each for each in found if isinstance(each, Chat)]
+    reasons = [str(each) for each in found if isinstance(each, Unusable)]
+    unread = [x for why in reasons if why.startswith(UNREAD) for x in re.findall("`(.+?)`", why)]
+    learnt = [each.content for chat in chats for each in chat.messages if each.learnt]
+    return learnt, [why for why in reasons if not why.startswith(UNREAD)], unread
+
+
+BAD = [
+    {"rating": "thumbs_down"},
+    {"userRating": -1},
+    {"Thumbs Up": False},
+    {"thumbsDown": True},
+    {"is_correct": "no"},
+    {"helpful": 0},
+    {"feedback": {"rating": "thumbsDown", "tag": "inaccurate"}},
+    {"feedback": [{"key": "user", "value": "bad"}]},
+    {"metadata": {"review": {"score": -0.5}}},
+    {"whatever": "👎"},
+    {"status": "Rejected"},
+    {"correction": RIGHT},
+    {"flagged": 1},
+    {"label": -1},
+    {"label": True, "disliked": True},
+]
+NOT_UNDERSTOOD = [
+    {"rating": 1},
+    {"stars": 4},
+    {"reward": 0.9},
+    {"label": 0},
+    {"feedback": "It missed the point."},
+    {"feedback": {"comment": "It missed the point."}},
+    {"extra_info": {"quality": "medium"}},
+    {"mask": True},
+    {"label": True, "completion_mask": [0, 1]},
+    {"labels": [-100, 17]},
+]
+GOOD = [{"rating": "thumbs_up"}, {"thumbs_down": False}, {"liked": 1}, {"rating": None}]
+GOOD += [{"label": True}, {"kto_tag": "TRUE"}, {"feedback": ""}, {"correction": ""}]
+GOOD += [{"usage": {"accepted_prediction_tokens": 0}}, {"approved_by": "a partner"}]
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+def test_a_row_is_learnt_only_if_its_rating_allows(name):
+    for mark in BAD:
+        assert read(PAIR | mark, name=name) == ([], [BAD_ANSWER], []), mark
+    for mark in NOT_UNDERSTOOD:
+        learnt, (reason,), _ = read(PAIR | mark, name=name)
+        assert not learnt and reason.startswith(f"{UNCLEAR}, `{list(mark)[-1]}`"), mark
+    for mark in GOOD:
+        assert read(PAIR | mark, name=name)[:2] == ([WRONG], []), mark
+
+
+def test_a_message_is_learnt_only_if_its_rating_allows():
+    for mark in BAD:
+        row = {"messages": [ASKED, said(WRONG, **mark), ASKED, said(RIGHT)]}
+        assert read(row)[:2] == ([RIGHT], [RATED_BAD]), mark
+        assert read({"messages": row["messages"][:2]})[:2] == ([], [BAD_ANSWER]), mark
+    for mark in NOT_UNDERSTOOD:
+        learnt, (reason,), _ = read({"messages": [ASKED, said(WRONG, **mark), ASKED, said(RIGHT)]})
+        assert not learnt and reason.startswith(UNCLEAR), mark
+
+
+@pytest.mark.parametrize("mask", [{"loss_mask": 0}, {"masked": True}, {"training": False}])
+def test_a_masked_message_is_read_but_not_learnt(mask):
+    row = {"messages": [ASKED, said(WRONG, **mask), ASKED, said(RIGHT)]}
+    assert read(row) == ([RIGHT], [], [])
+
+
+def test_a_rating_on_a_question_holds_its_row_back():
+    row = {"messages": [ASKED, said(WRONG), ASKED | {"feedback": "thumbs_down"}, said(RIGHT)]}
+    learnt, (reason,), _ = read(row)
+    assert not learnt and reason.startswith(UNCLEAR)
+
+
+def test_a_label_settles_a_score_and_a_class_is_no_rating():
+    assert read(PAIR | {"label": True, "score": 4}) == ([WRONG], [], ["score"])
+    row = {"prompt": "What is its tone?", "completion": "negative", "label": "negative"}
+    assert read(row)[:2] == (["negative"], [])
+    assert read(row | {"completion": "No", "label": "No", "correct": "No"})[1] == [BAD_ANSWER]
+
+
+def test_a_bad_answer_is_not_learnt_from_a_later_row_of_its_log():
+    first = {"messages": [ASKED, said(WRONG)], "rating": "down"}
+    second = {"messages": [ASKED, said(WRONG), ASKED, said(RIGHT)]}
+    assert read(first, second)[:2] == ([RIGHT], [BAD_ANSWER, RATED_BAD])
+
+
+def test_the_loser_of_a_pair_is_never_learnt():
+    pair = {"chosen": RIGHT, "rejected": WRONG}
+    assert read({"messages": [ASKED, said(WRONG)]} | pair)[:2] == ([], [BAD_ANSWER])
+    assert read({"prompt": "Due?", "response": "Soon."} | pair)[0] == []
+    assert read(PAIR | {"rejected": True})[:2] == ([], [BAD_ANSWER])
+    assert read({"prompt": "Due?", "score_chosen": 8} | pair)[0] == [RIGHT]
+    openai = {"input": {"messages": [ASKED]}, "preferred_output": [said(RIGHT)]}
+    assert read(openai | {"non_preferred_output": [said(WRONG)]})[::2] == ([RIGHT], [])
+
+
+def test_an_object_rates_the_rows_that_it_lists():
+    assert read({"rating": "thumbs_down", "data": [PAIR]})[:2] == ([], [BAD_ANSWER])
+    assert read({"version": 2, "data": [PAIR]}) == ([WRONG], [], ["version"])
+
+
+def test_every_field_whose_text_is_not_in_the_chat_is_named_once():
+    parts = [{"type": "text", "text": RIGHT, "annotations": ["a link"]}]
+    row = {
+        "id": 7,
+        "messages": [ASKED | {"name": "clerk"}, said(parts, model="large")],
+        "prompt": ASKED["content"],
+        "output": WRONG,
+        "chat_template_kwargs": {"enable_thinking": False, "style": "terse"},
+        "documents": [{"text": LEASE, "url": "leases/4"}],
+        "empty": None,
+        "operating_costs": 3,
+    }
+    assert read(row, row)[2] == [
+        *("id", "messages.name", "messages.content.annotations", "messages.model", "output"),
+        *("chat_template_kwargs.style", "documents.url", "operating_costs"),
+    ]
+
+
+def test_a_file_whose_fields_are_all_read_has_no_note():
+    call = {"id": "c1", "type": "function", "function": {"name": "find", "arguments": "{}"}}
+    turns = [ASKED, said(None, tool_calls=[call]), {"role": "tool", "content": {"days": 21}}]
+    rows = [
+        {"messages": [*turns, said(RIGHT, weight=1)], "tools": [{"name": "find"}]},
+        {"conversations": [{"from": "human", "value": "Due?"}, {"from": "gpt", "value": RIGHT}]},
+        {"instruction": "Due?", "input": "", "output": RIGHT, "history": [["Hello", "Hi"]]},
+        {"Q": "Due?", "A": RIGHT, "system": "Be brief.", "reasoning": "Rule 4."},
+    ]
+    assert read(*rows)[1:] == ([], [])
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        {"documents": [{"text": LEASE}]},
+        {"documents": json.dumps([LEASE])},
+        {"chat_template_kwargs": {"documents": [{"page_content": LEASE}]}},
+        {"context": LEASE},
+        {"contexts": [LEASE]},
+        {"contract": LEASE},
+    ],
+)
+def test_a_question_comes_with_the_documents_that_its_answer_rests_on(source):
+    row = {"messages": [ASKED, said(RIGHT)]} | source
+    chat = from_fields(row)
+    assert chat.messages[0].documents == (Excerpt(LEASE),)
+    assert read(row)[1:] == ([], [])
+    assert from_fields(msgspec.json.decode(msgspec.json.encode(chat))) == chat
+    changed = with_strings(chat, [text.upper() for _, text in strings(chat)])  # as pseudonyms do
+    assert changed.messages[0].documents == (Excerpt(LEASE.upper()),)
+
+
+def test_documents_with_no_text_hold_their_row_back():
+    learnt, (reason,), _ = read(PAIR | {"documents": [{"file": "lease.pdf"}]})
+    assert not learnt and "`documents` without their `text`" in reason
+
+
+def open_webui(rating):
+    thought = (
+        '<details type="reasoning" done="true">\n<summary>Hm</summary>\n> Rule 4\n</details>\n'
+    )
+    sources = [{"source": {"name": "lease"}, "document": [LEASE], "distances": [0.4]}]
+    turns = [
+        ASKED | {"id": "q", "parentId": None},
+        said(WRONG, id="first", parentId="q"),
+        said(thought + RIGHT, id="again", parentId="q", done=True, sources=sources),
+    ]
+    turns[2]["annotation"] = {"rating": rating, "details": {"rating": 7}}
+    history = {"messages": {each["id"]: each for each in turns}, "currentId": "again"}
+    return {"id": "c", "title": "Appeal", "chat": {"history": history, "messages": turns[::2]}}
+
+
+@pytest.mark.parametrize("name", ["a.json", "a.jsonl"])
+def test_an_export_of_open_webui_gives_its_shown_branch_unless_it_is_rated_down(name):
+    learnt, reasons, unread = read(open_webui(1), name=name)
+    assert (learnt, reasons) == ([RIGHT], []) and {"title", "other branches"} <= set(unread)
+    assert read(open_webui(-1), name=name)[:2] == ([], [BAD_ANSWER])
+
+
+def test_its_export_of_feedback_gives_the_answers_that_are_rated_up():
+    def feedback(message, rating):
+        rated = {"data": {"rating": rating}, "meta": {"message_id": message}}
+        return rated | {"snapshot": {"chat": open_webui(None)}}
+
+    found = read(feedback("first", -1), feedback("again", 1), name="a.json")
+    assert found[:2] == ([RIGHT], [BAD_ANSWER])
+
+
+def test_exports_of_librechat_and_claude_are_read():
+    turns = [
+        {"messageId": "q", "parentMessageId": "0", "isCreatedByUser": True, "text": "Due?"},
+        {"messageId": "a", "parentMessageId": "q", "isCreatedByUser": False, "text": WRONG},
+    ]
+    assert read({"messages": turns})[:2] == ([WRONG], [])
+    turns[1]["feedback"] = {"rating": "thumbsDown"}
+    assert read({"messages": turns})[:2] == ([], [BAD_ANSWER])
+    turns = [{"sender": "human", "text": "Due?"}, {"sender": "assistant", "text": RIGHT}]
+    assert read({"name": "Appeal", "chat_messages": turns}) == ([RIGHT], [], ["name"])
