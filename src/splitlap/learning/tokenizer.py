@@ -291,7 +291,7 @@ def _load(folder: Path) -> Any:
 
     try:
         tokenizer = AutoTokenizer.from_pretrained(
-            folder, local_files_only=True, trust_remote_code=False
+            folder, local_files_only=True, trust_remote_code=False, mistral_format=False
         )
         if tokenizer.backend_tokenizer.get_vocab_size() < len(tokenizer.get_added_vocab()) + 2:
             raise ValueError("it has no vocabulary")
