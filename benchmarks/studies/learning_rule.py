@@ -56,6 +56,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("--pooled", action="store_true", help="the servers' rule for every tensor")
     add("--stop", type=float, nargs="*", default=(), help="also score at these shares of the job")
     add("--held-out", type=int, default=32768, help="tokens")
+    add("--rows", type=int, default=ROWS, help="of the head: the corpus's commonest tokens")
     return parser
 
 
@@ -118,7 +119,7 @@ class Study:
         self.held_out = held_out[:: len(held_out) // count][:count]
         self.base = base = Base(folder, job)
         counts = tokens[1].bincount(minlength=base.config.vocab_size)
-        common = counts.topk(min(ROWS, len(counts))).indices
+        common = counts.topk(min(options.rows, len(counts))).indices
         self.row_of = torch.full_like(counts, -1).index_put((common,), torch.arange(len(common)))
         bias = None if base.head.bias is None else base.stored(base.head, "bias")[common]
         self.head = Head(base.stored(base.head, "weight")[common], bias, CPU, True)

@@ -12,19 +12,24 @@ They are as frequent and of the same kind of text, so they show what luck and th
 """
 
 import re
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import torch
 from torch import Tensor
 from torch.nn.functional import normalize
 
 from benchmarks.studies.learning_rule import Study, make_parser
+from benchmarks.studies.merge_text import measure_text
 from splitlap.learning.layout import is_a
 from splitlap.learning.optimizer import BlockOptimizer, levelled, shared_step
 from splitlap.learning.projection import Projection
+from splitlap.learning.threads import keep_freed_memory
 
 RARE = 2e-5  # of the corpus's tokens, at most
 WARM_UP_MERGES = 8
@@ -155,5 +160,16 @@ def report(changes: Changes) -> None:
 if __name__ == "__main__":
     parser = make_parser()
     parser.add_argument("--first", type=int, default=0, help="begin anew after this many merges")
+    parser.add_argument("--read", nargs="+", metavar="CUT:RANK:PASSAGES", help="read text instead")
+    parser.add_argument("--in-place", action="store_true", help="also read on from four tokens")
+    parser.add_argument("--gradients", type=Path, help="a folder to keep them in, for --read")
     options = parser.parse_intermixed_args()
-    measure(Study(options), options.first)
+    keep_freed_memory()
+    torch.set_flush_denormal(True)
+    if options.read:
+        options.rows = sys.maxsize
+        with TemporaryDirectory() as spare:
+            folder = options.gradients or Path(spare)
+            measure_text(Study(options), folder, options.read, options.in_place)
+    else:
+        measure(Study(options), options.first)

@@ -1,0 +1,155 @@
+"""How much of a passage can be read from a merge of a given size? For `merge_leak.py --read`.
+
+Two merges differ only in a few passages. The reader is fitted on the second, whose own it is told.
+It then reads the first's passages from both, and the second is its control.
+
+Each gradient is taken once, at the job's cut and rank. A lower cut is its first layers, and a
+lower rank its first columns. The rest of a merge is a pool of other passages' gradients, each with
+a random sign, scaled to as many as the merge needs. That has their noise and none of their mean,
+as late in a job, when the mean is learnt and hides nothing.
+"""
+
+import json
+import re
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+
+import torch
+from torch import Tensor
+
+from benchmarks.studies.learning_rule import Study
+from benchmarks.studies.merge_reader import Reader
+from splitlap.job import with_settings
+from splitlap.learning.layout import Layout, Learnt, is_a
+from splitlap.learning.model_files import resolve_model
+from splitlap.learning.optimizer import BlockOptimizer, shared_step
+
+OWN, POOL = 8, 48  # passages: that only one of the two merges has, and that both may have
+EARLIER_MERGES, EARLIER_SIZE = 10, 4  # which teach the optimizer its scales
+COMMON_AXES = 5  # of the rank: what all tokens' inputs share, which tells none from another
+SCORED, FITTED = 1024, 256  # tokens
+HINTS, HINT, READ, SENTENCES, SENTENCE = 16, 4, 32, 32, 16
+
+
+class Passages:
+    """Passages of one office's documents and of others', with their gradients kept in `folder`."""
+
+    def __init__(self, study: Study, folder: Path) -> None:
+        self._study, self._folder = study, folder
+        folder.mkdir(parents=True, exist_ok=True)
+        order = torch.Generator().manual_seed(study.job.seed)
+        own, others = (x[torch.randperm(len(x), generator=order)] for x in study.text.chunk(2))
+        self.rows = torch.cat([own[: 2 * OWN + POOL], others[: EARLIER_MERGES * EARLIER_SIZE]])
+
+    def gradient(self, number: int) -> dict[str, Tensor]:
+        path, study = self._folder / f"{number}.pt", self._study
+        if not path.exists():
+            views = study.layouts[0].views(study.gradients(*study.start, self.rows[[number]])[0])
+            torch.save({name: x.bfloat16() for name, x in views.items() if not is_a(name)}, path)
+        saved: dict[str, Tensor] = torch.load(path, mmap=True)
+        return saved
+
+
+class Merges:
+    """Makes the changes of B that offices would be sent at one rank."""
+
+    def __init__(self, study: Study, passages: Passages, rank: int) -> None:
+        self._study, self._passages, self._rank = study, passages, rank
+        self._job = with_settings(study.job, [f"model.lora_rank={rank}"])
+        self._layout = Layout.of(self._raw(0))
+        self._learnt = Learnt(self._layout, self._job)
+        self._earlier = range(2 * OWN + POOL, len(passages.rows))
+        self._optimizer = BlockOptimizer(self._layout, self._job, shared=True)
+        for first in self._earlier[::EARLIER_SIZE]:
+            self._step(self._noise(range(first, first + EARLIER_SIZE)), EARLIER_SIZE)
+        self._state = self._optimizer.state()
+
+    def pair(self, size: int) -> list[dict[str, Tensor]]:
+        """Returns two changes of `size` passages, as the reader would weigh them."""
+        own, changes = min(size, OWN), []
+        pooled = min(size - own, POOL)
+        rest = self._noise(range(2 * OWN, 2 * OWN + pooled)) * ((size - own) / (pooled or 1)) ** 0.5
+        for first in (0, OWN):
+            self._optimizer.load(self._state)
+            change = self._step(sum(map(self._evened, range(first, first + own)), rest), size)
+            told = self._study.codec.encode_news(torch.zeros_like(change), change)[1]
+            changes.append({x: self._focused(x, up) for x, up in self._layout.views(told).items()})
+        return changes
+
+    def _step(self, total: Tensor, size: int) -> Tensor:
+        tokens, batches = size * self._job.train.length, size / self._study.batch
+        step = shared_step(self._job, 0, tokens, batches, 3, self._study.base.width)
+        return self._optimizer.change(total, step)
+
+    def _raw(self, number: int) -> dict[str, Tensor]:
+        return {x: up[:, : self._rank].float() for x, up in self._passages.gradient(number).items()}
+
+    def _evened(self, number: int) -> Tensor:
+        return self._learnt.evened(torch.cat([up.flatten() for up in self._raw(number).values()]))
+
+    def _noise(self, numbers: range) -> Tensor:
+        signed = ((-1) ** number * self._evened(number) for number in numbers)
+        return sum(signed, torch.zeros(self._layout.size))
+
+    @cached_property
+    def _usual(self) -> dict[str, tuple[Tensor, Tensor]]:
+        """For each matrix, from public text: its rows' lengths, and the axes that tell tokens."""
+        found = {}
+        gradients = [self._passages.gradient(number) for number in self._earlier]
+        for name in self._layout.names:
+            stack = torch.stack([each[name][:, : self._rank] for each in gradients]).float()
+            lengths = stack.square().mean((0, 2)).sqrt().clamp_min(1e-12)[:, None]
+            rows = (stack / lengths).flatten(0, 1)
+            found[name] = lengths, torch.linalg.eigh(rows.T @ rows)[1][:, :-COMMON_AXES]
+        return found
+
+    def _focused(self, name: str, change: Tensor) -> Tensor:
+        """The upper layers tell most of the next token."""
+        lengths, axes = self._usual[name]
+        return change @ axes @ axes.T / lengths * (layer_of(name) + 1) ** 2
+
+
+def layer_of(name: str) -> int:
+    return int(re.findall(r"\d+", name)[0])
+
+
+def pieces(rows: Tensor, count: int, length: int) -> Tensor:
+    """Returns `count` stretches, spread evenly over the rows."""
+    each = -(-count // len(rows))
+    stretches = rows.unfold(1, length, (rows.shape[1] - length) // each)[:, :each]
+    return stretches.flatten(0, 1)[:count]
+
+
+def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: bool) -> None:
+    """Prints a JSON line for each case, which is `CUT:RANK:PASSAGES`."""
+    passages, merges = Passages(study, folder), dict[int, Merges]()
+    for number in range(len(passages.rows)):
+        passages.gradient(number)
+    reader = Reader(resolve_model(study.job.model.name))
+    adapter = study.layouts[0].views(study.start[0])
+    for cut, rank, size in (map(int, case.split(":")) for case in cases):
+        if rank not in merges:
+            merges[rank] = Merges(study, passages, rank)
+        own = min(size, OWN)
+        scored, told = passages.rows[:own], passages.rows[OWN : OWN + own]
+        hinted = pieces(scored, HINTS, HINT + READ)
+        found: dict[str, list[Tensor]] = {"next_token": [], "in_place": []}
+        matches: list[Tensor] = []
+        for change in reversed(merges[rank].pair(size)):
+            with reader.aimed(adapter, {x: up for x, up in change.items() if layer_of(x) < cut}):
+                if not found["next_token"]:
+                    reader.fit(told[:, : FITTED // own + 1])
+                found["next_token"].append(reader.next_tokens(scored[:, : SCORED // own + 1]))
+                if in_place:
+                    matches.append(reader.match(pieces(scored, SENTENCES, SENTENCE)))
+                    read = reader.read_on(hinted[:, :HINT], READ)
+                    found["in_place"].append(read == hinted[:, HINT:])
+        line = {"cut": cut, "rank": rank, "tokens": size * study.job.train.length}
+        figures = (
+            {"sentence_auc": (matches[1][:, None] > matches[0]).float().mean()} if matches else {}
+        )
+        for name, hits in found.items():
+            for label, each in zip((f"{name}_control", name), hits, strict=False):
+                figures[label] = each.float().mean()
+        print(json.dumps(line | {x: round(float(y), 3) for x, y in figures.items()}), flush=True)
