@@ -178,7 +178,7 @@ class ChatLayout:
         probes["content"] = ANSWER | {"content": _in_tags(PROBE) + "."}
         for field, answer in probes.items():
             with suppress(Refused):
-                text = self._model.render([QUESTION, answer], **self._settings)
+                text = self._model.render([QUESTION, answer], None, False, **self._settings)
                 if PROBE in text and not PRINTED_PART.search(text):
                     return field
         return ""
