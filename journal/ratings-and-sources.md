@@ -10,7 +10,7 @@ Three earlier fixes had each added one more known field (`bugs/row-weight-ignore
 |---|---|
 | A list of the names that are read | Rejected by reasoning. A known name is often not read: `output` beside `messages`, or a second answer. |
 | Record which keys the parser looks at | Rejected by reasoning. It looks at many that it then passes over. |
-| A field is read if its name is known and its text is in the chat, or it is a mark that was obeyed | **Chosen** (`records/chat_file.py`). It checks the result, so a new layout cannot forget it. |
+| A field is read if its name is known and its text is in the chat, or it is a mark that was obeyed | **Chosen** (`records/formats/chat_file.py`). It checks the result, so a new layout cannot forget it. |
 
 It costs a line in the report for nearly every real export, since those have ids and times.
 

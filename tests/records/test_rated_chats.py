@@ -8,9 +8,9 @@ import re
 import msgspec
 import pytest
 
-from splitlap.records.chat_file import RATED_BAD, UNREAD
 from splitlap.records.documents import Chat, Excerpt, Unusable, strings, with_strings
 from splitlap.records.formats import readers
+from splitlap.records.formats.chat_file import RATED_BAD, UNREAD
 from splitlap.records.layouts import BAD_ANSWER, from_fields
 from splitlap.records.ratings import UNCLEAR
 

@@ -6,9 +6,9 @@ import json
 import pytest
 from making_files import read_back
 
-from splitlap.records.chat_file import UNREAD
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import readers
+from splitlap.records.formats.chat_file import UNREAD
 from splitlap.records.formats.delimited import MIXED, PARTED, TABBED
 from splitlap.records.formats.json import NO_CHAT
 from splitlap.records.formats.mail import DELETED, UNESCAPED
