@@ -1,17 +1,19 @@
 """A job that has outgrown its first offices gets the pace that it would have had with all."""
 
+import asyncio
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from splitlap.job import Job, Model, require_resumable, with_settings
+from splitlap.job import Job, Model, require_resumable, with_rank, with_settings
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
-from splitlap.server.resizing import _resize
-from splitlap.sizing import PACE, resized, sizing_of
-from splitlap.storage.profiles import JOB_KEY, store_resolved
+from splitlap.server.resizing import _resize, require_rank
+from splitlap.server.watch import GenerationOver
+from splitlap.sizing import PACE, as_expected, resized, sizing_of
+from splitlap.storage.profiles import JOB_KEY, read_sizing, restore_sizing, store_resolved
 from splitlap.storage.registry import RegistrySettings, open_registry
 
 ALL = {"pilot": 50} | {f"office-{n}": 5000 for n in range(399)}
@@ -59,10 +61,36 @@ def test_a_key_that_the_operator_has_set_at_any_time_stays():
     assert (job.train.batch, job.train.learning_rate) == (3, 1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved weights have their rank")
 def test_a_narrow_models_rank_suits_them_too():
     (pilot, sizing), (whole, _) = begun({"pilot": 50}, width=128), begun(ALL, width=128)
-    assert resized(pilot, sizing, ALL)[0].model.rank == whole.model.rank
+    job, _ = resized(pilot, sizing, ALL)
+    assert job.model.rank == whole.model.rank > pilot.model.rank
+    assert job.train.learning_rate == whole.train.learning_rate
+
+
+@pytest.mark.parametrize("setting", ["model.lora_rank=16", "train.optimizer=sgd"])
+def test_a_rank_that_is_set_or_a_plain_sum_does_not_grow(setting):
+    pilot, sizing = begun({"pilot": 50}, setting, width=128)
+    assert resized(pilot, sizing, ALL)[0].model.rank == 16
+
+
+def test_a_job_is_sized_for_the_text_that_its_operator_expects():
+    facts = Facts(128, 24, 1000, (OfficeProfile(50, name="pilot", tokens=25_000),), (Speed(),))
+    asked = with_settings(Job(Model("unused")), [f"train.expected_tokens={10**8}"])
+    job = resolve(asked, expected := as_expected(asked, facts))
+    whole, _ = begun({"pilot": 200_000}, width=128)
+    assert (job.model.rank, job.train.batch) == (whole.model.rank, whole.train.batch)
+    assert resized(job, sizing_of(asked, job, expected), {"pilot": 50, "late": 200_000}) is None
+    assert as_expected(with_settings(asked, ["train.expected_tokens=1"]), facts) == facts
+
+
+def test_a_recovered_job_gets_the_rank_of_its_checkpoint(tmp_path):
+    job, _ = begun({"pilot": 50})
+    registry = open_registry(RegistrySettings(path=str(tmp_path / "registry")))
+    registry.put(JOB_KEY, msgspec.json.encode(job))
+    with pytest.raises(GenerationOver):
+        asyncio.run(require_rank(SimpleNamespace(registry=registry), job, with_rank(job, 64)))
+    assert msgspec.json.decode(registry.get(JOB_KEY).value, type=Job) == with_rank(job, 64)
 
 
 UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its batch may be set")
@@ -77,3 +105,11 @@ def test_the_leader_stores_a_larger_batch(tmp_path, has_sizing):
     _resize(SimpleNamespace(job=pilot, registry=registry), ALL)
     stored = msgspec.json.decode(registry.get(JOB_KEY).value, type=Job)
     assert stored.train.batch > pilot.train.batch
+
+
+def test_a_registry_that_lost_the_sizing_or_has_an_older_one_gets_a_servers(tmp_path):
+    pilot, first = begun({"pilot": 50})
+    _, second = resized(pilot, first, ALL)
+    registry = open_registry(RegistrySettings(path=str(tmp_path / "registry")))
+    for kept, newest in (None, None), (first, first), (second, second), (first, second):
+        assert restore_sizing(registry, kept) == read_sizing(registry) == newest

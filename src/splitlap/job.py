@@ -54,6 +54,7 @@ DERIVED = (
     "wire.bits",
     "wire.predicted",
 )
+NEWEST_KEYS = ("model.start_text", "train.expected_tokens")  # which release 0.4.0 refuses
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
@@ -162,6 +163,7 @@ class Train(Section, frozen=True):
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
     replay: Annotated[float, Meta(ge=0, le=100)] | msgspec.UnsetType = msgspec.UNSET
+    expected_tokens: Count | msgspec.UnsetType = msgspec.UNSET  # an epoch's, once all have come
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
     sequence_length: Length | None = None
@@ -417,6 +419,10 @@ def keeping_replay(saved: Job, new: Job) -> Job:
     if new.train.replay is not msgspec.UNSET:
         return new
     return replace(new, train=replace(new.train, replay=saved.train.replay))
+
+
+def with_rank(job: Job, rank: int | None) -> Job:
+    return replace(job, model=replace(job.model, lora_rank=rank))
 
 
 def with_text(job: Job, text: StartText | msgspec.UnsetType) -> Job:

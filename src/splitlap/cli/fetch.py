@@ -13,6 +13,7 @@ from splitlap.cli.node import add_office_arguments, office_options
 from splitlap.client.preparation import base_model
 from splitlap.client.requests import ask_settings, ask_weights
 from splitlap.errors import UserError
+from splitlap.job import with_rank
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
@@ -46,7 +47,11 @@ def run(arguments: argparse.Namespace) -> int:
         client, server = read_weights(weights.payload)
     except (SafetensorError, KeyError) as error:
         raise unusable from error
-    if (client.dim(), server.dim(), client.numel() + server.numel()) != (1, 1, sum(sizes)):
+    count = client.numel() + server.numel()
+    if job.model.adapter == "lora" and (rank := job.model.rank * count // sum(sizes)):
+        sizes = [size // job.model.rank * rank for size in sizes]  # it may have grown since
+        job = with_rank(job, rank)
+    if (client.dim(), server.dim(), count) != (1, 1, sum(sizes)):
         raise unusable
     client, server = torch.cat([client, server]).split(sizes)  # this office's cut may be its own
     if base == options.model:  # so that the adapter loads here

@@ -119,12 +119,17 @@ def put_start(start: Path, weights: dict[str, "Tensor"]) -> None:
         if place is None:
             cure = f"{MERGE}, unless it is only model.lora_targets that leaves this out"
             raise refusal(start, f"has a tensor that this job does not train ({key})", cure)
-        place = place[:rank] if is_a else place[:, :rank]
+        place = first_ranks(key, place, rank)
         if place.shape != given.shape:
             raise refusal(start, f"has a tensor that does not fit ({key})", "Give its base model")
         if not given.isfinite().all():
             raise refusal(start, f"has numbers that are not finite ({key})", "Give a sound one")
         place.copy_(given if is_a else scale * given)
+
+
+def first_ranks(name: str, matrix: "Tensor", rank: int) -> "Tensor":
+    """The part of an A or a B that an adapter of a lower rank takes up."""
+    return matrix[:rank] if name.endswith("lora_A.weight") else matrix[:, :rank]
 
 
 def require_complete(start: Path, model: "nn.Module") -> None:

@@ -2,13 +2,14 @@
 
 import time
 from collections.abc import Callable, Sequence
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job, continued, job_number
+from splitlap.job import NEWEST_KEYS, Job, continued, job_number
 from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.cluster import Cluster
@@ -104,11 +105,7 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     model = job_fingerprint(job, base)
     with commanding(folder) as cluster:
         require_matched(job, cluster.roster.read().clients)
-        if job.model.start_text and not read_rollout(cluster.shared).is_upgraded:
-            raise UserError(
-                f"{job.model.start_from} has its own chat template or tokens to stop at, which "
-                "earlier releases would drop. Finish the upgrade first, with `splitlap upgrade`."
-            )
+        _require_known_keys(cluster, job)
         keep_start(cluster.folder, job)
         if given:
             note_given(cluster.folder, model, base)
@@ -121,6 +118,17 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
         mark_checked(registry, model, job)
         _order(cluster, MoveOn(Commit(job=registry.job, model=model), time.time()), last)
         return job_number(registry.job)
+
+
+def _require_known_keys(cluster: Cluster, job: Job) -> None:
+    """A node of an earlier release could not read a job that has one of the newest keys."""
+    for key in NEWEST_KEYS:
+        is_set = attrgetter(key)(job) is not msgspec.UNSET
+        if is_set and not read_rollout(cluster.shared).is_upgraded:
+            raise UserError(
+                f"this job has {key}, which earlier releases cannot read. Finish the cluster's "
+                "upgrade first, with `splitlap upgrade`."
+            )
 
 
 def _ended(cluster: Cluster) -> JobRegistry:
@@ -155,6 +163,7 @@ def resume(
         registry = cluster.registry
         if callable(job):  # a run checks its own offices, which it may have yet to invite
             require_matched(job(saved := read_job(registry)), cluster.roster.read().clients, saved)
+        _require_known_keys(cluster, job(read_job(registry)) if callable(job) else job)
         last = None if registry.current else _ended(cluster)
         before = _change_job(registry, job, cluster.folder)
         keeps_stop = since is not None and last_serial(cluster.folder) > since

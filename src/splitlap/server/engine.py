@@ -10,9 +10,9 @@ from pathlib import Path
 import torch
 
 from splitlap.errors import UserError
-from splitlap.job import Job, keeping_replay, require_resumable
-from splitlap.learning.layout import Learnt
-from splitlap.learning.model import describe, initial_weights
+from splitlap.job import Job, keeping_replay, require_resumable, with_rank
+from splitlap.learning.layout import Layout, Learnt
+from splitlap.learning.model import Shape, describe, initial_weights
 from splitlap.learning.model_files import has_digest
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
@@ -24,6 +24,7 @@ from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
 from splitlap.server.replica import Replica
+from splitlap.server.widening import widened
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.storage.commit import Commit
 from splitlap.storage.contents import Contents
@@ -50,7 +51,8 @@ class Engine:
     ) -> None:
         self.folder, self.fingerprint, self.device = folder, fingerprint, device
         self.lanes, self._start = lanes, start
-        self.shape = describe(folder, job)
+        self._shapes: dict[int, Shape] = {}  # by rank
+        self.shape = self.shape_of(job)
         self._loaded_for = job
         self._took_part_in = 0
         self.anchors, self.remains = Kept(), Remains()
@@ -62,8 +64,17 @@ class Engine:
                 "Give that one with --model."
             )
 
+    def shape_of(self, job: Job) -> Shape:
+        if job.model.rank not in self._shapes:
+            self._shapes[job.model.rank] = describe(self.folder, job)
+        return self._shapes[job.model.rank]
+
+    def layouts(self, job: Job) -> tuple[Layout, Layout]:
+        return self.shape_of(job).client, self.shape_of(job).server
+
     def size_room(self, room: Room, job: Job) -> None:
         """Gives checkpoints their share of this job's budget."""
+        self.shape = self.shape_of(job)
         client, server = self.shape.client, self.shape.server
         costs = self.sizes.costs(Learnt(client, job).layout.size, 1, client.size + server.size)
         room.limit = Budget(int(job.server.memory_mib * 2**20), costs).checkpoints
@@ -73,19 +84,29 @@ class Engine:
     async def starting_point(
         self, job: Job, files: dict[str, bytes] | None, patient: bool = True
     ) -> Contents:
+        """A checkpoint comes as it was saved, and may have to be `fitted`."""
         # During an upgrade, the leader may have filled in its own release's default.
-        require_resumable(keeping_replay(job, self._loaded_for), job)
+        loaded = keeping_replay(job, self._loaded_for)
+        require_resumable(with_rank(loaded, job.model.lora_rank), job)
         gc.collect()  # the last generation is a cycle, and the collector cannot see its size
-        layouts = (self.shape.client, self.shape.server)
         if files is not None:
             saved = await asyncio.to_thread(Contents.from_files, files)
-            saved.require_layouts(*layouts)
+            at_its_rank = with_rank(job, saved.job.model.rank)
+            saved.require_layouts(*await asyncio.to_thread(self.layouts, at_its_rank))
             return saved
         while True:
             start, digest = await self._start(patient), job.model.start_digest
             client, server = await asyncio.to_thread(initial_weights, self.folder, job, start)
             if not (start and digest) or await asyncio.to_thread(has_digest, digest, start):
-                return Contents(Record(), job, client, server, {}, layouts)
+                return Contents(Record(), job, client, server, {}, self.layouts(job))
+
+    async def fitted(self, saved: Contents, job: Job) -> Contents:
+        """At the job's rank, if that has grown."""
+        if saved.job.model.rank == job.model.rank:
+            return saved
+        blocks = await asyncio.to_thread(initial_weights, self.folder, job)
+        fresh = Contents(Record(), job, *blocks, {}, self.layouts(job))
+        return await asyncio.to_thread(widened, saved, fresh)
 
     async def load(self, job: Job) -> None:
         sizes = self.sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)
@@ -143,7 +164,7 @@ class Engine:
 
     def at_cut(self, member: Member, record: Record) -> Contents:
         assert member.at_cut is not None
-        cut, layouts = member.at_cut.result(), (self.shape.client, self.shape.server)
+        cut, layouts = member.at_cut.result(), self.layouts(member.job)
         return Contents(
             record,
             member.job,

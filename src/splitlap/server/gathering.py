@@ -31,7 +31,7 @@ from splitlap.protocol.turns import LITTLE
 from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
 from splitlap.server.watch import GenerationOver, Watch
-from splitlap.sizing import sizing_of
+from splitlap.sizing import as_expected, sizing_of
 from splitlap.storage import profiles
 from splitlap.storage.commit import STATUS_FILE
 from splitlap.storage.registry import RegistryUnavailable
@@ -277,7 +277,7 @@ def gathered_facts(
     by_size, missing = sorted(offices, key=lambda each: each.per_epoch), invited - len(offices)
     likes = (by_size[(2 * each + 1) * len(offices) // (2 * missing)] for each in range(missing))
     learnt = Learnt(base.layouts()[0], job).layout.size // job.model.cut
-    return Facts(
+    facts = Facts(
         base.width,
         len(base.layers),
         learnt // job.model.rank,
@@ -288,3 +288,4 @@ def gathered_facts(
         delicate=_needs_fine_bits(base, job) if delicate is None else delicate,
         longest_input=longest_input(base.folder),
     )
+    return as_expected(job, facts)

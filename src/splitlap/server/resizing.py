@@ -1,4 +1,4 @@
-"""The leader stores a job's new pace once its text has grown. The tier then regroups with it."""
+"""The leader stores a job's new pace and rank once its text has grown. The tier then regroups."""
 
 import asyncio
 import logging
@@ -6,9 +6,14 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
+from msgspec.structs import replace
+
+from splitlap.errors import UserError
+from splitlap.job import Job, with_rank
 from splitlap.protocol.ledger import Account
-from splitlap.server.watch import Watch
-from splitlap.sizing import resized
+from splitlap.server.watch import GenerationOver, Watch
+from splitlap.server.worker import require_room
+from splitlap.sizing import RANK, resized
 from splitlap.storage import profiles
 from splitlap.storage.registry import RegistryUnavailable
 
@@ -30,8 +35,31 @@ async def keep_sized(watch: Watch, accounts: Callable[[], Mapping[str, Account]]
 def _resize(watch: Watch, sizes: dict[str, int]) -> bool:
     """Tells whether the job suits those sizes now. The operator may just have changed it."""
     job, sizing = watch.job, profiles.read_sizing(watch.registry)
-    if not (grown := sizing and resized(job, sizing, sizes)):
+    if not (sizing and (grown := resized(job, sizing, sizes))):
         return True
+    if grown[0].model.rank > job.model.rank and not _has_room(watch, grown[0]):
+        kept = {key: value for key, value in sizing.derived.items() if key != RANK}
+        grown = resized(job, replace(sizing, derived=kept), sizes) or grown
     if is_stored := profiles.store_resolved(watch.registry, job, *grown):
-        _log.info("The job's text has grown, so its batch is now %s.", grown[0].train.batch)
+        chosen = grown[0].train.batch, grown[0].model.rank
+        _log.info("The job's text has grown, so its batch is now %s, and its rank %s.", *chosen)
     return is_stored
+
+
+def _has_room(watch: Watch, wider: Job) -> bool:
+    """Whether the budget has room for the offices' block, by the shape that the job runs with."""
+    if not (shape := watch.commit.shape):
+        return False
+    try:
+        require_room(wider, shape[0], shape[1] * wider.model.rank // watch.job.model.rank)
+    except UserError:
+        return False
+    return True
+
+
+async def require_rank(watch: Watch, job: Job, saved: Job) -> None:
+    """A recovery may have put back the job as it was before the rank of its checkpoint."""
+    if saved.model.rank > job.model.rank:
+        wider = with_rank(job, saved.model.rank)
+        await asyncio.to_thread(profiles.store_resolved, watch.registry, job, wider)
+        raise GenerationOver("the job's rank has grown")

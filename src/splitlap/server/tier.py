@@ -1,6 +1,7 @@
 """One server across generations: carries out what the rules in `protocol/generation.py` decide."""
 
 import asyncio
+import dataclasses
 import logging
 import random
 import time
@@ -35,6 +36,7 @@ from splitlap.server.engine import Engine
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
+from splitlap.server.resizing import require_rank
 from splitlap.server.salvaging import AtMerge, last_origin, lines_up_to, make_offer
 from splitlap.server.supplies import NotSupplied
 from splitlap.server.watch import GenerationOver, Notices, Watch
@@ -395,6 +397,8 @@ class Tier:
         assert self._unsaved
         if self._unsaved.is_doubted:
             return f.Veto()
+        if merged := self._unsaved.tensors:  # the rank may have grown since `base`
+            base = dataclasses.replace(base, layouts=self._engine.layouts(merged.job))
         made = await asyncio.to_thread(make_offer, self._unsaved, commit, base, self.copies.room)
         if made is None:
             return None
@@ -471,6 +475,7 @@ class Tier:
         await require_workable(job, self.watch, self._engine)
         self._prepared = job, await self._load(job, commit.start, fetch)
         base = self._prepared[1]
+        await require_rank(self.watch, job, base.job)
         self._rules.prepared(await self._offer(commit, base) if self._survives(commit) else None)
         record = base.record
         del base
@@ -567,12 +572,14 @@ class Tier:
             if reference.number == number:
                 search = await self.copies.find(reference, self.sources(reference, begin.members))
                 if search.files:
-                    return await self._engine.starting_point(begin.job, search.files)
+                    saved = await self._engine.starting_point(begin.job, search.files)
+                    return await self._engine.fitted(saved, begin.job)
         return None
 
     async def _take_part(self, leader: str, begin: Begin, start: Contents) -> Member:
         engine, to_leader = self._engine, partial(self._to_leader, leader)
         await engine.load(begin.job)
+        start = await engine.fitted(start, begin.job)
         stepped_bytes = start.server.nbytes + start.client.nbytes
         silence = f.SILENCE_SECONDS + stepped_bytes / SLOWEST_STEP_BYTES_A_SECOND
         try:

@@ -286,6 +286,7 @@ class Watch:
             self.offices = included(self.job, self.roster.clients)
             self._orders, self.dismissed = commit.orders, commit.orders.dismissed
             self._witness.follow_rollout()
+            self._witness.follow_sizing()
             self.declines = objections(self._witness.read_declines(), self.job)
             refusing = self.declines.keys() - undecided(self.declines)
             self.not_awaited = self.dismissed.union(self._expiries.read(self.roster), refusing)

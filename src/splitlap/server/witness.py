@@ -44,7 +44,7 @@ from splitlap.storage.ownership import (
     server_strays,
     strays_left,
 )
-from splitlap.storage.profiles import is_resolved
+from splitlap.storage.profiles import is_resolved, restore_sizing
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import (
     REGISTRY_FILE,
@@ -111,6 +111,7 @@ class Witness:
             require_known(folder, commit)
         elif copy.commit.job != commit.job:
             self._declines = {}
+        self._sizing = copy.sizing if copy and copy.commit.job == commit.job else None
         self.registry = JobRegistry(server.registry, commit.job)
         self._began, self._resumed_at = commit, commit.resumed_at
         self._was_resolved, self._ended_revision = False, 0
@@ -141,6 +142,11 @@ class Witness:
         self._rollout = max(stored, self._rollout, key=lambda each: each.recency)
         if self._rollout.is_upgraded:
             self._server.upgraded.set()
+
+    def follow_sizing(self) -> None:
+        """A job that has not begun may yet be resolved again, and then for other offices."""
+        kept = self._sizing if self.newest.has_begun else None
+        self._sizing = restore_sizing(self.registry, kept)
 
     def read_commit(self) -> tuple[Commit, int]:
         asked_at, was_resolved = time.monotonic(), self._was_resolved
@@ -209,6 +215,7 @@ class Witness:
             invite=self._invite,
             barred=self._server.registry.barred(),
             rollout=self._rollout,
+            sizing=self._sizing,
         )
         self._disk.submit(self._write)
 

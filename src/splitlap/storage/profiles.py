@@ -1,13 +1,15 @@
 """The registry's record of a job's offices and servers, from which it is resolved."""
 
+from contextlib import suppress
+
 import msgspec
 from msgspec.structs import replace
 
 from splitlap.job import Job
 from splitlap.profiles import OfficeProfile, Speed
-from splitlap.sizing import Sizing
+from splitlap.sizing import Sizing, value_of
 from splitlap.storage.commit import JOB_KEY, read_commit
-from splitlap.storage.registry import Registry
+from splitlap.storage.registry import Registry, RegistryUnavailable
 
 _OFFICES, _SERVERS, _RESOLVED = "profiles/clients/", "profiles/servers/", "resolved"
 _SIZING = "profiles/sizing"
@@ -45,10 +47,21 @@ def read_sizing(registry: Registry) -> Sizing | None:
     return msgspec.json.decode(entry.value, type=Sizing) if entry else None
 
 
+def restore_sizing(registry: Registry, kept: Sizing | None) -> Sizing | None:
+    """Returns the newer of the registry's and a folder's, and has the registry keep that."""
+    entry = registry.get(_SIZING)
+    stored = msgspec.json.decode(entry.value, type=Sizing) if entry else None
+    if kept is None or (stored and stored.per_epoch >= kept.per_epoch):
+        return stored
+    with suppress(RegistryUnavailable):  # it may only be read, and the next look tries again
+        registry.swap(_SIZING, entry.revision if entry else 0, msgspec.json.encode(kept))
+    return kept
+
+
 def pin_pace(registry: Registry, asked: Job) -> None:
     """Keeps the keys that `asked` sets from being derived again, whatever their values."""
     if sizing := read_sizing(registry):
-        left = {key: x for key, x in sizing.derived.items() if getattr(asked.train, key) is None}
+        left = {key: x for key, x in sizing.derived.items() if value_of(asked, key) is None}
         if left != sizing.derived:
             registry.put(_SIZING, msgspec.json.encode(replace(sizing, derived=left)))
 

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from splitlap.job import Job
 from splitlap.protocol.rollout import Rollout
+from splitlap.sizing import Sizing
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
@@ -35,6 +36,7 @@ class RegistryCopy(Struct, frozen=True, kw_only=True):
     all_kept: dict[str, tuple[int, ...]] = {}  # by job, since a backup's commits list only some
     rollout: Rollout = Rollout()
     declines_stamp: int = 0  # see declines.py
+    sizing: Sizing | None = None  # of `job`
 
     @property
     def jobs(self) -> tuple[KeptJob, ...]:

@@ -70,7 +70,7 @@ class Judge:
         reference: Path,
         last: int | None = None,
     ) -> None:
-        self._model, self._cut = model, job.model.cut
+        self._model, self._shape = model, (job.model.cut, job.model.rank)
         self._scorer = Scorer(model, job)
         self._ids, self._labels, self._opens = sample
         self._counts = (self._labels != NO_LOSS).sum(1).numpy()
@@ -103,9 +103,9 @@ class Judge:
 
     def _use(self, run: Path, number: int) -> None:
         saved = load_checkpoint(run, number)
-        if saved.job.model.cut != self._cut:
+        if (shape := (saved.job.model.cut, saved.job.model.rank)) != self._shape:
             del self._scorer  # its memory is needed for the new one
-            self._scorer, self._cut = Scorer(self._model, saved.job), saved.job.model.cut
+            self._scorer, self._shape = Scorer(self._model, saved.job), shape
         self._scorer.use(saved.client, saved.server)
 
     def _sums(self, part: slice) -> Sums:

@@ -118,6 +118,8 @@ def plan_job(
 ) -> Plan:
     """`tokens` stands in for the data: one epoch of all the offices together."""
     if tokens is None and job.local.data is None:
+        tokens = job.train.expected_tokens or None
+    if tokens is None and job.local.data is None:
         raise UserError("the job names no data. Set local.data, or give its size with --tokens.")
     here, wanted = usable_cores(), job.local.server_cores
     cores = plan_cores(replace(job.local, server_cores=wanted and min(wanted, len(here))), here)
