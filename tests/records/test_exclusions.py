@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import subprocess
+import threading
 from itertools import permutations
 from pathlib import Path
 from time import sleep
@@ -24,6 +25,7 @@ from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import Report
 from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.records.tokenising import Tokeniser
+from splitlap.storage import lookout
 
 JOB = Job(Model("m"), train=Train(sequence_length=64))
 TICK = 0.02  # seconds by which the time that a file is given may be behind
@@ -196,6 +198,37 @@ def test_a_share_that_is_down_is_looked_at_again_when_it_returns(data, start, mo
         with pytest.raises(UserError, match="Host is down"):
             listed(data)
     assert watch.finds_any()
+
+
+@pytest.mark.parametrize("share", ["", "Müller"])
+def test_a_share_that_hangs_holds_up_no_look_at_the_rest(data, start, monkeypatch, share):
+    answers, hung = threading.Event(), data / share
+
+    def stat(path, real=os.stat, **more):
+        if Path(path).is_relative_to(hung):
+            answers.wait()
+        return real(path, **more)
+
+    def signature(path, real=excluded_later._signature):
+        found = real(path)
+        return (-1, *found[1:]) if len(found) > 1 and path.is_relative_to(hung) else found
+
+    monkeypatch.setattr(excluded_later, "_signature", signature)  # as if on its own device
+    monkeypatch.setattr(excluded_later, "REST_A_LOOK", 0)
+    monkeypatch.setattr(lookout, "DOUBT_SECONDS", 0.01)
+    monkeypatch.setattr(lookout, "HUNG_SECONDS", 0.3)
+    watch, office = ExclusionWatch(start().manifest, data, ()), lookout.Lookout(data)
+    assert office.ask(watch.finds_any) is False
+    monkeypatch.setattr(os, "stat", stat)
+    try:
+        assert not office.ask(watch.finds_any) and not office.ask(watch.finds_any)
+        if share:  # a new pattern is still noticed, and then nothing is sent until it is settled
+            (data / IGNORE_FILE).write_text("SEALED")
+            settle = watch._excludes
+            monkeypatch.setattr(watch, "_excludes", lambda x: answers.set() or settle(x))
+            assert office.ask(watch.finds_any)
+    finally:
+        answers.set()
 
 
 def test_the_first_releases_snapshot_is_not_used_once_a_file_of_it_is_excluded(data, tmp_path):

@@ -15,9 +15,11 @@ import logging
 import os
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from splitlap.errors import UserError
 from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
@@ -31,6 +33,7 @@ from splitlap.records.saves import SAVE_SECONDS, was_moved, was_saved_with
 from splitlap.records.snapshot_file import Manifest
 from splitlap.records.statx import birth
 from splitlap.records.tree import Seen, Tree
+from splitlap.storage.lookout import Lookout
 from splitlap.text import printable
 
 QUICK_SECONDS = 0.005  # a look at every folder that is this quick is made before each trip
@@ -96,6 +99,11 @@ def follower(
     return look
 
 
+class Share(NamedTuple):
+    device: int
+    lookout: Lookout
+
+
 class ExclusionWatch:
     """Tells whether text has been excluded, cheaply enough to be asked before every tensor."""
 
@@ -107,6 +115,7 @@ class ExclusionWatch:
         self._search = _search_of(manifest, data, patterns)
         self._likely = {self._search.top / IGNORE_FILE}  # and the ignore files that exist
         self._rests_until = self._last_spent = 0.0
+        self._shares: dict[Path, Share] = {}  # of each path on another device than the folder's
         self.is_settling = False  # some text is in doubt, and must not be sent meanwhile
 
     def finds_any(self) -> bool:
@@ -115,7 +124,7 @@ class ExclusionWatch:
         began, search = time.monotonic(), self._search
         is_whole = began >= self._rests_until
         paths = search.seen if is_whole else self._likely
-        changed = {x: now for x in paths if (now := _signature(x)) != search.seen[x]}
+        changed = {x: now for x, now in self._look_at(paths).items() if now != search.seen[x]}
         if is_whole:
             spent = time.monotonic() - began
             usual, self._last_spent = min(spent, self._last_spent), spent  # one may have hung
@@ -123,11 +132,33 @@ class ExclusionWatch:
         if changed and self._excludes(changed):
             return True
         search.seen |= changed
+        if changed:
+            self._find_shares()
         ignore_files = {x: len(now) > 1 for x, now in changed.items() if x.name == IGNORE_FILE}
         self._likely |= {x for x, exists in ignore_files.items() if exists}
         if any(exists or search.patterns for exists in ignore_files.values()):
             _name_idle_patterns(search.data, search.patterns, self._may_idle)
         return False
+
+    def _look_at(self, paths: Iterable[Path]) -> dict[Path, Signature]:
+        """Leaves out those on a share that hangs, so that the rest are still watched."""
+        by_share: dict[Share | None, list[Path]] = defaultdict(list)
+        for path in paths:
+            by_share[self._shares.get(path)].append(path)
+        found = _signatures(by_share.pop(None, []))
+        for share, own in by_share.items():
+            assert share is not None
+            found |= share.lookout.ask(partial(_signatures, own)) or {}
+        return found
+
+    def _find_shares(self) -> None:
+        seen, known = self._search.seen, {each.device: each for each in self._shares.values()}
+        devices = {x: now[0] for x, now in seen.items() if len(now) > 1 and x.name != IGNORE_FILE}
+        self._shares = {}
+        for folder, device in sorted(devices.items()):
+            if device != devices.get(self._search.top):
+                share = known.setdefault(device, Share(device, Lookout(folder)))
+                self._shares |= {folder: share, folder / IGNORE_FILE: share}
 
     def _excludes(self, changed: Collection[Path]) -> bool:
         (search := self._search).follow(changed)
@@ -358,9 +389,13 @@ def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[
         _log.warning("Patterns that exclude nothing (case counts): %s", named)
 
 
+def _signatures(paths: list[Path]) -> dict[Path, Signature]:
+    return {path: _signature(path) for path in paths}
+
+
 def _signature(path: Path) -> Signature:
     try:
         seen = path.stat()
     except OSError as error:
         return (error.errno or 0,)
-    return seen.st_ino, seen.st_size, seen.st_mtime_ns, seen.st_ctime_ns
+    return seen.st_dev, seen.st_ino, seen.st_size, seen.st_mtime_ns, seen.st_ctime_ns

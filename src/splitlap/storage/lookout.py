@@ -17,7 +17,7 @@ class Lookout:
     """A look is awaited however slow it is, unless the folder itself has stopped answering."""
 
     def __init__(self, folder: Path, must_wait: Callable[[], bool] = lambda: False) -> None:
-        self._probe, self._must_wait = partial(os.statvfs, folder), must_wait  # no cache answers it
+        self._probe, self._must_wait = partial(_touch, folder), must_wait
         self._hung: list[Future[Any]] = []  # a look, and the probe that followed it
 
     def ask(self, look: Callable[[], T]) -> T | None:
@@ -39,6 +39,12 @@ class Lookout:
         return True
 
 
+def _touch(folder: Path) -> None:
+    """No cache answers the first call, and the second is the one that looks make."""
+    os.statvfs(folder)
+    os.stat(folder)
+
+
 def _begin(work: Callable[[], T]) -> Future[T]:
     """An executor's thread that hangs would keep the process from ending."""
     future: Future[T] = Future()
@@ -55,7 +61,7 @@ def _begin(work: Callable[[], T]) -> Future[T]:
 
 def hangs(path: Path) -> bool:
     """Tells whether it is on a share that does not answer. That takes some seconds."""
-    return not wait([_begin(partial(os.statvfs, path))], HUNG_SECONDS).done
+    return not wait([_begin(partial(_touch, path))], HUNG_SECONDS).done
 
 
 def real_path(path: Path) -> Path:
