@@ -25,8 +25,9 @@ from splitlap.learning.layout import Layout, Learnt, is_a
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import BlockOptimizer, shared_step
 
-OWN, POOL = 8, 48  # passages: that only one of the two merges has, and that both may have
+OWN = 8  # passages that only one of the two merges has
 EARLIER_MERGES, EARLIER_SIZE = 10, 4  # which teach the optimizer its scales
+EARLIER = range(2 * OWN, 2 * OWN + EARLIER_MERGES * EARLIER_SIZE)  # the pool follows these
 COMMON_AXES = 5  # of the rank: what all tokens' inputs share, which tells none from another
 SCORED, FITTED = 1024, 256  # tokens
 HINTS, HINT, READ, SENTENCES, SENTENCE = 16, 4, 32, 32, 16
@@ -35,12 +36,12 @@ HINTS, HINT, READ, SENTENCES, SENTENCE = 16, 4, 32, 32, 16
 class Passages:
     """Passages of one office's documents and of others', with their gradients kept in `folder`."""
 
-    def __init__(self, study: Study, folder: Path) -> None:
+    def __init__(self, study: Study, folder: Path, pool: int) -> None:
         self._study, self._folder = study, folder
         folder.mkdir(parents=True, exist_ok=True)
         order = torch.Generator().manual_seed(study.job.seed)
         own, others = (x[torch.randperm(len(x), generator=order)] for x in study.text.chunk(2))
-        self.rows = torch.cat([own[: 2 * OWN + POOL], others[: EARLIER_MERGES * EARLIER_SIZE]])
+        self.rows = torch.cat([own[: 2 * OWN], others[: len(EARLIER)], own[2 * OWN :][:pool]])
 
     def gradient(self, number: int) -> dict[str, Tensor]:
         path, study = self._folder / f"{number}.pt", self._study
@@ -59,17 +60,16 @@ class Merges:
         self._job = with_settings(study.job, [f"model.lora_rank={rank}"])
         self._layout = Layout.of(self._raw(0))
         self._learnt = Learnt(self._layout, self._job)
-        self._earlier = range(2 * OWN + POOL, len(passages.rows))
         self._optimizer = BlockOptimizer(self._layout, self._job, shared=True)
-        for first in self._earlier[::EARLIER_SIZE]:
+        for first in EARLIER[::EARLIER_SIZE]:
             self._step(self._noise(range(first, first + EARLIER_SIZE)), EARLIER_SIZE)
         self._state = self._optimizer.state()
 
     def pair(self, size: int) -> list[dict[str, Tensor]]:
         """Returns two changes of `size` passages, as the reader would weigh them."""
         own, changes = min(size, OWN), []
-        pooled = min(size - own, POOL)
-        rest = self._noise(range(2 * OWN, 2 * OWN + pooled)) * ((size - own) / (pooled or 1)) ** 0.5
+        pool = range(EARLIER.stop, len(self._passages.rows))[: size - own]
+        rest = self._noise(pool) * ((size - own) / max(1, len(pool))) ** 0.5
         for first in (0, OWN):
             self._optimizer.load(self._state)
             change = self._step(sum(map(self._evened, range(first, first + own)), rest), size)
@@ -89,14 +89,15 @@ class Merges:
         return self._learnt.evened(torch.cat([up.flatten() for up in self._raw(number).values()]))
 
     def _noise(self, numbers: range) -> Tensor:
-        signed = ((-1) ** number * self._evened(number) for number in numbers)
+        sign = 1 if self._study.options.unsigned else -1
+        signed = (sign**number * self._evened(number) for number in numbers)
         return sum(signed, torch.zeros(self._layout.size))
 
     @cached_property
     def _usual(self) -> dict[str, tuple[Tensor, Tensor]]:
         """For each matrix, from public text: its rows' lengths, and the axes that tell tokens."""
         found = {}
-        gradients = [self._passages.gradient(number) for number in self._earlier]
+        gradients = [self._passages.gradient(number) for number in EARLIER]
         for name in self._layout.names:
             stack = torch.stack([each[name][:, : self._rank] for each in gradients]).float()
             lengths = stack.square().mean((0, 2)).sqrt().clamp_min(1e-12)[:, None]
@@ -123,7 +124,7 @@ def pieces(rows: Tensor, count: int, length: int) -> Tensor:
 
 def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: bool) -> None:
     """Prints a JSON line for each case, which is `CUT:RANK:PASSAGES`."""
-    passages, merges = Passages(study, folder), dict[int, Merges]()
+    passages, merges = Passages(study, folder, study.options.pool), dict[int, Merges]()
     for number in range(len(passages.rows)):
         passages.gradient(number)
     reader = Reader(resolve_model(study.job.model.name))
