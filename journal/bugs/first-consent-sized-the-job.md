@@ -43,3 +43,23 @@ Widening a checkpoint's rank or moving its cut was not tried. A new job with `st
 **Left.** The cut, the bits and K stay, and so does the rank, which varies only in models narrower than 512. A job of release 0.3.0, or one whose registry was lost, is not sized again, since nothing shows which of its keys were set.
 
 **Tests.** `tests/test_sizing.py` and `tests/system/test_system_resizing.py`.
+
+## Growing the rank
+
+The rank is now derived again too, and the tier regroups at the larger one. A checkpoint stays as it was saved, and is widened whenever it is loaded, as a starting adapter is: the new rows of A are drawn, and the new columns of B are zero. So the model is the same at that moment.
+Sums that wait for a step are padded and kept, since the ledger has counted them. The moments are given up for a new warm-up: SOAP's bases have the old rank's shape.
+
+pythia-14m on real nodes, with 225,000 tokens of court opinions, of which 95% came late. The gain is in held-out loss, from 3.94.
+
+| | rank | seed 1 | seed 2 |
+|---|---|---|---|
+| On time | 64 | 0.256 | SEED2C |
+| Late, with the rank set to 16 | 16 | 0.217 | SEED2B |
+| Late | 16, then 64 | 0.249 | SEED2A |
+
+**What it touched.** `fetch` and `compare` may meet a checkpoint of an earlier rank, and take the rank from it. A salvage is sealed with its own generation's layouts. A recovery may put back a job of the earlier rank over a wider checkpoint, so the leader raises it again.
+The rank stays if the budget has no room for the wider block, with plain SGD, whose weights the audit sums, and in a job that began before every node could widen.
+
+**Also.** `train.expected_tokens` scales the gathered offices up to that size before anything is derived, which is the only way to get the right cut. Each server keeps the sizing in its copy of the registry, and puts it back if the registry's is lost or older.
+
+**Not tried.** Moving the cut of a running job. It changes which ledger a layer's gradients are in, what an office has downloaded, and what its anchors mean.

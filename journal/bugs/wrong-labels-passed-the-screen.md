@@ -14,3 +14,10 @@ But the independent retest gave a lone office an index with dot leaders. It was 
 **Tests.** `tests/learning/test_open_screens.py`, on a tiny Gemma 2. No trained model with a cap was tried.
 
 **Cost.** Under a cap, one more product with the head in each trip. It was not timed.
+
+## The tier's calmest trip
+
+Each server now reports its calmest recent trip, and the leader's plan carries the least of them to every lane. So an office with a server to itself is judged as if it shared one with all the others, by the rule that was already there.
+The number stops at the fixed floor, so with a trained model it is constant and sends no more plans. Nothing about a job of one office changes, and that stays open.
+
+**Cost.** One number in two messages. For the second or so before a generation's first reports, each lane has only its own trips.

@@ -23,8 +23,14 @@ def test_wrong_labels_are_declined_under_soft_capped_logits(tmp_path, way):
     assert [desk.refusal(batch, kind) for kind in (None, "random_labels")] == ["", SURPRISE]
 
 
+def test_wrong_labels_are_declined_at_an_office_that_has_a_server_to_itself():
+    alone = Desk("drafts")
+    alone.tiers_calmest = Desk("drafts").run([text(1)]).calmest
+    assert [alone.refusal(text(0), kind) for kind in ("random_labels", None)] == [SURPRISE, ""]
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only another office shows that the model is trained"
 )
-def test_wrong_labels_are_declined_at_an_office_that_has_a_server_to_itself():
+def test_wrong_labels_are_declined_in_a_job_of_one_office():
     assert Desk("drafts").refusal(text(0), "random_labels") == SURPRISE

@@ -1,6 +1,7 @@
 """A real model's trips through a server's passes: the faulty are refused, and no honest one is."""
 
 import inspect
+import math
 import random
 import textwrap
 from functools import cache
@@ -97,6 +98,8 @@ def sure_of_short_answers():
 
 
 class Desk:
+    tiers_calmest = math.inf
+
     def __init__(self, way, blocks=None, job=JOB):
         self.client, server, self.weights = blocks or pythia()[:3]
         self.worker = Worker(server, with_settings(job, WAYS[way]), "cpu")
@@ -126,7 +129,8 @@ class Desk:
             item.output, item.graph = output.payload, output.graph
             (item.gradient,) = codec.encode(3, answer, outputs=received)
             item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
-        return self.worker.run(Task("backward", items, draft=outputs[0].draft), self.weights[1])
+        task = Task("backward", items, draft=outputs[0].draft, calmest=self.tiers_calmest)
+        return self.worker.run(task, self.weights[1])
 
     def refusal(self, batch, *kinds, **options):
         return self.run([batch], kinds, **options).outcomes[0].refusal

@@ -62,6 +62,21 @@ OFFICES_COMPARED = 128  # the latest to contribute, whose median length is the u
 SKETCH_VALUES = 4096
 
 
+class Calmest:
+    """The least surprise of recent trips. An untrained model is surprised by every office."""
+
+    def __init__(self) -> None:
+        self._recent: deque[float] = deque(maxlen=RECENT_TRIPS)
+
+    def note(self, surprises: Iterable[float]) -> None:
+        self._recent += surprises
+
+    @property
+    def surprise(self) -> float:
+        """Infinite if none is known. Any under `SURPRISE_NATS` sets the same bar."""
+        return max(SURPRISE_NATS, min(self._recent, default=math.inf))
+
+
 class TripScreen:
     """Tensors are [trips, sequences, tokens, width], and 0 where a token has no loss."""
 
@@ -69,7 +84,8 @@ class TripScreen:
         """`codec_error` is the squared error of a coded tensor 3, over its squared length."""
         self._head, self._codec_error = head, codec_error
         self._most_error = PREDICTED_ERROR * predicted
-        self._surprises: deque[float] = deque(maxlen=RECENT_TRIPS)
+        self.calmest = Calmest()
+        self.tiers_calmest = math.inf  # or an office with a server to itself would set its own bar
         self._growths: deque[float] = deque(maxlen=RECENT_TRIPS)
 
     def too_long(self, sent: Tensor) -> bool:
@@ -137,10 +153,9 @@ class TripScreen:
         typical, spread = each.flatten(1).nanmedian(1).values, inner.sum((1, 2)).rsqrt()
         lows = (typical - SURPRISE_SPREAD * spread).tolist()
         highs = (typical + SURPRISE_SPREAD * spread).tolist()
-        # An untrained model is surprised by every office, so the calmest recent trip sets the bar.
-        known = [high for high in (*self._surprises, *highs) if high < math.inf]
+        known = [x for x in (self.tiers_calmest, self.calmest.surprise, *highs) if x < math.inf]
         limit = SURPRISE_NATS + 2 * max(0, min(known, default=0) - SURPRISE_NATS)
-        self._surprises += (high for low, high in zip(lows, highs, strict=True) if low <= limit)
+        self.calmest.note(high for low, high in zip(lows, highs, strict=True) if low <= limit)
         return {trip for trip, low in enumerate(lows) if low > limit}
 
     def overflowed(self, gradients: Tensor, returned: Tensor) -> bool:

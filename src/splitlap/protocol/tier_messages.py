@@ -3,6 +3,7 @@
 These links are ordered and lose nothing: if one breaks, the generation ends.
 """
 
+from math import inf
 from typing import Any, Literal
 
 from msgspec import Struct, field
@@ -122,6 +123,7 @@ class Report(Message, frozen=True):
     clients: dict[str, ClientLoad]  # those with work left
     sketches: dict[str, list[Sketch]] = field(default_factory=dict)  # of their trips since the last
     waits: Waits = field(default_factory=dict)
+    calmest: float = inf  # the least surprise of its recent trips: see `screening.Calmest`
 
 
 # From the leader.
@@ -167,6 +169,7 @@ class Plan(Message, frozen=True):
     draining: bool = False  # training has stopped, so scoring may have the whole budget
     waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
     is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
+    calmest: float = inf  # of any server's `Report`
 
 
 class Weigh(Message, frozen=True):

@@ -18,7 +18,7 @@ from torch import Tensor
 
 from splitlap import parts
 from splitlap.learning.layout import Learnt
-from splitlap.learning.screening import RECENT_TRIPS, ContributionScreen
+from splitlap.learning.screening import RECENT_TRIPS, Calmest, ContributionScreen
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
@@ -120,6 +120,7 @@ class Member:
         self._merge_terms: list[Term] = []  # for the thread that folds
         self._merge = PartialMerge.empty(self._learnt_size, begin.job)
         self._contribution: tuple[Tensor, int | None] | None = None  # and its epoch
+        self._calmest = Calmest()
         self._screen = ContributionScreen(sizes.codec_errors()[1])
         self._channels: dict[int, Channel] = {}
         self._carried: dict[int, int] = {}  # bytes on each link, at the last report
@@ -251,7 +252,7 @@ class Member:
             self.shard.carried(link, (total - before.get(link, 0)) / max(now - then, 1e-3), now)
         self.shard.budget.excess = self._room.excess
         report = self.shard.report(measured)
-        self.to_leader(report)
+        self.to_leader(replace(report, calmest=self._calmest.surprise))
         self._waits = report.waits
         return report.load
 
@@ -392,7 +393,7 @@ class Member:
             case ToLender(lender, loan, work):
                 self.loans.send(lender, loan, self._task(work))
             case GuestPass(_, loan):
-                running = self.lanes.run(task_of(effect), self._weights[loan.version])
+                running = self._pass(task_of(effect), self._weights[loan.version])
                 self.poller.watch(running, partial(self._guest_finished, effect))
             case ToHome(home, answer):
                 self.loans.answer(home, answer)
@@ -568,9 +569,13 @@ class Member:
             raise
 
     def _start(self, effect: Pass | s.HeldOutPass, task: Task, weights: Tensor) -> None:
-        self.poller.watch(self.lanes.run(task, weights), partial(self._pass_finished, effect))
+        self.poller.watch(self._pass(task, weights), partial(self._pass_finished, effect))
+
+    def _pass(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
+        return self.lanes.run(replace(task, calmest=self.shard.desk.plan.calmest), weights)
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
+        self._calmest.note([done.calmest])
         if isinstance(effect, Pass) and done.gradient is not None:
             done = self._corrected(done, effect.version)
             self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))

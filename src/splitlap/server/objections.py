@@ -53,11 +53,11 @@ class _Trip:
 
 
 class Objections:
-    """For one lane, whose recent trips set the bar."""
+    """For one lane."""
 
     def __init__(self, block: ServerBlock, job: Job, codec_error: float) -> None:
         self._block, self._job = block, job
-        self._screen = TripScreen(block.head, codec_error, bool(job.wire.predicted))
+        self.screen = TripScreen(block.head, codec_error, bool(job.wire.predicted))
 
     def to(
         self,
@@ -71,7 +71,7 @@ class Objections:
 
         `outputs` are those of a pass at `weights`, and `gradients` the objective's at them.
         """
-        screen = self._screen
+        screen = self.screen
         if screen.too_long(objective.sent):
             return MISFIT
         trips = [_Trip(batch, objective, index) for index in range(batch.trips)]
@@ -98,7 +98,7 @@ class Objections:
         return ""
 
     def overflowed(self, batch: Batch, gradients: Tensor, returned: Tensor) -> bool:
-        return self._screen.overflowed(batch.each(batch.weighted(gradients)), batch.each(returned))
+        return self.screen.overflowed(batch.each(batch.weighted(gradients)), batch.each(returned))
 
     def _surprising(
         self, batch: Batch, objective: CrossEntropy, outputs: Tensor, gradients: Tensor
@@ -107,7 +107,7 @@ class Objections:
         if self._block.head.cap and objective.expected is not None:
             label_rows = batch.each(objective.expected - objective.sent)
         gradients, outputs, mask = map(batch.each, (gradients, outputs, batch.mask))
-        return self._screen.surprised(gradients, outputs, mask, label_rows)
+        return self.screen.surprised(gradients, outputs, mask, label_rows)
 
     def _surprising_untrained(
         self, batch: Batch, objective: CrossEntropy, weights: Tensor

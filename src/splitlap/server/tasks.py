@@ -35,6 +35,7 @@ class Task(Struct, array_like=True):
     aged: bool = False  # the weights have changed since a forward pass
     draft: bool = False
     screened: bool = True  # all but the made-up tensors of a timing
+    calmest: float = math.inf  # the tier's: see `screening.Calmest`
 
 
 class Done(Struct, array_like=True):
@@ -44,6 +45,7 @@ class Done(Struct, array_like=True):
     length: float = 0  # of the gradient
     rehearsed: Any = None  # a rehearsal's gradient for the client block
     checksum: Any = None  # of what the gradient should be, from where its parts were made
+    calmest: float = math.inf  # the lane's
 
     def with_gradient(self, gradient: Tensor | None) -> "Done":
         """Attaches the pass's gradient, or refuses its trips if that has overflowed."""

@@ -139,6 +139,8 @@ class Worker(Sizes):
 
     def run(self, task: Task, weights: Tensor) -> Done:
         began, outcomes, gradient = time.monotonic(), dict[int, Outcome](), None
+        screen = self._objections.screen
+        screen.tiers_calmest = task.calmest
         for items in self._alike(task):
             found, part = self._run_at_one_cut(replace(task, items=[*items.values()]), weights)
             outcomes.update(zip(items, found, strict=True))
@@ -155,7 +157,7 @@ class Worker(Sizes):
             if done.rehearsed is not None:
                 done.checksum += change(before, checksum(self._own(gradient)))
         done = done.with_gradient(gradient)  # last: it waits for a GPU
-        return replace(done, seconds=time.monotonic() - began)
+        return replace(done, seconds=time.monotonic() - began, calmest=screen.calmest.surprise)
 
     def _alike(self, task: Task) -> list[dict[int, Item]]:
         """Groups the items, with their places, by cut and length. Each long chat runs alone."""

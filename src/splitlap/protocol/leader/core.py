@@ -567,6 +567,7 @@ class Leader(Core):
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
             is_at_limit=self._is_at_limit(),
+            calmest=self.placement.calmest,
         )
         self._plan_at = now
         renews = admitting and plan.most_credit  # each plan does

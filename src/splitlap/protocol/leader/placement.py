@@ -1,6 +1,7 @@
 """Spreads the clients' work over the servers by their speed, and takes clients from a slow one."""
 
 from collections.abc import Callable, Collection
+from math import inf
 from statistics import median_low
 
 from splitlap.protocol.status import ClientLoad
@@ -41,6 +42,10 @@ class Placement:
         Not waiting for one costs little, even if that was chance.
         """
         return {server for server, count in self._slow_reports.items() if count}
+
+    @property
+    def calmest(self) -> float:
+        return min((report.calmest for report in self.reports.values()), default=inf)
 
     @property
     def leaving(self) -> Collection[str]:
