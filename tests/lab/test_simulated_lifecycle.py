@@ -81,7 +81,7 @@ MUTATIONS = {
     "a newcomer is voted out": (hand_over, "elif late and", "elif False and", 125),
     "a worse model than the base goes out": (
         hand_over,
-        "is_worse or history.is_in_doubt(number)",
+        "bool(doubts.keys() - PASSING)",
         "False",
         0,
     ),

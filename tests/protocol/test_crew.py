@@ -449,7 +449,7 @@ def test_the_doubt_of_an_earlier_releases_shifts_lasts_until_they_have_taught_ag
     leader.set_roster(frozenset("ab"))
     for steps in 10, 14, 15:
         history = leader.measures.with_doubt(record.history, accounts(steps))
-        assert history.is_in_doubt(1) == (steps < 15)
+        assert replace(record, number=1).handover(history).is_doubted == (steps < 15)
 
 
 def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):

@@ -173,7 +173,7 @@ def test_a_ruin_that_the_leader_has_seen_is_not_salvaged():
 def test_a_salvage_after_a_turn_is_in_doubt_until_the_others_have_taught_again():
     turns = {"a": Turns(alone=2, last_mended_at=3)}
     record = record_after(merge(1, turns=turns), merge(2))
-    assert record.turns == turns and record.history.is_in_doubt(1)
+    assert record.turns == turns and record.handover(record.history).is_doubted
 
 
 def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():

@@ -10,6 +10,7 @@ from test_verdicts import loss_by_steps, scored  # noqa: F401
 from splitlap.lab.simulator.scenario import Scenario, make_job
 from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.evaluation import FINAL_NATS, Candidate, History, Sums
+from splitlap.protocol.handover import hand_over
 
 START, BASE, TOKENS = 2, 4, 3000
 
@@ -117,4 +118,4 @@ def test_losing_scores_lifts_no_doubt_but_comparing_again_does(change):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="damage gives the very same scores")
 def test_a_model_that_has_only_forgotten_the_held_out_text_is_handed_over():
-    assert not after([2.5] * 3).is_in_doubt(1)
+    assert not hand_over(after([2.5] * 3), Candidate(1)).is_doubted

@@ -28,4 +28,9 @@ def run(arguments: argparse.Namespace) -> int:
         f"Job {number} is now the current one. The servers go on to it, and so do offices that "
         "run with --stay. Other offices join it when they are next started."
     )
+    if job.train.epochs > 1 and not job.train.scored_batches:
+        print(
+            "With `train.held_out_batches = 0`, nothing shows if several epochs learn the text by "
+            "heart. Use `evaluate` on new files before you use the model."
+        )
     return 0

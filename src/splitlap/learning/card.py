@@ -40,10 +40,10 @@ A step is one micro-batch.
 {settings}
 """
 UNLEARNT = """
-## Answers that it may lack
+## What it may lack
 
 Each office counts the model's right answers on a sample of the chats that it taught. These found
-most of their fixed answers wrong, or did not check this checkpoint.
+most of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
 
 {offices}
 """
@@ -97,12 +97,16 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
 
 
 def _unlearnt(standings: dict[str, Standing]) -> str:
-    lines = [
-        f"    {printable(office)}: {own.in_figures if own.checkpoint else 'never checked'}"
-        + (", at an earlier checkpoint" if own.checkpoint and own.state == "unchecked" else "")
-        for office, own in standings.items()
-    ]
+    lines = [f"    {printable(office)}: {_in_words(own)}" for office, own in standings.items()]
     return UNLEARNT.format(offices="\n".join(lines)) if lines else ""
+
+
+def _in_words(own: Standing) -> str:
+    if own.state != "unchecked":
+        return own.in_figures
+    if own.right or own.wrong:
+        return f"unchecked; {own.in_figures} at checkpoint {own.checkpoint}"
+    return "unchecked"
 
 
 def earlier_run(job: Job) -> Path | None:

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from splitlap.protocol.marks import Marks
 
-CHECKED_BATCHES = 8  # the most micro-batches of its taught chats that an office counts
+CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
 NEAR_BY_CHANCE = 0.1  # at most this share of free-form answers; see journal/right-answers.md
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
@@ -126,6 +126,20 @@ def _is_gain(check: Check, earlier: Sequence[Check]) -> bool:
 def _has_slipped(checks: Sequence[Check]) -> bool:
     best = max(each.taught.right for each in checks)
     return best - checks[-1].taught.right > sqrt(best)
+
+
+def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
+    """Tells whether answers that were wrong on earlier weights have clearly come right on these.
+
+    Free-form answers that are learnt by heart do not count, nor gains that unseen chats pay for.
+    """
+    earlier = [each for each in checks if each.checkpoint <= since]
+    if not (earlier and since < checks[-1].checkpoint <= weights_from):
+        return False
+    then, now = earlier[-1], checks[-1]
+    gained = min(then.taught.wrong, now.taught.right - then.taught.right)
+    lost = then.unseen.right - now.unseen.right
+    return gained > sqrt(then.taught.wrong) and lost <= sqrt(then.unseen.right)
 
 
 def with_check(checks: Sequence[Check], new: Check, pinned: Container[int]) -> tuple[Check, ...]:

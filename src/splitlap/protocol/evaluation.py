@@ -12,8 +12,8 @@ from statistics import median_high
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from splitlap.protocol.answers import Check, Count, Standing, standing, with_check
-from splitlap.protocol.marks import MarkBook, OfficeMarks, worse_at_taught
+from splitlap.protocol.answers import Check, Count, Standing, has_gained, standing, with_check
+from splitlap.protocol.marks import MarkBook, OfficeMarks, worse_at_taught, worse_at_tests
 from splitlap.protocol.ranking import Ranking
 from splitlap.protocol.scores import (
     CHANCE_NATS,
@@ -30,7 +30,6 @@ from splitlap.protocol.scores import Candidate as Candidate
 from splitlap.protocol.scores import Scores as Scores
 from splitlap.protocol.scores import Sums as Sums
 from splitlap.protocol.status import LossPoint
-from splitlap.protocol.turns import LITTLE
 
 LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
@@ -55,7 +54,7 @@ class History(Ranking, frozen=True):
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
-    lows: Scores = field(default_factory=dict)  # each one's best score, plus its own rises
+    lows: Scores = field(default_factory=dict)  # each one's best score
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
@@ -81,6 +80,40 @@ class History(Ranking, frozen=True):
         barred, standings = {*self.without_rounds, *self.departed}, self.standings(weights_from)
         wanting = (x for x, own in standings.items() if own.is_mostly_wrong and own.wants_round)
         return tuple(sorted(x for x in wanting if x not in barred))
+
+    def gaining_answers(self, weights_from: int) -> set[str]:
+        """Names those for which these weights have clearly more right answers than the best."""
+        best = self._best.same_as or self.best_checkpoint
+        return {x for x, own in self.checks.items() if has_gained(own, best, weights_from)}
+
+    def judged_by_answers(self, checkpoint: int) -> set[str]:
+        """Names those whose held-out text is mostly chats with fixed answers.
+
+        Their loss misleads. It rises as the model grows sure of what they taught, if they hold out
+        other facts, and as it learns the answers of other offices to questions like theirs.
+        """
+        standings, marks = self.standings(checkpoint), self.marks.get(checkpoint, {})
+        fixed = (x for x, own in standings.items() if own.right or own.wrong)
+        held_out = {x: marks[x].held_out for x in fixed if x in marks}
+        return {x for x, own in held_out.items() if own and own.is_mostly_chats}
+
+    def counted(self, checkpoint: int) -> set[str]:
+        """Names those who have counted their fixed answers on that checkpoint."""
+        standings = self.standings(self.row(checkpoint).same_as or checkpoint).items()
+        return {x for x, own in standings if own.state != "unchecked" and own.right + own.wrong}
+
+    def unchecked(self, model: Candidate) -> set[str]:
+        """Names each office that taught those weights and has not checked them, though it can."""
+        same = {model.number, model.same_as or model.number}
+        standings = self.standings(model.same_as or model.number)
+        heard = {x for n in same for x in (*self.row(n).scores, *self.marks.get(n, {}))}
+        heard = {x for x in heard if x not in standings}
+        heard |= {x for x, own in standings.items() if own.state != "unchecked"}
+        taught = {x for x, steps in model.steps.items() if steps}
+        able = {*self.checkers, *standings}
+        if self.batches:
+            able |= taught.difference(self.non_scorers)
+        return (taught & able) - heard
 
     def with_checks(
         self, weights_from: int, passes: Mapping[str, int], marks: Mapping[str, OfficeMarks]
@@ -121,7 +154,7 @@ class History(Ranking, frozen=True):
         history = history._holding(number if history is self else last.number)._pruned()
         doubters = self.doubters(number)
         if (
-            not doubters
+            not (doubters or self.has_only_forgotten(last.number))
             and self.better_than(last.same_as or last.number) == 0 == self.best_checkpoint
         ):
             doubters = Candidate(0, scores=self.latest).worse_for(self.row(0), CLEAR_NATS)
@@ -246,7 +279,8 @@ class History(Ranking, frozen=True):
         points, loss = self.points, history._on_curve(scores)
         lows = history.lows
         lower = {x: new for x, new in row.scores.items() if new.loss <= lows.get(x, new).loss}
-        history = replace(history, lows=lows | lower).with_row(row).ranked(scored, voters)
+        history = replace(history, lows=lows | lower).with_row(row)
+        history = history.ranked(history._excusing_gains(scored), voters)
         if loss is not None:
             earlier = (each for each in points if each.checkpoint != scored.number)
             point = LossPoint(scored.number, scored.tokens, scored.seconds, loss)
@@ -262,13 +296,11 @@ class History(Ranking, frozen=True):
         still = history.doubters(scored.number).intersection(self.doubted_by)
         return replace(history, doubted_by=tuple(sorted(still)))
 
-    def with_own_rises(self, before: Candidate, offices: Iterable[str]) -> "History":
-        """Excuses what these offices have lost since `before`, which was to nobody's turn."""
-        scores, lows = sane(self.latest), dict(self.lows)
-        for name in (scores.keys() & before.scores.keys() & lows.keys()).intersection(offices):
-            rise = max(0, scores[name].loss - before.scores[name].loss)
-            lows[name] = replace(lows[name], loss=min(scores[name].loss, lows[name].loss + rise))
-        return replace(self, lows=lows)
+    def _excusing_gains(self, scored: Candidate) -> Candidate:
+        """An office that is judged by its answers, and has gained some, finds it no worse."""
+        excused = self.gaining_answers(scored.same_as or scored.number)
+        excused &= self.judged_by_answers(scored.number) & scored.worse_for(self._best, 0)
+        return scored.joined_by({name: self.best[name] for name in excused})
 
     def back_at_best(self) -> "History":
         """Takes the history back to the best checkpoint, which is then scored again."""
@@ -326,6 +358,7 @@ class History(Ranking, frozen=True):
 
         `checkpoint` is the best or the last. An office that missed the last gives its best's score.
         An earlier one has no allowance if the job could as well go back to a starting export.
+        An office's test folder, which no job teaches, decides where there is one.
         A doubt that an ending has named stands when the scores behind it are dropped.
         """
         scores = self.best if checkpoint == self.best_checkpoint else self.best | self.latest
@@ -337,16 +370,26 @@ class History(Ranking, frozen=True):
             goes_back = is_export and checkpoint == self.best_checkpoint != self.latest_checkpoint
             allowed = 0 if goes_back else max(FINAL_NATS, chance_between(start, scored))
             worse |= scored.worse_for(start, allowed)
-        return worse if checkpoint and 2 * len(worse) > len(worse.union(scored.scores)) else set()
+        tested = worse_at_tests(self.marks, checkpoint)
+        voters = worse.union(scored.scores, tested)
+        worse = worse.difference(tested) | {x for x, is_worse in tested.items() if is_worse}
+        return worse if checkpoint and 2 * len(worse) > len(voters) else set()
+
+    def has_only_forgotten(self, checkpoint: int) -> bool:
+        """Tells whether test folders show that a rise is the starting model's forgetting."""
+        tested = worse_at_tests(self.marks, checkpoint)
+        cleared = {x for x in self.forgetters if x in tested and not tested[x]}
+        worse = Candidate(0, scores=self.latest).worse_for(self.row(0), 0)
+        return bool(cleared) and 2 * len(worse - cleared) <= len(self.latest)
 
     def forgotten(self, checkpoint: int) -> set[str]:
-        """Names the offices for which it has clearly lost more than a little of their best gain."""
+        """Names the offices that score it clearly worse than they did their best."""
+        scores = but(self.row(checkpoint).scores, self.judged_by_answers(checkpoint))
         return {
             name
-            for name, now in self.row(checkpoint).scores.items()
-            if (low := self.lows.get(name))
-            and (rise := now.mean - low.mean) > max(FINAL_NATS, CHANCE_NATS / sqrt(now.tokens))
-            and rise > LITTLE * (self.first.get(name, low).mean - low.mean)
+            for name, now in scores.items()
+            if now.mean - self.lows.get(name, now).mean
+            > max(FINAL_NATS, CHANCE_NATS / sqrt(now.tokens))
         }
 
     def with_forgotten(self, checkpoint: int, steps: Mapping[str, int]) -> "History":
@@ -380,11 +423,6 @@ class History(Ranking, frozen=True):
         """Tells whether, for want of held-out scores, most find taught text harder than before."""
         words = self.worse_at_taught.values()
         return not self.row(checkpoint).scores and 2 * sum(words) > len(words)
-
-    def is_in_doubt(self, checkpoint: int) -> bool:
-        """Tells whether that model must wait for the operator's approval."""
-        doubts = self.unbalanced, self.has_unlearnt(checkpoint), self.doubters(checkpoint)
-        return bool(checkpoint) and any(doubts)
 
     @property
     def may_have_diverged(self) -> bool:

@@ -4,14 +4,13 @@
 2. It is the best if that is clearly better than the last.
 3. But the scores of offices that were there before cannot speak for a latecomer's text. So short of
    a ruin, the last one stays if the best would leave out an office that has no wish for that.
-4. One that is clearly worse than the job's start is in doubt, and waits for the operator.
-   Once the job ends, so is one that no office has scored, though some could have.
-5. So is one that gets most of an office's fixed answers wrong, while more teaching may mend that.
+4. Nor can a loss speak for answers. The last one also stays if it has answers that the best lacks.
+5. A model waits for the operator while there is any `Doubt` of it.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from math import sqrt
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.scores import (
@@ -24,17 +23,27 @@ from splitlap.protocol.scores import (
 )
 from splitlap.protocol.turns import did_much
 
+Doubt = Literal[
+    "worse",  # most offices score it clearly worse than the job's start
+    "ruined",  # for want of held-out scores, most find the very text that they taught harder
+    "forgotten",  # it has forgotten offices while others trained, or may have; see `turns.py`
+    "unscored",  # no office has scored it, though some could have
+    "unlearnt",  # most of an office's fixed answers are wrong, and more teaching may mend that
+]
+PASSING: set[Doubt] = {"unscored", "unlearnt"}  # usual until a job ends
+
 
 class Handover(NamedTuple):
     number: int  # 0 if there is none
     is_doubted: bool = False
     is_ruin: bool = False  # the last checkpoint is so bad that the job cannot end as complete
-    latecomers: tuple[str, ...] = ()  # offices whose steps the best lacks, if that was an option
+    latecomers: tuple[str, ...] = ()  # offices whose work the best lacks, if that was an option
     is_unscored: bool = False
-    unlearnt: tuple[str, ...] = ()  # most of their fixed answers are wrong, which teaching may mend
+    is_unlearnt: bool = False
+    doubts: Mapping[Doubt, Collection[str]] = {}  # with the offices that each is about
 
     def at_ending(self) -> "Handover":
-        return self._replace(is_doubted=self.is_doubted or self.is_unscored or bool(self.unlearnt))
+        return self._replace(is_doubted=self.is_doubted or self.is_unscored or self.is_unlearnt)
 
 
 def hand_over(
@@ -47,24 +56,47 @@ def hand_over(
     """
     best, weights = history.row(history.best_checkpoint), last.same_as or last.number
     unwilling = _preferring(best, history.latest, last)
-    late = tuple(sorted(last.late_for(best, unwilling)))
+    late = last.late_for(best, unwilling)
     better, is_ruin = history.better_than(weights), has_diverged or history.ends_badly(weights)
     in_turns = any(did_much(apart, start, last) for start in (Candidate(0), best))
     if in_turns:  # each group likes best the end of its own turn
-        late = tuple(x for x in sorted({*last.steps} - unwilling) if last.steps_since(best, [x]))
+        late = {x for x in last.steps.keys() - unwilling if last.steps_since(best, [x])}
+    late |= history.gaining_answers(weights)
+    if better == 0 and not has_diverged and history.has_only_forgotten(last.number):
+        better, is_ruin = None, False
     if has_diverged or history.has_no_model(weights):
         number = best.number if has_diverged else 0
     elif not better:
-        number, late = last.number, ()
+        number, late = last.number, set()
     elif late and _is_their_price(history, last, late, in_turns):
         number, is_ruin = last.number, False
     else:
         number = better
-    is_worse = bool(number) and number == last.number != best.number and better == 0
-    is_unscored = bool(number) and number == last.number and history.lacks_scores(last)
-    unlearnt = history.mendable(weights if number == last.number else best.same_as or number)
-    is_doubted = is_worse or history.is_in_doubt(number)
-    return Handover(number, is_doubted, is_ruin, late, is_unscored, unlearnt)
+    doubts = _doubts(history, number, last, number == last.number != best.number and better == 0)
+    is_doubted, is_unscored = bool(doubts.keys() - PASSING), "unscored" in doubts
+    latecomers, is_unlearnt = tuple(sorted(late)), "unlearnt" in doubts
+    return Handover(number, is_doubted, is_ruin, latecomers, is_unscored, is_unlearnt, doubts)
+
+
+def _doubts(
+    history: History, number: int, last: Candidate, start_is_best: bool
+) -> dict[Doubt, Collection[str]]:
+    doubts: dict[Doubt, Collection[str]] = {}
+    if not number:
+        return doubts
+    model = last if number == last.number else history.row(number)
+    if (doubters := history.doubters(number)) or start_is_best:
+        latest = history.row(history.latest_checkpoint)
+        doubts["worse"] = sorted(doubters or latest.worse_for(history.row(0), 0))
+    if history.has_unlearnt(number):
+        doubts["ruined"] = sorted(x for x, is_worse in history.worse_at_taught.items() if is_worse)
+    if history.unbalanced:
+        doubts["forgotten"] = history.unbalanced[0]
+    if model is last and history.lacks_scores(last):
+        doubts["unscored"] = ()
+    if mendable := history.mendable(model.same_as or number):
+        doubts["unlearnt"] = mendable
+    return doubts
 
 
 def _preferring(best: Candidate, latest: Scores, last: Candidate) -> set[str]:
@@ -78,9 +110,7 @@ def _preferring(best: Candidate, latest: Scores, last: Candidate) -> set[str]:
     }
 
 
-def _is_their_price(
-    history: History, last: Candidate, late: tuple[str, ...], in_turns: bool
-) -> bool:
+def _is_their_price(history: History, last: Candidate, late: set[str], in_turns: bool) -> bool:
     """Tells whether the others' rise is no more than learning these offices' text may cost.
 
     It may cost more if they did most of the training since the best, or had turns of their own.

@@ -41,6 +41,15 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in one short stretch
     digest: Digest = ""  # of a test text
 
+    @property
+    def is_mostly_chats(self) -> bool:
+        return bool(self.chats and (not self.prose or self.chats.n > self.prose.n))
+
+    @property
+    def loss(self) -> "TaughtScore":
+        kinds = [each for each in (self.prose, self.chats) if each]
+        return TaughtScore(sum(x.x for x in kinds), max(1, sum(x.n for x in kinds)), self.digest)
+
     def is_of_same_text(self, other: "Marks") -> bool:
         ours, theirs = ([x and x.n for x in (each.prose, each.chats)] for each in (self, other))
         return ours == theirs and self.digest == other.digest
@@ -97,4 +106,14 @@ def worse_at_taught(book: MarkBook, checkpoint: int) -> dict[str, bool]:
         name: now.is_worse_than(before)
         for name, each in book.get(checkpoint, {}).items()
         if (now := each.taught) and (before := first.get(name)) and before.digest == now.digest
+    }
+
+
+def worse_at_tests(book: MarkBook, checkpoint: int) -> dict[str, bool]:
+    """Tells the same by the offices' test folders."""
+    first = {name: each.test for name, each in book.get(0, {}).items()}
+    return {
+        name: now.loss.is_worse_than(before.loss)
+        for name, each in book.get(checkpoint, {}).items()
+        if (now := each.test) and (before := first.get(name)) and before.is_of_same_text(now)
     }

@@ -1,14 +1,15 @@
 """What a checkpoint records of offices that took turns, and whether that puts its model in doubt.
 
-Anchors have no labels, so only an office that teaches again shows that its answers are still there.
+An office that has counted its right answers on a model is judged by those. These rules are for the
+rest. Anchors have no labels, so they cannot show that what an office taught is still there.
 
 1. An office is *apart* if it made most of its steps while half of the text or more was not at work.
 2. One that is away while others take such a turn is *mended* by half as many steps again. That is
    always due after an absence without anchors. A job that is cut off also needs it after the last
    absence, and one that has slowed down toward its limit only after the first.
-3. A model is in doubt if an office is apart, and more than a little of the text is not mended.
-   Anchors can fail, so no office counts as mended if its held-out score says that it is forgotten.
-   If such an office had finished before others came, nobody need be apart.
+3. A model is in doubt if an office is apart, and more than a little of the text is not mended, or
+   is forgotten by its own score. If such an office had finished before others came, nobody need be
+   apart.
 4. It is also in doubt until those are mended whose anchors a crew needed, and went on without.
 5. A turn explains a change in held-out scores only if it is more than a little of the training
    between them.
@@ -49,9 +50,6 @@ class Turns(Struct, frozen=True, array_like=True):
         needed = due if is_needed and not is_held else self.needed_mended_at
         return Turns(self.alone, first, self.unheld_mended_at if is_held else due, due, needed)
 
-    def has_missed_one_since(self, steps: int) -> bool:
-        return self.last_mended_at >= max(1, ceil(MENDING * steps))
-
     def mended_at(self, reach: Reach) -> int:
         due = {"complete": 0, "limit": self.first_mended_at, "cut off": self.last_mended_at}
         return max(self.unheld_mended_at, due[reach])
@@ -60,15 +58,6 @@ class Turns(Struct, frozen=True, array_like=True):
 def did_much(offices: Collection[str], before: Candidate, after: Candidate) -> bool:
     """Applies rule 5 to these offices' turns between two checkpoints."""
     return after.steps_since(before, offices) > LITTLE * after.steps_since(before, after.steps)
-
-
-def undisturbed(turns: Mapping[str, Turns], before: Candidate, after: Candidate) -> set[str]:
-    """Names the offices that trained between two checkpoints, and missed no turn that counts."""
-    missed = {x for x, own in turns.items() if own.has_missed_one_since(before.steps.get(x, 0))}
-    apart = {x for x, own in turns.items() if own.is_apart(after.steps.get(x, 0))}
-    if apart and not did_much(after.steps.keys() - missed | apart, before, after):
-        missed &= apart
-    return {x for x in after.steps.keys() - missed if after.steps_since(before, [x])}
 
 
 def in_doubt(

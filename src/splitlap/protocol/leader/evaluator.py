@@ -18,7 +18,7 @@ from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.scorecard import Scorecards, scorecards
 from splitlap.protocol.scores import but, speak_for
-from splitlap.protocol.turns import LITTLE, did_much, undisturbed
+from splitlap.protocol.turns import LITTLE, did_much
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -243,14 +243,10 @@ class Evaluator:
 
         Where offices take turns, those who end the job cannot tell whether it forgot the rest.
         After only a little of that, most can speak for all, if none of them has been forgotten.
-        One that finished before the others came, and is asked in vain, leaves the model in doubt.
         """
         measures, history = self.measures, self.history
-        scored = history.row(newest.trained).scores.keys()
-        unheard = (measures.crew.overtaken & history.lows.keys()) - scored
-        measures.owing_scores = {x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES}
-        can_ask = history.batches and (unheard - measures.owing_scores) & self._present()
-        if can_ask or history.gathered_for(newest.trained):  # in a round that gave way
+        scored, measures.owing_scores = history.row(newest.trained).scores.keys(), set()
+        if history.gathered_for(newest.trained):  # in a round that gave way
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
         if checkers := history.owing_checks(newest.candidate):
@@ -488,8 +484,6 @@ class Evaluator:
         left = {client: count_unsent(record.accounts[client], epochs) for client in expected}
         scored = replace(record.candidate, scores=scores, left=left)
         history = self.history.with_scores(scored, voters, is_open)
-        before = self.history.row(self.history.latest_checkpoint)
-        history = history.with_own_rises(before, undisturbed(record.turns, before, scored))
         self.history = history
         self.loss_rose = self._is_ruin(scored)
         first = self._rose_at and Candidate(self._rose_at.number, steps=self._rose_at.steps)

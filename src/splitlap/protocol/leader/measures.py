@@ -206,9 +206,10 @@ class Measures:
         reach: Reach = "complete" if is_complete else early
         history = history.with_forgotten(scored, steps)
         turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
+        checked = history.counted(scored)
         if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
-            scorers = turns.keys() & history.row(scored).scores.keys()
-            turns = turns | {office: Turns(turns[office].alone) for office in scorers}
+            checked.update(history.row(scored).scores)
+        turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
         barred = tuple(x for x in sorted(history.checks) if not self.may_repeat(x))
         return replace(history, unbalanced=doubted, without_rounds=barred)

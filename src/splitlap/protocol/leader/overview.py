@@ -2,12 +2,13 @@
 
 from statistics import median
 
+from msgspec.structs import replace
+
 from splitlap.choices import choices
-from splitlap.protocol.answers import Standing
 from splitlap.protocol.evaluation import FINAL_NATS, History
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.findings import by_office, in_doubt
 from splitlap.protocol.ledger import Account
-from splitlap.protocol.lifecycle.state import UNSCORED
 from splitlap.protocol.status import (
     ClientLoad,
     ClientStatus,
@@ -27,10 +28,15 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
     loads = {client: load for report in reports.values() for client, load in report.clients.items()}
     before, after = leader.history.before_and_after(leader.measures.record.number)
     ended = leader.measures.ending() is not None
-    doubt = f"{_doubt(leader)} {_forgotten(leader)}".strip()
-    standings = _standings(leader)
-    if leader.finished:
-        doubt = f"{doubt} {_answers(leader, standings)}".strip()
+    model, record = leader.handover, leader.measures.record
+    standings, verdict = leader.evaluator.standings(), ""
+    if leader.finished and model.number:
+        last = replace(record.candidate, number=record.number)
+        chosen = last if model.number == record.number else leader.history.row(model.number)
+        standings = leader.history.standings(chosen.same_as or chosen.number)
+        verdict = by_office(leader.history, chosen)
+    if model.is_doubted:
+        verdict = f"{in_doubt(model, leader.job, leader.finished)} {verdict}"
     servers = [
         ServerStatus(
             server,
@@ -45,8 +51,8 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         model=leader.job.model.name,
         has_limit=leader.job.train.has_limit,
         chosen=choices(leader.job),
-        is_doubted=leader.handover.is_doubted,
-        notice=f"{doubt} {_notice(leader)}".strip(),
+        is_doubted=model.is_doubted,
+        notice=f"{verdict.strip()} {_notice(leader)}".strip(),
         leader=leader.servers[0],
         generation=leader.generation,
         version=leader.version,
@@ -79,40 +85,6 @@ def overview(leader: Leader, tokens_per_second: float, progress_per_second: floa
         _go_back_to_best(status, leader.history)
         status.scores = leader.evaluator.scorecards(status.checkpoint)
     return status
-
-
-def _standings(leader: Leader) -> dict[str, Standing]:
-    """Those of the newest checkpoint, and at the end those of the model."""
-    model = leader.handover.number
-    if not leader.finished or model == leader.measures.record.number:
-        return leader.evaluator.standings()
-    return leader.history.standings(leader.history.row(model).same_as or model)
-
-
-def _answers(leader: Leader, standings: dict[str, Standing]) -> str:
-    """Names each office whose answers the model lacks, or may lack."""
-    model, steps = leader.handover, leader.measures.record.steps
-    taught = {x: own for x, own in sorted(standings.items()) if steps.get(x) and model.number}
-    wrong = [f"{x} ({own.in_figures})" for x, own in taught.items() if own.is_mostly_wrong]
-    stuck = [x for x, own in taught.items() if own.state == "stuck"]
-    unchecked = [x for x, own in taught.items() if own.state == "unchecked"]
-    sentences = []
-    if wrong:
-        sentences.append(f"Most fixed answers of these offices are wrong: {', '.join(wrong)}.")
-    if model.unlearnt and model.is_doubted:
-        sentences.append(
-            f"Checkpoint {model.number} is not handed over, since more teaching may mend that. "
-            "`resume` the job, with more epochs or a higher limit if it has used them up. Or use "
-            f"`export --checkpoint {model.number}`, `evaluate` it, and `approve` it if it is good."
-        )
-    if stuck:
-        sentences.append(
-            f"Teaching them again gained no more at {_some(stuck)}, as when offices give "
-            "different answers to one question. Put the office's name in such questions."
-        )
-    if unchecked:
-        sentences.append(f"These have not checked their answers on it: {_some(unchecked)}.")
-    return " ".join(sentences)
 
 
 def _go_back_to_best(status: Status, history: History) -> None:
@@ -199,7 +171,9 @@ def _notice(leader: Leader) -> str:
         _latecomers(leader),
         _non_scorers(leader) if leader.finished else "",
         _without_history(leader) if leader.finished else "",
-        _forgetting(leader) if leader.finished and goes_back and not _doubt(leader) else "",
+        _forgetting(leader)
+        if leader.finished and goes_back and not leader.handover.is_doubted
+        else "",
         _unreached(leader),
         _absences(leader),
     ]
@@ -274,55 +248,13 @@ def _latecomers(leader: Leader) -> str:
     model, history = leader.handover, leader.history
     if not (leader.finished and model.latecomers):
         return ""
-    lack = f"lacks far more of the steps of {_some(list(model.latecomers))}"
+    lack = f"lacks far more of the steps or answers of {_some(list(model.latecomers))}"
     if model.number != leader.measures.record.number:
         return f"Checkpoint {model.number} {lack}."
     return (
         f"Other offices score checkpoint {history.best_checkpoint} better, by "
         f"{max(history.rise, history.doubt):.2f}, but it {lack}. So the model is the last one. "
         "`export --checkpoint best` gives the other."
-    )
-
-
-def _forgotten(leader: Leader) -> str:
-    if not (leader.finished and leader.history.unbalanced and (model := leader.handover.number)):
-        return ""
-    return (
-        f"Checkpoint {model} is not handed over: offices took turns, so it may have forgotten what "
-        f"{_some(list(leader.history.unbalanced[0]))} taught. To tell, "
-        f"use `export --checkpoint {model}`, and `evaluate` it on those offices' questions. "
-        "`approve` then releases it. Or `resume`, so that they can teach again."
-    )
-
-
-def _doubt(leader: Leader) -> str:
-    history, (model, is_doubted, *_) = leader.history, leader.handover
-    if not is_doubted or (history.unbalanced and not history.doubters(model)):
-        return ""
-    plain = leader.measures.record.handover(history, leader.has_diverged)
-    if not (plain.is_doubted or plain.is_unscored):
-        return ""
-    if leader.handover.is_unscored and not history.doubters(model):
-        return UNSCORED
-    if history.has_unlearnt(model):
-        return (
-            f"Checkpoint {model} is not handed over, since its loss on text that it was taught is "
-            "higher than before training. Begin again with a lower learning rate. Or use "
-            f"`export --checkpoint {model}`, `evaluate` it, and `approve` it if it is good."
-        )
-    latest = history.row(history.latest_checkpoint)
-    names = sorted(history.doubters(model) or latest.worse_for(history.row(0), 0))
-    if not leader.job.model.start_from:
-        return (
-            f"Checkpoint {model} is not handed over, since its held-out loss is higher than before "
-            f"training. Resume with a lower learning rate. Or use `export --checkpoint {model}`, "
-            "`evaluate` it, and `approve` the finished model if it is good."
-        )
-    return (
-        f"Checkpoint {model} is not handed over, since it scores worse than the starting model at "
-        f"{_some(names)}. That is damage, unless the starting model had learnt their held-out "
-        f"text. To tell, use `export --checkpoint {model}`, and `evaluate` both on new files. "
-        "`approve` then releases the finished model."
     )
 
 

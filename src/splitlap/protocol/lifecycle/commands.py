@@ -259,7 +259,7 @@ def _step(state: State, step: Step) -> Commit:
         case Close(history, start, preferred, score_in_seconds, lost, end):
             commit = commit.without(lost).with_found(step.found)
             model = Handover(preferred, step.is_doubted, is_unscored=step.is_unscored)
-            model = model._replace(unlearnt=history.mendable(preferred))
+            model = model._replace(is_unlearnt=bool(history.mendable(preferred)))
             verdict = _verdict(commit, history, start, model)
             if not end:  # a job that is resumed goes by its checkpoint's
                 verdict = replace(verdict, absent_seconds=step.absent_seconds)
@@ -284,7 +284,7 @@ def _with_doubt(verdict: Verdict, model: Handover, before: Verdict | None) -> Ve
     if before and before.is_doubted and before.is_unscored:
         model = model.at_ending()
     verdict = replace(verdict, is_doubted=model.is_doubted, is_unscored=model.is_unscored)
-    return replace(verdict, is_unlearnt=bool(model.unlearnt))
+    return replace(verdict, is_unlearnt=model.is_unlearnt)
 
 
 def _saved(commit: Commit, save: Save) -> Commit:

@@ -66,7 +66,7 @@ class Verdict(Struct, frozen=True):
     is_doubted: bool = False  # `preferred` may be worse than its start, or have forgotten a shift
     is_inherited: bool = False  # through a recovery, which tells only the model and its doubt
     is_unscored: bool = False  # `preferred`, so an ending puts it in doubt
-    is_unlearnt: bool = False  # likewise; see `Handover.unlearnt`
+    is_unlearnt: bool = False  # likewise; see `Doubt`
 
     @property
     def has_scorers(self) -> bool:
@@ -203,14 +203,12 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(record, absent_seconds={}) if self.renews_grace else record
 
     def unlearnt(self, record: Record) -> dict[str, Standing]:
-        """Names those whose answers that checkpoint has mostly wrong, or was not checked on."""
+        """Names those whose answers that checkpoint has mostly wrong, or who did not check it."""
         history = (self._verdict and self._verdict.history) or record.history
-        standings, steps = history.standings(record.weights_from), record.steps
-        return {
-            office: own
-            for office, own in sorted(standings.items())
-            if steps.get(office) and (own.is_mostly_wrong or own.state == "unchecked")
-        }
+        standings = history.standings(record.weights_from)
+        wrong = {x for x, own in standings.items() if own.is_mostly_wrong and record.steps.get(x)}
+        named = sorted(wrong | history.unchecked(record.candidate))
+        return {office: standings.get(office, Standing()) for office in named}
 
     @property
     def has_begun(self) -> bool:

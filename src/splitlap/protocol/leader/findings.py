@@ -1,0 +1,67 @@
+"""The verdict in words: why a model is withheld, and whose teaching it lacks or may lack."""
+
+from splitlap.job import Job
+from splitlap.protocol.evaluation import Candidate, History
+from splitlap.protocol.handover import Doubt, Handover
+from splitlap.protocol.lifecycle.state import UNSCORED
+
+WITHHELD = "Checkpoint {number} is not handed over"
+OR_APPROVE = "Or use `export --checkpoint {number}`, `evaluate` it, and `approve` it if it is good."
+REASONS: dict[Doubt, str] = {
+    "worse": (
+        f"{WITHHELD}, since its held-out loss is higher than before training. "
+        f"Resume with a lower learning rate. {OR_APPROVE}"
+    ),
+    "ruined": (
+        f"{WITHHELD}, since its loss on text that it was taught is higher than before training. "
+        f"Begin again with a lower learning rate. {OR_APPROVE}"
+    ),
+    "forgotten": (
+        f"{WITHHELD}: offices took turns, so it may have forgotten what {{offices}} taught. "
+        f"`resume` the job, so that they can check it and teach again. {OR_APPROVE}"
+    ),
+    "unscored": UNSCORED,
+    "unlearnt": (
+        f"{WITHHELD}, since more teaching may mend the answers of {{offices}}. "
+        f"`resume` the job, with a higher limit if it has reached one. {OR_APPROVE}"
+    ),
+}
+WORSE_THAN_AN_EXPORT = (
+    f"{WITHHELD}, since it scores worse than the starting model at {{offices}}. That is damage, "
+    "unless the starting model had learnt their held-out text, as a test folder would show. To "
+    "tell, use `export --checkpoint {number}`, and `evaluate` both on new files. `approve` then "
+    "releases the finished model."
+)
+
+
+def in_doubt(model: Handover, job: Job, has_ended: bool) -> str:
+    """While a job runs, only a model that has got worse is news."""
+    reasons = REASONS | {"worse": WORSE_THAN_AN_EXPORT} if job.model.start_from else REASONS
+    return " ".join(
+        reasons[doubt].format(number=model.number, offices=", ".join(offices))
+        for doubt, offices in model.doubts.items()
+        if has_ended or doubt in ("worse", "ruined")
+    )
+
+
+def by_office(history: History, model: Candidate) -> str:
+    """Names every such office, however small it is and however many there are."""
+    standings = history.standings(model.same_as or model.number)
+    taught = {x: own for x, own in standings.items() if model.steps.get(x)}
+    wrong = {x for x, own in taught.items() if own.is_mostly_wrong}
+    unfinished = {x for x, own in taught.items() if own.state in ("learning", "slipping")}
+    findings = {
+        "Most fixed answers of these offices are wrong": [
+            f"{x} ({taught[x].in_figures})" for x in wrong
+        ],
+        "Teaching these again gained no more, as when offices answer one question differently": [
+            x for x, own in taught.items() if own.state == "stuck"
+        ],
+        "More teaching might mend some answers of these": [
+            f"{x} ({taught[x].in_figures})" for x in unfinished - wrong if taught[x].wrong
+        ],
+        "These taught the model, and have not checked it": [*history.unchecked(model)],
+    }
+    return " ".join(
+        f"{words}: {', '.join(sorted(offices))}." for words, offices in findings.items() if offices
+    )
