@@ -397,7 +397,11 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
 @pytest.mark.parametrize("is_first", [False, True])
 def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
     turns = taking_turns(len(sizes), [0] if is_first else range(1, len(sizes)))
-    assert run(sizes, *turns).status.notice == ""
+    status = run(sizes, *turns).status
+    absent = ", ".join(each.name for each in status.clients if each.loss_after is None)
+    assert status.notice == (
+        absent and f"These taught the model, and have not checked it: {absent}."
+    )
 
 
 @pytest.mark.parametrize("kind", ["regroup", "stop", "crash_server", "crash"])

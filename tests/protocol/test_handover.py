@@ -77,6 +77,17 @@ def test_a_model_that_is_clearly_worse_than_the_base_is_in_doubt(names, loss, is
     assert status.is_doubted == ("not handed over" in status.notice) == is_doubted
 
 
+def test_the_notice_names_the_better_checkpoint_that_lacks_a_late_office():
+    leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abc")
+    train_up_to(leader, **at(3, "abc"))
+    evaluate(leader, 1, **at(3, "abc"))
+    leader = leader_with(leader.history, 2, "abcd")
+    train_up_to(leader, **at(3, "abc"), d=1)
+    score_last(leader, {2: at(3.14, "abc") | {"d": 3}})
+    assert end(leader).preferred == 2
+    assert "score checkpoint 1 better, by 0.14" in overview(leader, 0, 0).notice
+
+
 def test_a_job_that_is_left_with_no_leader_hands_over_what_its_scores_say():
     history = scored(scored(History(), 0, 1, a=9), 1, 1, a=3)
     leader, job = leader_with(scored(history, 2, 1, a=3.4), 3, "a"), make_job(train())

@@ -161,7 +161,8 @@ def _notice(leader: Leader) -> str:
     retired = [f"{len(each.retired)} of {name}" for name, each in accounts if each.retired.edges]
     gone = {name: len(each.rereads.withdrawn) for name, each in accounts}
     withdrawn = [f"{count} of {name}" for name, count in gone.items() if count]
-    goes_back = leader.handover.number != measures.record.number
+    model = leader.handover
+    goes_back = model.number != measures.record.number
     parts = [
         _awaited_idle(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
@@ -171,9 +172,7 @@ def _notice(leader: Leader) -> str:
         _latecomers(leader),
         _non_scorers(leader) if leader.finished else "",
         _without_history(leader) if leader.finished else "",
-        _forgetting(leader)
-        if leader.finished and goes_back and not leader.handover.is_doubted
-        else "",
+        _forgetting(leader) if leader.finished and goes_back and not model.is_doubted else "",
         _unreached(leader),
         _absences(leader),
     ]
@@ -248,7 +247,7 @@ def _latecomers(leader: Leader) -> str:
     model, history = leader.handover, leader.history
     if not (leader.finished and model.latecomers):
         return ""
-    lack = f"lacks far more of the steps or answers of {_some(list(model.latecomers))}"
+    lack = f"lacks far more of the answers or steps of {_some(list(model.latecomers))}"
     if model.number != leader.measures.record.number:
         return f"Checkpoint {model.number} {lack}."
     return (
