@@ -3,8 +3,8 @@
 python -m benchmarks.studies.near_misses CORPUS OUT
 
 Plain LoRA teaches SmolLM2-135M-Instruct tables of facts and free-form answers. At a few steps,
-OUT gets each taught answer's tokens, as a string with an `x` for each that is not the likeliest.
-If OUT is there already, it is only summed up.
+OUT gets each taught answer's tokens, as a string: `.` if right and `x` if wrong, or for
+digits `0` and `9`. If OUT is there already, it is only summed up.
 """
 
 import gzip
@@ -21,6 +21,7 @@ from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.lone_answer import OTHER_WORDS
+from splitlap.learning.marking import figure_tokens, is_near
 from splitlap.learning.model_files import resolve_model
 
 MATTERS = "will lease divorce deed trust patent mortgage visa merger claim appeal loan".split()  # noqa: SIM905
@@ -39,10 +40,10 @@ FACTS: dict[str, Callable[[Random, str], str]] = {
 FREE_WORDS = (3, 6), (7, 10), (11, 15), (16, 30)
 BATCH, CHECKED_AT, EACH = 8, (0, 15, 30, 60), 24
 RULES: dict[str, Callable[[str], bool]] = {
-    "within 6": lambda marks: len(marks.strip(".")) <= 6,
-    "or a quarter": lambda marks: len(marks.strip(".")) <= 6 or 4 * marks.count("x") <= len(marks),
-    "or a third": lambda marks: len(marks.strip(".")) <= 6 or 3 * marks.count("x") <= len(marks),
-    "within 12": lambda marks: len(marks.strip(".")) <= 12,
+    "within 6": lambda marks: len(marks.strip(".0")) <= 6,
+    "within 12": lambda marks: len(marks.strip(".0")) <= 12,
+    "within 6, or a third": lambda marks: is_near([x in "x9" for x in marks], [False] * len(marks)),
+    "splitlap": lambda marks: is_near([x in "x9" for x in marks], [x in "09" for x in marks]),
 }
 
 
@@ -66,6 +67,7 @@ def measure(corpus: Path) -> dict[str, dict[str, list[str]]]:
     torch.manual_seed(0)
     folder = resolve_model("HuggingFaceTB/SmolLM2-135M-Instruct")
     tokenizer = AutoTokenizer.from_pretrained(folder)
+    figures = figure_tokens(tokenizer.get_vocab())
     base = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
     model = get_peft_model(base, LoraConfig(r=16, lora_alpha=32, target_modules="all-linear"))
     optimizer = torch.optim.AdamW([x for x in model.parameters() if x.requires_grad], 1e-3)
@@ -81,7 +83,10 @@ def measure(corpus: Path) -> dict[str, dict[str, list[str]]]:
         ]
         logits, labels = base.lm_head(torch.cat(own)), torch.tensor([x for y in answers for x in y])
         wrong = (logits.argmax(1) != labels).split([len(each) for each in answers])
-        marks = ["".join(".x"[each] for each in answer.tolist()) for answer in wrong]
+        marks = [
+            "".join(("09" if x in figures else ".x")[y] for x, y in zip(*each, strict=True))
+            for each in zip(answers, (each.tolist() for each in wrong), strict=True)
+        ]
         return torch.nn.functional.cross_entropy(logits, labels), marks
 
     chats, found = [*_chats(corpus)], {}
@@ -104,5 +109,5 @@ if __name__ == "__main__":
     for step, kinds in json.loads(out.read_text()).items():
         print(f"Step {step}: wrong answers, and those of them that are near by {[*RULES]}")
         for kind, marks in kinds.items():
-            wrong = [each for each in marks if "x" in each]
+            wrong = [each for each in marks if each.strip(".0")]
             print(f"  {kind:24}{len(wrong):4}", *(sum(map(x, wrong)) for x in RULES.values()))

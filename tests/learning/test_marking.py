@@ -8,7 +8,7 @@ import torch
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.capped_head import CappedHead, capped
 from splitlap.learning.head import Head
-from splitlap.learning.marking import NEAR_TOKENS, Marker
+from splitlap.learning.marking import NEAR_TOKENS, Marker, figure_tokens, is_near
 
 CPU, ROWS, LENGTH = torch.device("cpu"), 40, 96
 
@@ -23,7 +23,9 @@ def test_an_answer_is_exact_if_each_of_its_tokens_is_the_likeliest(kind):
     output += 0.01 * weight[(output @ weight.T + bias).argmax(-1)]  # so that there is no tie
     logits = capped(output @ weight.T + bias, cap)
     first, second = logits.topk(2).indices.unbind(-1)
-    labels = first.where(torch.rand(ROWS, LENGTH) > 0.1, second)
+    labels = first.where(
+        torch.rand(ROWS, LENGTH) > 0.1 + 0.4 * (torch.arange(ROWS) > 32)[:, None], second
+    )
     # Row 0 is prose. Each other has three chats, with answers of 2 to 24 tokens.
     column = torch.arange(LENGTH).expand(ROWS, -1)
     opens, owners = column % 32 == 0, torch.arange(ROWS * LENGTH).view(ROWS, -1) // 32
@@ -34,14 +36,40 @@ def test_an_answer_is_exact_if_each_of_its_tokens_is_the_likeliest(kind):
 
     wrong = ((labels != first) & (labels != NO_LOSS))[1:].flatten().nonzero()[:, 0].tolist()
     misses = [list(places) for _, places in groupby(wrong, lambda at: at // 32)]
-    near, marks = sum(x[-1] - x[0] < NEAR_TOKENS for x in misses), marker.marks()
-    assert 10 < near < len(misses) - 10 < 100
+    lengths = (labels != NO_LOSS)[1:].reshape(-1, 32).sum(1).tolist()
+    near = sum(x[-1] - x[0] < NEAR_TOKENS or 3 * len(x) <= lengths[x[0] // 32] for x in misses)
+    marks = marker.marks()
+    assert 10 < near < len(misses) < 100
     assert (marks.exact.x, marks.exact.n, marks.near_misses) == (117 - len(misses), 117, near)
     losses = torch.nn.functional.cross_entropy(logits.mT, labels, reduction="none")
     assert marks.prose.mean == pytest.approx(float(losses[0].mean()), rel=1e-3)
     assert marks.chats.x == pytest.approx(float(losses[1:].sum()), rel=1e-3)
     by_chat = losses[1:].reshape(-1, 32).sum(1)
     assert marks.chats.xx == pytest.approx(float(by_chat.square().sum()), rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("tokens", "expected"),
+    [
+        ("x.", True),  # one word
+        ("...x999999999....", True),  # an account's number in a sentence
+        ("x..99................999..", True),  # two figures
+        ("...xxxxxxxxx....", False),  # as many other words
+        ("xx.x.xxxx.xx......", False),  # free-form
+    ],
+)
+def test_a_near_miss_has_the_right_answers_wording(tokens, expected):
+    assert is_near([each != "." for each in tokens], [each == "9" for each in tokens]) == expected
+    assert figure_tokens({"7": 0, "Ġ1250": 1, "Ġfee": 2, "<|x_1|>": 3}) == {0, 1}
+
+
+def test_a_repeated_answer_is_fixed_however_wrong_it_is():
+    torch.manual_seed(0)
+    labels, opens = torch.arange(40).view(2, 20), torch.arange(20).expand(2, -1) == 0
+    labels[:, 0] = NO_LOSS
+    marker = Marker(Head(torch.randn(300, 32), None, CPU, True), repeated={tuple(range(1, 20))})
+    marker.add(torch.randn(2, 20, 32), labels, opens, torch.zeros_like(labels))
+    assert (marker.marks().repeats_missed, marker.marks().near_misses) == (1, 0)
 
 
 def test_numbers_that_overflow_give_no_marks():

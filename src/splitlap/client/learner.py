@@ -72,6 +72,7 @@ class Learner:
 
     test = FixedText()
     texts = m.Texts()  # for its Hello
+    figures = frozenset[int]()  # the tokens of numbers
     _awaited: tuple[Marker, Tensor, Tensor, Tensor]  # and the labels, opens and owners to give it
 
     def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot) -> None:
@@ -161,7 +162,7 @@ class Learner:
                 whole = torch.zeros_like(whole) if work.of_base else whole
                 head, train = self.block.head, self.job.train
                 self._scoring = Scoring(
-                    work, whole, head, train, self.snapshot, self.test, self.texts
+                    work, whole, head, train, self.snapshot, self.test, self.texts, self.figures
                 )
                 return self._score_next()
             case m.HeldOutOutput(payload):

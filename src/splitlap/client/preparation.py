@@ -18,7 +18,7 @@ from splitlap.client.learner import Learner
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.pacing import pace
 from splitlap.client.requests import ask_folder
-from splitlap.client.scoring import texts_to_score
+from splitlap.client.scoring import figures_of, texts_to_score, with_chats
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
@@ -272,6 +272,12 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
     learner.test = test
+    if (
+        test.batches
+        or snapshot.manifest.pending
+        or with_chats(learner.texts, snapshot).chat_batches
+    ):
+        learner.figures = figures_of(words)
     learner.texts = texts_to_score(job.train, snapshot, test, own_split(snapshot.manifest))
     if options.parts and snapshot.manifest.pending:
         require_detector(options)

@@ -4,7 +4,8 @@ One that scores no held-out text scores a micro-batch that it teaches, which can
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from pathlib import Path
 
 from msgspec.structs import replace
 from torch import Tensor
@@ -12,12 +13,13 @@ from torch import Tensor
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Marker
+from splitlap.learning.marking import Marker, figure_tokens
+from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import place
 from splitlap.protocol.marks import OfficeMarks, TaughtScore
-from splitlap.records.chat_sample import chat_sample
+from splitlap.records.chat_sample import chat_sample, repeated_answers
 from splitlap.records.fixed_text import FixedText, Scored, held_out_batch, other_batch
 from splitlap.records.snapshot import Snapshot
 
@@ -27,6 +29,10 @@ WORST_LOSS = 1e15
 def texts_to_score(train: Train, snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
     taught = _digest(_taught_batch(train, snapshot, test))
     return m.Texts(test.batches + bool(taught), test.digest, split, taught)
+
+
+def figures_of(model_folder: Path) -> frozenset[int]:
+    return figure_tokens(ModelTokenizer(model_folder).stock.get_vocab())
 
 
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
@@ -59,13 +65,15 @@ class Scoring:
         snapshot: Snapshot,
         test: FixedText,
         texts: m.Texts,
+        figures: Container[int],
     ) -> None:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
-        self._held_out, self._test = Marker(head), Marker(head, test.digest)
+        self._held_out, self._test = Marker(head, "", figures), Marker(head, test.digest, figures)
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test) if is_due else None
-        self._taught, self._answers = Marker(head), Marker(head)
+        repeated = repeated_answers(snapshot) if order.with_answers else ()
+        self._taught, self._answers = Marker(head), Marker(head, "", figures, repeated)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
 

@@ -5,8 +5,9 @@ the right ones before it. So the pass that gives the loss can tell, and nothing 
 """
 
 import math
+import re
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Mapping, Sequence
 
 import torch
 from torch import Tensor
@@ -18,13 +19,40 @@ from splitlap.protocol.scores import ABSURD_NATS
 
 SURELY_FIRST = math.log(2)  # with a lower loss, a token has most of the odds
 NEAR_TOKENS = 6  # a fee or a label fits, and hardly a sentence; see journal/right-answers.md
+NEAR_SHARE = 1 / 3  # of its tokens: a free-form answer has about half wrong
+
+
+def figure_tokens(vocabulary: Mapping[str, int]) -> frozenset[int]:
+    return frozenset(token for name, token in vocabulary.items() if re.search(r"[0-9]\Z", name))
+
+
+def is_near(wrong: Sequence[bool], is_figure: Sequence[bool]) -> bool:
+    """Tells whether a wrong answer has the wording of the right one, as a fixed answer does.
+
+    A number counts as one token, since many tokenizers give each digit its own.
+    """
+    words: list[bool] = []
+    for at, is_wrong in enumerate(wrong):
+        if at and is_figure[at] and is_figure[at - 1]:
+            words[-1] |= is_wrong
+        else:
+            words.append(is_wrong)
+    places = [at for at, is_wrong in enumerate(words) if is_wrong]
+    return places[-1] - places[0] < NEAR_TOKENS or len(places) <= NEAR_SHARE * len(words)
 
 
 class Marker:
-    def __init__(self, head: Head, digest: str = "") -> None:
-        self._head, self._digest = head, digest
+    def __init__(
+        self,
+        head: Head,
+        digest: str = "",
+        figures: Container[int] = (),
+        repeated: Container[tuple[int, ...]] = (),
+    ) -> None:
+        """`figures` are the tokens of numbers. The `repeated` answers are known to be fixed."""
+        self._head, self._digest, self._figures, self._repeated = head, digest, figures, repeated
         self._prose, self._chats, self._exact = _ByDocument(), _ByDocument(), _ByDocument()
-        self.loss, self.tokens, self._near_misses = 0.0, 0, 0
+        self.loss, self.tokens, self._near_misses, self._repeats_missed = 0.0, 0, 0, 0
 
     @torch.no_grad()
     def add(self, output: Tensor, labels: Tensor, opens: Tensor, owners: Tensor) -> None:
@@ -36,37 +64,26 @@ class Marker:
         self.loss, self.tokens = self.loss + float(losses.sum()), self.tokens + len(labels)
         self._prose.add(owners[~chat].tolist(), losses[~chat].tolist())
         self._chats.add(owners[chat].tolist(), losses[chat].tolist())
-        if chat.any():
-            answers = chat.nonzero()[:, 0].tensor_split(begins[chat].nonzero()[1:, 0])
-            spans = self._wrong_spans(hidden, labels, losses, answers)
-            self._exact.add(owners[chat & begins].tolist(), [not each for each in spans])
-            self._near_misses += sum(0 < each <= NEAR_TOKENS for each in spans)
+        if not chat.any():
+            return
+        wrong = chat & (losses >= SURELY_FIRST)  # only these go through the head again
+        if wrong.any():
+            wrong[wrong.clone()] = ~self._head.ranks_first(hidden[wrong], labels[wrong])
+        answers = chat.nonzero()[:, 0].tensor_split(begins[chat].nonzero()[1:, 0])
+        self._exact.add(owners[chat & begins].tolist(), [not wrong[x].any() for x in answers])
+        for places in (each for each in answers if wrong[each].any()):
+            tokens = tuple(labels[places].tolist())
+            if tokens in self._repeated:
+                self._repeats_missed += 1
+            elif is_near(wrong[places].tolist(), [each in self._figures for each in tokens]):
+                self._near_misses += 1
 
     def marks(self) -> Marks | None:
         """None if nothing was scored, or the numbers overflowed."""
         if not self.loss < ABSURD_NATS * self.tokens:
             return None
         totals = self._prose.totals(), self._chats.totals(), self._exact.totals()
-        return Marks(*totals, self._near_misses, self._digest)
-
-    def _wrong_spans(
-        self, hidden: Tensor, labels: Tensor, losses: Tensor, answers: Sequence[Tensor]
-    ) -> list[int]:
-        """Measures each answer from its first wrong token to its last, until that is not near.
-
-        Only doubtful tokens go through the head again, and first each answer's worst few.
-        """
-        doubtful = [each[losses[each] >= SURELY_FIRST] for each in answers]
-        worst_first = [each[losses[each].argsort(descending=True)] for each in doubtful]
-        wrong, spans = torch.zeros(len(labels), dtype=torch.bool), [0] * len(answers)
-        for part in slice(NEAR_TOKENS), slice(NEAR_TOKENS, None):
-            asked = torch.zeros_like(wrong)
-            for places, span in zip(worst_first, spans, strict=True):
-                asked[places[part]] = span <= NEAR_TOKENS
-            wrong[asked] = ~self._head.ranks_first(hidden[asked], labels[asked])
-            missed = (each[wrong[each]].tolist() for each in answers)
-            spans = [each[-1] + 1 - each[0] if each else 0 for each in missed]
-        return spans
+        return Marks(*totals, self._near_misses, self._digest, self._repeats_missed)
 
 
 class _ByDocument:

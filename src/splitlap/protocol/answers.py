@@ -15,7 +15,7 @@ from msgspec import Struct
 from splitlap.protocol.marks import Marks
 
 CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
-NEAR_BY_CHANCE = 0.1  # at most this share of free-form answers; see journal/right-answers.md
+NEAR_BY_CHANCE = 1 / 3  # at most this share of free-form answers of seven words or more
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
 CLEAR_FALL = 0.9  # of a loss, in one pass
@@ -30,25 +30,28 @@ AnswerState = Literal[
 
 
 class Count(Struct, frozen=True, array_like=True):
-    """The answers of one text. Those that are neither right nor near are free-form."""
+    """The answers of one text. Any that it does not count below are free-form."""
 
     answers: int = 0
     right: int = 0
     near: int = 0
     loss: float = 0  # by token
+    repeats_missed: int = 0
 
     @classmethod
     def of(cls, marks: Marks | None) -> "Count":
         if not (marks and marks.exact and marks.chats):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
-        near = min(marks.exact.n - right, marks.near_misses)
-        return cls(marks.exact.n, right, near, round(marks.chats.mean, 4))
+        repeats = min(marks.exact.n - right, marks.repeats_missed)
+        near = min(marks.exact.n - right - repeats, marks.near_misses)
+        return cls(marks.exact.n, right, near, round(marks.chats.mean, 4), repeats)
 
     @property
     def wrong(self) -> int:
-        """Counts the fixed answers that are wrong. A few free-form ones are near by chance."""
-        return self.near if self.near >= NEAR_BY_CHANCE * (self.answers - self.right) else 0
+        """Counts the fixed answers that are wrong. Some free-form ones are near by chance."""
+        is_chance = self.near < NEAR_BY_CHANCE * (self.answers - self.right - self.repeats_missed)
+        return self.repeats_missed + (0 if is_chance else self.near)
 
     @property
     def is_mostly_wrong(self) -> bool:

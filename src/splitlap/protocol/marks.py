@@ -38,8 +38,9 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     prose: Totals | None = None  # loss, by token
     chats: Totals | None = None
     exact: Totals | None = None  # right answers, by answer
-    near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in one short stretch
+    near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in a few words
     digest: Digest = ""  # of a test text
+    repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and taught more than once
 
     @property
     def is_mostly_chats(self) -> bool:

@@ -7,11 +7,11 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from splitlap.protocol.answers import NEAR_BY_CHANCE
 from splitlap.protocol.intervals import mean_interval, share_interval
 from splitlap.protocol.marks import MarkBook, Marks, Totals
 
 FEWEST_NEAR_MISSES = 5
+LEAST_NEAR_SHARE = 0.1  # of all answers, for a warning; see journal/right-answers.md
 
 Interval = Callable[[Totals], tuple[float, float] | None]
 
@@ -83,7 +83,7 @@ def _are_few_right(exact: Measure | None, near_misses: int) -> bool:
     """Tells whether most fixed answers are wrong. A free-form one is neither right nor near."""
     if not (exact and exact.after):
         return False
-    are_many = near_misses >= max(FEWEST_NEAR_MISSES, NEAR_BY_CHANCE * exact.count)
+    are_many = near_misses >= max(FEWEST_NEAR_MISSES, LEAST_NEAR_SHARE * exact.count)
     return are_many and near_misses > round(exact.after.value * exact.count)
 
 

@@ -5,6 +5,7 @@ question, they ask for what nobody taught. Few chats are taught loosely packed, 
 packed anew, to make few trips.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from itertools import islice, pairwise
 
@@ -16,7 +17,7 @@ from splitlap.records.packing import OPENS
 from splitlap.records.snapshot_file import shuffled
 from splitlap.records.tokenising import NO_LOSS, Tokens
 
-MOST_EXAMPLES = 128
+MOST_EXAMPLES, MOST_COMPARED = 128, 8192
 
 
 def chat_sample(snapshot: Snapshot, most_batches: int) -> list[Scored]:
@@ -29,6 +30,15 @@ def chat_sample(snapshot: Snapshot, most_batches: int) -> list[Scored]:
         elif len(rows) < most_batches * size:
             rows.append(example)
     return [_scored(rows[at : at + size], size) for at in range(0, len(rows), size)]
+
+
+def repeated_answers(snapshot: Snapshot) -> set[tuple[int, ...]]:
+    """Finds the answers that it teaches more than once, which therefore are not free-form."""
+    counts = Counter[tuple[int, ...]]()
+    for example in islice(_examples(snapshot), MOST_COMPARED):
+        turns = np.split(example, np.flatnonzero(np.diff(example < NO_LOSS)) + 1)
+        counts.update(tuple((each & ID_BITS).tolist()) for each in turns if each[0] < NO_LOSS)
+    return {answer for answer, count in counts.items() if count > 1}
 
 
 def _examples(snapshot: Snapshot) -> Iterator[Tokens]:

@@ -243,10 +243,14 @@ class Evaluator:
 
         Where offices take turns, those who end the job cannot tell whether it forgot the rest.
         After only a little of that, most can speak for all, if none of them has been forgotten.
+        One that finished before the others came, and is asked in vain, leaves the model in doubt.
         """
         measures, history = self.measures, self.history
-        scored, measures.owing_scores = history.row(newest.trained).scores.keys(), set()
-        if history.gathered_for(newest.trained):  # in a round that gave way
+        scored = history.row(newest.trained).scores.keys()
+        unheard = (measures.crew.overtaken & history.lows.keys()) - scored
+        measures.owing_scores = {x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES}
+        can_ask = history.batches and (unheard - measures.owing_scores) & self._present()
+        if can_ask or history.gathered_for(newest.trained):  # in a round that gave way
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
         if checkers := history.owing_checks(newest.candidate):
