@@ -119,9 +119,11 @@ def test_one_office_with_most_answers_wrong_is_named_and_withholds_the_model():
     assert cells == ["learnt 40/40", "learnt 40/40", "learning 11/40"]
 
 
-def test_an_office_that_cannot_teach_again_is_only_named():
+@pytest.mark.parametrize("is_dismissed", [False, True])
+def test_an_office_that_cannot_teach_again_is_only_named(is_dismissed):
     leader = chatting()
-    leader.measures.may_repeat = lambda office: office != "c"
+    leader.set_roster(frozenset("abc"), dismissed=["c"] if is_dismissed else [])
+    leader.measures.may_repeat = lambda office: is_dismissed or office != "c"
     status = ended(leader, a=40, b=40, c=11)
     assert not status.is_doubted and "wrong: c (11 of 40 right)." in status.notice
 

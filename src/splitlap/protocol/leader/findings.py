@@ -23,7 +23,7 @@ REASONS: dict[Doubt, str] = {
     "unscored": UNSCORED,
     "unlearnt": (
         f"{WITHHELD}, since more teaching may mend the answers of {{offices}}. "
-        f"`resume` the job, with a higher limit if it has reached one. {OR_APPROVE}"
+        f"`resume` the job while they are connected. {OR_APPROVE}"
     ),
 }
 WORSE_THAN_AN_EXPORT = (

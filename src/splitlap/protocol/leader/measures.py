@@ -211,7 +211,8 @@ class Measures:
             checked.update(history.row(scored).scores)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
-        barred = tuple(x for x in sorted(history.checks) if not self.may_repeat(x))
+        awaited = set(filter(self.attendance.grace_left, filter(self.may_repeat, history.checks)))
+        barred = tuple(sorted(history.checks.keys() - awaited))
         return replace(history, unbalanced=doubted, without_rounds=barred)
 
     def count_work(self) -> None:
