@@ -53,9 +53,9 @@ pythia-14m on real nodes, with 225,000 tokens of court opinions, of which 95% ca
 
 | | rank | seed 1 | seed 2 |
 |---|---|---|---|
-| On time | 64 | 0.256 | SEED2C |
-| Late, with the rank set to 16 | 16 | 0.217 | SEED2B |
-| Late | 16, then 64 | 0.249 | SEED2A |
+| On time | 64 | 0.256 | 0.263 |
+| Late, with the rank set to 16 | 16 | 0.217 | 0.224 |
+| Late | 16, then 64 | 0.249 | 0.262 |
 
 **What it touched.** `fetch` and `compare` may meet a checkpoint of an earlier rank, and take the rank from it. A salvage is sealed with its own generation's layouts. A recovery may put back a job of the earlier rank over a wider checkpoint, so the leader raises it again.
 The rank stays if the budget has no room for the wider block, with plain SGD, whose weights the audit sums, and in a job that began before every node could widen.

@@ -25,8 +25,9 @@ from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.storage import etcd_gateway
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit, Kept, read_commit, swap_commit
-from splitlap.storage.etcd import PACKED, PAGE_KEYS, PART_BYTES, Answer
+from splitlap.storage.etcd import PACKED, PART_BYTES
 from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.etcd_reads import PAGE_KEYS, Answer
 from splitlap.storage.interface import RegistryFull
 from splitlap.storage.registry import Entry, RegistrySettings, RegistryUnavailable, open_registry
 from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials

@@ -22,6 +22,7 @@ from splitlap.operator.monitoring.live_page import Complete, parse_address, serv
 from splitlap.operator.monitoring.scorecards import in_brief
 from splitlap.operator.monitoring.terminal import render
 from splitlap.operator.monitoring.words import NO_STATUS, state
+from splitlap.operator.opening import one_look
 from splitlap.operator.status import read_status
 from splitlap.protocol.status import Status
 from splitlap.text import printable
@@ -51,14 +52,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     read = partial(read_status, arguments.dir, arguments.job)
     complete = partial(with_fleet, arguments.dir, arguments.job)
-    status = read()
-    if lacking := supply_servers(arguments.dir):
-        print(printable(lacking), file=sys.stderr)
-    with ExitStack() as stack:
+    with ExitStack() as stack, ExitStack() as looking:
+        looking.enter_context(one_look())
+        status = read()
+        if lacking := supply_servers(arguments.dir):
+            print(printable(lacking), file=sys.stderr)
         curves = None
         if arguments.tensorboard:
             curves = stack.enter_context(closing(Curves(arguments.tensorboard)))
         if arguments.serve is not None:
+            looking.close()
             return _serve(read, complete, arguments.serve, curves)
         if not arguments.json:
             _print_jobs(arguments.dir)

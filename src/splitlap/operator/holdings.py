@@ -5,6 +5,7 @@ import sys
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing, suppress
+from functools import cache
 
 from splitlap.errors import UserError
 from splitlap.job import job_number
@@ -28,6 +29,7 @@ from splitlap.storage.commit import (
     read_job,
 )
 from splitlap.storage.etcd_gateway import MEMBER_SECONDS
+from splitlap.storage.etcd_reads import read_afresh
 from splitlap.storage.files import locked, make_folder
 from splitlap.storage.jobs import all_jobs, supplies_of
 from splitlap.storage.members_lease import leased_members
@@ -59,13 +61,15 @@ def shortage(cluster: Cluster, servers: Mapping[str, str], alive: set[str], said
     census = {name: each.names for name, each in told.items()}
     notice = _too_few(cluster, commits, census, min(COPIES, len(servers)) or 1)
     notice = f"{notice} {awaited_notice(still_awaiting(x, census) for x in unsaid)}".strip()
-    # The open checkpoint passes for a stray while its commit waits for the registry.
-    is_waiting = UNWRITABLE.partition("{")[0] in said
-    opened = (commits[-1].next_checkpoint, commits[-1].generation) if is_waiting else None
-    strays = {
-        name: [x.number for x in each.strays if (x.number, x.generation) != opened]
-        for name, each in told.items()
-    }
+    # A checkpoint passes for a stray until its server has read its commit, which may take long.
+    current, kept = commits[-1], _kept(commits)
+    is_saving = current.running or UNWRITABLE.partition("{")[0] in said
+
+    def is_stray(copy: Reference) -> bool:
+        is_newest = copy.generation == current.generation and copy.number >= current.next_checkpoint
+        return copy not in kept and not (is_saving and is_newest)
+
+    strays = {name: [x.number for x in filter(is_stray, told[name].strays)] for name in told}
     if keepers := sorted(name for name in strays if strays[name]):
         newest = max(max(strays[name]) for name in keepers)
         notice += (
@@ -80,8 +84,13 @@ def _too_few(
 ) -> str:
     kept = _kept(commits)
     having = {reference: state.having(census, reference) for reference in kept}
-    still_kept = _kept(cluster.commits())  # one may have been pruned meanwhile
-    if short := [each for each in kept if len(having[each]) < needed and each in still_kept]:
+
+    @cache
+    def still_kept() -> dict[Reference, str]:
+        with read_afresh():  # one may have been pruned meanwhile
+            return _kept(cluster.commits())
+
+    if short := [each for each in kept if len(having[each]) < needed and each in still_kept()]:
         worst = min(short, key=lambda each: len(having[each]))
         where = ", ".join(having[worst]) or "none"
         return (
@@ -89,8 +98,9 @@ def _too_few(
             f"on {where}."
         )
     sites = cluster.roster.read().sites
-    for each in (x for x in kept if x in still_kept):
-        if len(found := sites_of(having[each], sites)) == 1 < len(set(sites.values())):
+    for each in kept:
+        found = sites_of(having[each], sites)
+        if len(found) == 1 < len(set(sites.values())) and each in still_kept():
             return (
                 f"Of the servers that are up, only those of {site_name(*found)} have {kept[each]}."
             )

@@ -5,6 +5,7 @@ Throughout the package, `job` is a job's number, and the current job's by defaul
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,8 +13,10 @@ from splitlap.errors import UserError
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, reaching_registry
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_ahead, read_commit, read_job
+from splitlap.storage.etcd_reads import read_once
 
 T = TypeVar("T")
+_opened: ContextVar[dict[Path, Cluster]] = ContextVar("opened")
 
 
 def is_run(folder: Path) -> bool:
@@ -25,9 +28,21 @@ def cluster_folder(folder: Path) -> Path:
 
 
 @contextmanager
+def one_look() -> Iterator[None]:
+    """All that is read of a cluster in here is read of it once, and so as it was at one moment."""
+    token = _opened.set({})
+    try:
+        with read_once():
+            yield
+    finally:
+        _opened.reset(token)
+
+
+@contextmanager
 def open_cluster(folder: Path, job: int | None = None) -> Iterator[Cluster]:
     with reaching_registry():
-        cluster = Cluster.open(cluster_folder(folder))
+        opened = _opened.get({})
+        cluster = opened[folder] = opened.get(folder) or Cluster.open(cluster_folder(folder))
         if job is not None:
             cluster.select(job)
         yield cluster

@@ -610,10 +610,10 @@ class Node:
                         asking.create_task(ask(address))
 
     async def _follow_registry(self) -> NoReturn:
-        reasons = Reasons()
+        reasons, began = Reasons(), time.monotonic()
         while True:
             reasons.say(self.watch.obstacle)
-            await asyncio.sleep(1)
+            await asyncio.sleep(began + 1 - time.monotonic())
             began = time.monotonic()
             with suppress(RegistryUnavailable):
                 await self.watch.look()

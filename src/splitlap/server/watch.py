@@ -31,6 +31,7 @@ from splitlap.storage.commit import (
     Commit,
 )
 from splitlap.storage.declines import objections
+from splitlap.storage.etcd_reads import Ahead, read_ahead, together
 from splitlap.storage.files import encode_sealed, write_file
 from splitlap.storage.interface import RegistryFull
 from splitlap.storage.jobs import KeptJob, job_folder
@@ -84,6 +85,7 @@ class Watch:
         self._publishing = threading.Lock()
         self._hold: Future[str] | None = None
         self._expiries = Expiries(server.registry)
+        self._reads = Ahead()
         self._first_look()
 
     async def look(self) -> None:
@@ -272,9 +274,17 @@ class Watch:
             raise UserError(self.server.roster.objection(identity))
 
     def _look(self) -> None:
+        if self.obstacle:  # its members may have changed
+            self._witness.learn_endpoints()
+        together(self._read_all, self._witness.learn_endpoints)
+
+    def _read_all(self) -> None:
+        with read_ahead(self._reads):
+            self._take_view()
+
+    def _take_view(self) -> None:
         began = time.monotonic()
         try:
-            self._witness.learn_endpoints()
             commit = self._witness.read_commit()[0]  # first, lest it write to another's registry
             name = self.server.name
             place = self.registry.hold(keys.ALIVE_LEASES + name, self._place, ALIVE_SECONDS)

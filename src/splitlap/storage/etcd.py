@@ -13,12 +13,16 @@ import secrets
 import zlib
 from collections.abc import Sequence
 from email.utils import parsedate_to_datetime
+from functools import partial
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from splitlap.storage import etcd_reads
 from splitlap.storage.commit import CLUSTER_KEYS
 from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
+from splitlap.storage.etcd_reads import PAGE_KEYS, PAGE_PARTS, Answer, Pair, Read, together
 from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
 from splitlap.storage.migration import PACKED, from_etcd
 
@@ -26,36 +30,10 @@ Op = dict[str, Any]  # of a transaction
 
 RECEIPT_SECONDS = 60
 LEASE_TRIES = 5
-LARGEST_PLAIN_BYTES, PAGE_KEYS = 8 << 10, 400
+LARGEST_PLAIN_BYTES = 8 << 10
 REVOKED_KEYS = "etcd/revoked/"  # one for each certificate's serial number
-PART_BYTES, PAGE_PARTS = 256 << 10, 8
+PART_BYTES = 256 << 10
 IN_PARTS = b"\0parts:"
-
-
-class Pair(Struct):
-    key: bytes
-    mod_revision: int
-    value: bytes = b""
-    lease: int = 0
-
-    @property
-    def entry(self) -> Entry:
-        return Entry(self.value, self.mod_revision)
-
-
-class Header(Struct):
-    revision: int = 0
-
-
-class Answer(Struct, rename={"ttl": "TTL", "lease": "ID"}):
-    """The fields that we use of any answer. The gateway leaves out those that are zero."""
-
-    header: Header
-    kvs: list[Pair] = []
-    succeeded: bool = False
-    more: bool = False
-    lease: int = 0
-    ttl: int = 0
 
 
 class Renewal(Struct):
@@ -72,6 +50,7 @@ class MemberList(Struct):
 
 class EtcdRegistry:
     def __init__(self, settings: RegistrySettings, needs_tls: bool = True) -> None:
+        self._prefix = settings.prefix.encode()
         self._entries = f"{settings.prefix}entries/".encode()
         marks = [self._entries + key.encode() for key in CLUSTER_KEYS]
         self._gateway = Gateway(settings, marks, needs_tls)
@@ -79,6 +58,7 @@ class EtcdRegistry:
         self._receipts = f"{settings.prefix}receipts/".encode()
         self._parts = f"{settings.prefix}parts/".encode()
         self._joined: dict[bytes, tuple[bytes, bytes]] = {}  # by key: as last stored, and whole
+        self._held: dict[tuple[bytes, str], int] = {}  # each lease, by its key and its holder
 
     def get(self, key: str) -> Entry | None:
         pair = self._read(self._entries + key.encode())
@@ -125,12 +105,23 @@ class EtcdRegistry:
         """Takes a lease, or renews it with a keep-alive, which adds nothing to etcd's history."""
         name = self._leases + key.encode()
         for _ in range(LEASE_TRIES):
-            pair = self._read(name)
+            lease = self._held.pop((name, holder), 0)
+            if lease:
+                pair, is_live = together(partial(self._read, name), partial(self._renew, lease))
+            else:
+                pair, is_live = self._read(name), False
             if pair is None:
-                lease = self._grant(math.ceil(ttl))
+                # The next renewal must come back from this one's answer, and get there.
+                lease = self._grant(math.ceil(ttl) + round(2 * self._gateway.slowness))
                 self._write(name, 0, holder.encode(), lease)
-            elif pair.value != holder.encode() or self._renew(pair.lease):
+                self._held[name, holder] = lease
+            elif pair.value != holder.encode():
                 return pair.value.decode()
+            elif (is_live and pair.lease == lease) or self._renew(pair.lease):
+                self._held[name, holder] = pair.lease
+                return holder
+            else:
+                etcd_reads.note_write()  # so that the key is read again
         raise RegistryUnavailable(f"the lease {key} has ended, and etcd has yet to remove it")
 
     def holders(self, prefix: str) -> dict[str, str]:
@@ -138,6 +129,7 @@ class EtcdRegistry:
         return {key: pair.value.decode() for key, pair in pairs.items()}
 
     def release(self, key: str, holder: str) -> None:
+        self._held.pop((self._leases + key.encode(), holder), None)
         pair = self._read(self._leases + key.encode())
         if pair and pair.value == holder.encode():
             self._remove(pair)
@@ -150,11 +142,12 @@ class EtcdRegistry:
         if known:
             self._gateway.use(known)
         with contextlib.suppress(RegistryUnavailable):
-            urls = [url for member in self.members() for url in member.urls]
+            revoked, members = together(partial(self.scan, REVOKED_KEYS), self.members)
+            urls = [url for member in members for url in member.urls]
             if self._gateway.has_met_empty:  # the real members may only be out of reach
                 urls += self._gateway.endpoints
             self._gateway.use(urls)
-            self._gateway.bar([key.removeprefix(REVOKED_KEYS) for key in self.scan(REVOKED_KEYS)])
+            self._gateway.bar([key.removeprefix(REVOKED_KEYS) for key in revoked])
         return self._gateway.endpoints
 
     def barred(self, known: Sequence[str] = ()) -> tuple[str, ...]:
@@ -165,7 +158,7 @@ class EtcdRegistry:
         return self._gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members
 
     def _read(self, name: bytes) -> Pair | None:
-        answer = self._call("kv/range", key=name)
+        answer = etcd_reads.read(self._gateway, self._prefix, Read(name))
         return self._whole(answer.kvs[0], answer.header.revision) if answer.kvs else None
 
     def _read_all(self, space: bytes, prefix: str, since: int = 0) -> dict[str, Pair]:
@@ -179,14 +172,8 @@ class EtcdRegistry:
         pairs: list[Pair] = []
         while True:
             start, end = pairs[-1].key + b"\0" if pairs else prefix, _after(prefix)
-            page = self._call(
-                "kv/range",
-                key=start,
-                range_end=end,
-                limit=limit,
-                revision=revision,
-                min_mod_revision=since,
-            )
+            request = Read(start, end, limit, revision, since)
+            page = etcd_reads.read(self._gateway, self._prefix, request)
             pairs, revision = pairs + page.kvs, revision or page.header.revision
             if not page.more:
                 return pairs, revision
@@ -203,10 +190,8 @@ class EtcdRegistry:
                 except zlib.error as error:  # etcd was restored between the two reads
                     raise RegistryUnavailable(f"{pair.key.decode()} lacks a part") from error
                 self._joined[pair.key] = pair.value, whole
-            pair.value = whole
-        else:
-            pair.value = from_etcd(pair.value)
-        return pair
+            return replace(pair, value=whole)
+        return replace(pair, value=from_etcd(pair.value))
 
     def _parts_of(self, name: bytes) -> bytes:
         return self._parts + name + b"\0"
@@ -239,6 +224,7 @@ class EtcdRegistry:
         return self._gateway.call("lease/keepalive", {"ID": str(lease)}, Renewal).result.ttl > 0
 
     def _call(self, method: str, **request: Any) -> Answer:
+        etcd_reads.note_write()
         return self._gateway.call(method, request, Answer)
 
 

@@ -109,10 +109,9 @@ class Gateway:
         problems = []
         for endpoint in self._in_order():
             try:
-                if check_quorum:
-                    self._post(endpoint, "kv/range", ANY_READ)
                 began, home = time.monotonic(), self._home
-                reply = self._post(endpoint, method, body)
+                post = self._post_with_quorum if check_quorum else self._post
+                reply = post(endpoint, method, body)
                 seconds, decoded = time.monotonic() - began, _decode(reply, answer)
                 self._require_no_stray(endpoint, _decode(reply, _Reply), home)
             except FAILURES as error:
@@ -125,6 +124,11 @@ class Gateway:
         is_full = any("database space exceeded" in each for each in problems)
         failure = RegistryFull if is_full else RegistryUnavailable
         raise failure(f"no etcd member answered ({'; '.join(problems)})")
+
+    @property
+    def slowness(self) -> float:
+        """The seconds of the last call, or 0 if that was quick."""
+        return self._slow.get(self._first, (0, 0))[0]
 
     @property
     def has_met_empty(self) -> bool:
@@ -176,6 +180,13 @@ class Gateway:
             return seconds if now < at + SHUNNED_SECONDS else 0
 
         return sorted(endpoints[start:] + endpoints[:start], key=slowness)
+
+    def _post_with_quorum(self, endpoint: str, method: str, body: bytes) -> bytes:
+        with ThreadPoolExecutor(1) as thread:
+            reading = thread.submit(self._post, endpoint, "kv/range", ANY_READ)
+            reply = self._post(endpoint, method, body)
+            reading.result()
+        return reply
 
     def _post(self, endpoint: str, method: str, body: bytes) -> bytes:
         idle = self._idle[os.getpid(), endpoint]

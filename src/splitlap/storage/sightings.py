@@ -8,6 +8,7 @@ import math
 import threading
 import time
 from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ from splitlap.wire.credentials import INVITE_LIFETIME
 _FOLDER = "seen/"
 OFFICE_SECONDS, OWN_SECONDS = 60, 10  # between writes that only say "still there"
 MOST_A_SECOND = 10  # of those, in the whole tier
+WRITERS = 4  # a write to etcd is mostly waiting
 EXPIRY_SECONDS, RESCAN_SECONDS = 30, 3600
 
 _decode = msgspec.json.Decoder(Sighting).decode
@@ -112,12 +114,15 @@ class Sightings:
         """Stores the notes, or raises `RegistryUnavailable`. The rest stay for the next call."""
         with self._lock:
             unwritten = dict(self._unwritten)
-        for name, fields in unwritten.items():
-            if self._write(name, fields):
-                self._written_at[name] = time.monotonic()
-                with self._lock:
-                    if self._unwritten.get(name) is fields:
-                        del self._unwritten[name]
+        with ThreadPoolExecutor(WRITERS) as writers:
+            list(writers.map(self._store, unwritten.keys(), unwritten.values()))
+
+    def _store(self, name: str, fields: dict[str, Any]) -> None:
+        if self._write(name, fields):
+            self._written_at[name] = time.monotonic()
+            with self._lock:
+                if self._unwritten.get(name) is fields:
+                    del self._unwritten[name]
 
     def _gap(self, name: str) -> float:
         return (

@@ -57,10 +57,12 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
         alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
-        # A registry that can only be read gives no leases, though the servers are up.
-        up = {} if alive else asyncio.run(peers.obstacles(roster.servers, cluster.credentials))
-        if status.notice == NO_STATUS and any(up.values()):
+        # A registry that is slow, or can only be read, lacks the leases of servers that are up.
+        unleased = {name: at for name, at in roster.servers.items() if name not in alive}
+        up = asyncio.run(peers.obstacles(unleased, cluster.credentials))
+        if status.notice == NO_STATUS and any(up.values()) and not alive:
             status = replace(status, notice=max(up.values()))
+        alive |= {name for name, obstacle in up.items() if not obstacle}
         if not is_run(folder):
             notice = shortage(cluster, roster.servers, {*alive, *up}, status.notice)
             status = replace(status, notice=f"{status.notice} {notice}".strip())
