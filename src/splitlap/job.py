@@ -57,6 +57,7 @@ DERIVED = (
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
+MOST_ROUNDS = 7  # of answers, for one office
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
 JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
@@ -149,6 +150,7 @@ class Train(Section, frozen=True):
     # multiplies the passes that offices must allow. Turn it on for a few hundred exact answers
     # among much prose: journal/exact-answers.md.
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
+    rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] | msgspec.UnsetType = msgspec.UNSET
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
@@ -190,8 +192,15 @@ class Train(Section, frozen=True):
 
     @property
     def most_passes(self) -> int:
-        """Over any one piece of text."""
+        """Over any one piece of text, before any round."""
         return self.epochs * self.chat_epochs
+
+    @property
+    def most_rounds(self) -> int:
+        """In which one office teaches its chats again. Only anchors can hold the rest meanwhile."""
+        if not self.has_anchors:
+            return 0
+        return MOST_ROUNDS if self.rounds is msgspec.UNSET else self.rounds
 
     @property
     def bound(self) -> int:

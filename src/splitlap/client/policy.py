@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Count, Section, job_number
@@ -81,17 +82,33 @@ def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | 
         return "cover"
     if asked.model != joined.model and not is_listed:
         return "model"
-    if policy.max_epochs and asked.epochs > max(policy.max_epochs, joined.epochs):
+    if policy.max_epochs and asked.epochs > max(policy.max_epochs - joined.rounds, joined.epochs):
         return "epochs"
     if policy.require_consent and not (joined.include(asked) or consent.include(asked)):
         return "consent"
     return None
 
 
-def note_joined(settings: Settings, node: Path) -> bool:
-    """Records the terms on which the office trains. Returns False if the disk did not take them."""
-    path, terms = job_folder(node, settings.id) / JOINED, _terms(settings)
-    if not _read_terms(path).include(terms):
+def allowed_rounds(settings: Settings, policy: Policy, node: Path) -> int:
+    """Returns how often the office will teach its chats again, if its answers need that."""
+    train = settings.job.train
+    most = train.most_rounds
+    if policy.max_epochs:
+        most = min(most, max(0, policy.max_epochs - train.most_passes))
+    if policy.require_consent:
+        most = min(most, _read_terms(job_folder(node, settings.id) / CONSENT).rounds)
+    return most
+
+
+def note_joined(settings: Settings, node: Path, rounds: int = 0) -> bool:
+    """Records the terms on which the office trains, with the rounds that it has begun.
+
+    Returns False if the disk did not take them.
+    """
+    path, asked = job_folder(node, settings.id) / JOINED, _terms(settings)
+    joined = _read_terms(path)
+    terms = replace(joined if joined.include(asked) else asked, rounds=max(rounds, joined.rounds))
+    if terms != joined:
         _unwritten[path] = terms
     if path in _unwritten:
         with suppress(OSError):
@@ -117,11 +134,22 @@ def describe_job(settings: Settings) -> str:
         + f" ({train.most_passes} over chats)" * (train.chat_epochs > 1)
         + f', with adapter = "{model.adapter}"'
         + (f' and optimizer = "{train.optimizer}".' if train.optimizer else ".")
+        + _describe_rounds(train.most_rounds)
+    )
+
+
+def _describe_rounds(most: int) -> str:
+    if not most:
+        return ""
+    return (
+        f" An office whose answers are not learnt by then teaches its chats up to "
+        f"{counted(most, 'more time')}, within its policy's `max_epochs`."
     )
 
 
 def _terms(settings: Settings) -> Terms:
-    return Terms(settings.model, settings.job.train.most_passes, has_cover(settings.job))
+    train = settings.job.train
+    return Terms(settings.model, train.most_passes, has_cover(settings.job), train.most_rounds)
 
 
 def _read_terms(path: Path) -> Terms:

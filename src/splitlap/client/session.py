@@ -24,7 +24,7 @@ from splitlap.client.dialler import (
 from splitlap.client.learner import Learner
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
-from splitlap.client.policy import note_joined
+from splitlap.client.policy import allowed_rounds, note_joined
 from splitlap.client.preparation import (
     end_early_reading,
     outdated,
@@ -39,7 +39,9 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
-from splitlap.protocol.ledger import Account, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, place
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import Offer
 from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import Snapshot
@@ -183,6 +185,7 @@ class Office:
         self._is_regrouping = False
         channel.limit = self._largest_message
         self._may_be_behind &= bool(self.learner.snapshot.manifest.pending)
+        self.core.offer = self._offer()
         channel.send(
             replace(
                 self.core.hello(),
@@ -231,6 +234,21 @@ class Office:
                 raise self._failure
             if self._is_regrouping:
                 self.dialler.keep(channel)
+
+    def _offer(self) -> Offer:
+        options, manifest = self.dialler.options, self.learner.snapshot.manifest
+        may_have_repeated = manifest.is_blind or manifest.forerunners
+        if may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
+            return Offer(manifest.chats)
+        return Offer(manifest.chats, allowed_rounds(self.settings, options.policy, options.folder))
+
+    def _note_round(self, numbers: Ranges) -> None:
+        round_ = place(self.core.account.per_epoch, numbers.edges[0])[0] - ROUND_EPOCHS
+        note_joined(self.settings, self.dialler.options.folder, round_)
+        self.dialler.commentary.say(
+            f"Some of this office's answers are not learnt yet, so it teaches its chats again: "
+            f"round {round_} of at most {self.core.offer.most_rounds}."
+        )
 
     def _end_if_failed(self, channel: Channel, chore: asyncio.Task[None]) -> None:
         """Without its chores, a session would outlast the office's hours and its certificate."""
@@ -287,6 +305,8 @@ class Office:
                     job_folder = self.dialler.options.job_folder
                     self.learner.snapshot.note_ledger(job_folder, message.account)
                     self._say(f"Training with {self.dialler.address}.")
+                    if message.round:
+                        self._note_round(message.round)
                 case m.Regroup():
                     self._is_regrouping = True
                     return None

@@ -22,6 +22,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.ledger import BlockId
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import Offer
 
 FIRST_TEXT = Ranges.below(ledger.ADDED_FROM)
 
@@ -123,6 +124,7 @@ class Client(Core):
         super().__init__()
         self.name, self.train, self.held_out, self.model = name, train, held_out, model
         self.account, self._rereads = text, text.rereads
+        self.offer = Offer()  # the shell sets it before each Hello
         self._added_share = 0.0  # of the work left, when the session began
         self.generation = self.incarnation = self.version = 0
         self.session = 0  # what is computed for one may be sent in no other
@@ -156,6 +158,7 @@ class Client(Core):
             self.model,
             rereads=self._rereads,
             generation=self.generation,
+            offer=self.offer,
         )
 
     def receive(self, message: m.Message) -> list[Effect]:
@@ -176,10 +179,8 @@ class Client(Core):
                 offer = m.Contribution(number, held.seqs if held else Ranges())
                 self.emit(Contribute(offer) if held else Send(offer))
             case m.SendAgain(seq):
-                has = (
-                    self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
-                )
-                self.emit(Recall(seq) if has and seq not in self.flights else Send(m.Recalled(seq)))
+                can_send = self._has(seq) and seq not in self.flights
+                self.emit(Recall(seq) if can_send else Send(m.Recalled(seq)))
             case m.Taken(number, merge) if held := self._unmerged.get(number):
                 held.merge = merge
                 self.log("contribute", merge=merge, seqs=held.seqs.edges, base=held.base)
@@ -213,12 +214,21 @@ class Client(Core):
             self.block = welcome.block
             self.emit(GoBack(welcome.block))
         self.account = welcome.account
-        self._todo = ledger.unsent(self.account, self.train.epochs)
+        if welcome.round is None:
+            self._todo = ledger.unsent(self.account, self.train.epochs)
+        else:  # only its own terms decide how often it teaches
+            allowed = ledger.round_numbers(self.offer.chats, 1, self.offer.most_rounds)
+            self._todo = ledger.unsent_in(self.account, welcome.round & allowed)
         self._added_share = len(self._todo - FIRST_TEXT) / max(1, len(self._todo))
         self._declined, self._retired = Ranges(), self.account.retired
         self.log("resume", checkpoint=welcome.checkpoint, merges=self.merges)
         if self._rereads.digests:
             self.log("withdraw", client=self.name, seqs=self._rereads.withdrawn.edges)
+
+    def _has(self, seq: int) -> bool:
+        if ledger.is_round(seq):
+            return ledger.place(self.account.per_epoch, seq)[1] in self.offer.chats
+        return self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
 
     def _take_credit(self, credit: m.Credit) -> None:
         if credit.version != self._credit.version:

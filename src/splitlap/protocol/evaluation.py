@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from splitlap.protocol.marks import MarkBook, worse_at_taught
 from splitlap.protocol.ranking import Ranking
+from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.scores import (
     CHANCE_NATS,
     DIVERGED_NATS,
@@ -68,6 +69,7 @@ class History(Ranking, frozen=True):
     waited_seconds: float = 0  # in the last scoring, for offices that have left
     checkers: tuple[str, ...] = ()  # they score taught text, for want of held-out scores
     checked_at: int = 0  # the last checkpoint that any of them compared with the job's start
+    rounds: RoundBook = RoundBook()
 
     @property
     def first(self) -> Scores:

@@ -2,6 +2,7 @@
 
 A micro-batch is (client, seq), where seq = epoch * per_epoch + index. Text that an office adds
 later has the indices from per_epoch on, and numbers of its own, so that no number ever changes.
+So has each round, in which an office teaches its chats again.
 """
 
 from functools import cached_property
@@ -19,6 +20,8 @@ BlockId = tuple[int, int]  # a shared client block: the generation that made it,
 UNTRAINED: BlockId = (0, 0)
 EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
+ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37
+ROUND_EPOCHS = 1_000_000  # round n is the epoch n after this, which no job reaches
 MOST_REREADS = 500  # so that a Hello stays small
 LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too old
 Added = Annotated[int, Meta(ge=0, lt=MOST_ADDED)]  # micro-batches an epoch
@@ -65,9 +68,9 @@ class Account(Struct, frozen=True, dict=True):
     @property
     def passed_over(self) -> Ranges:
         """The gaps in what is saved. First text is sent in order, and so is added text."""
-        first = self.saved & Ranges.below(ADDED_FROM)
-        gaps = Ranges()
-        for start, saved in (0, first), (ADDED_FROM, self.saved - first):
+        first, gaps = self.saved & Ranges.below(ADDED_FROM), Ranges()
+        added = self.saved & Ranges((ADDED_FROM, ROUNDS_FROM))
+        for start, saved in (0, first), (ADDED_FROM, added):
             if saved.edges:
                 gaps |= Ranges((start, saved.edges[-1])) - saved
         return gaps
@@ -202,6 +205,8 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
 
 
 def number(per_epoch: int, epoch: int, index: int) -> int:
+    if epoch > ROUND_EPOCHS:
+        return ROUNDS_FROM + (epoch - ROUND_EPOCHS) * MOST_IN_ROUND + index
     if index < per_epoch:
         return epoch * per_epoch + index
     return ADDED_FROM + epoch * MOST_ADDED + index - per_epoch
@@ -211,6 +216,9 @@ def place(per_epoch: int, seq: int) -> tuple[int, int]:
     """Returns a micro-batch's epoch and index."""
     if seq < ADDED_FROM:
         return divmod(seq, per_epoch)
+    if is_round(seq):
+        round_, index = divmod(seq - ROUNDS_FROM, MOST_IN_ROUND)
+        return ROUND_EPOCHS + round_, index
     epoch, index = divmod(seq - ADDED_FROM, MOST_ADDED)
     return epoch, per_epoch + index
 
@@ -218,6 +226,8 @@ def place(per_epoch: int, seq: int) -> tuple[int, int]:
 def chat_epoch(per_epoch: int, chat_epochs: int, seq: int) -> int | None:
     """Numbers its pass over the chats, within which no text comes twice. None if it is unknown."""
     epoch, index = place(per_epoch, seq)
+    if is_round(seq):
+        return -epoch
     if index >= per_epoch:  # each added part has passes of its own
         return epoch if chat_epochs == 1 else None
     return epoch * chat_epochs + ((index + 1) * chat_epochs - 1) // per_epoch
@@ -229,6 +239,16 @@ def all_numbers(per_epoch: int, added: int, epochs: int) -> Ranges:
     return Ranges((*first.edges, *(edge for start in starts for edge in (start, start + added))))
 
 
+def is_round(seq: int) -> bool:
+    return seq >= ROUNDS_FROM
+
+
+def round_numbers(chats: Ranges, first: int, last: int) -> Ranges:
+    """Numbers the micro-batches with these indices in those rounds, which count from 1."""
+    starts = (ROUNDS_FROM + each * MOST_IN_ROUND for each in range(first, last + 1))
+    return Ranges(tuple(start + edge for start in starts for edge in chats.edges))
+
+
 def is_new(applied: Ranges, offered: Ranges) -> bool:
     """Enforces *once*: a block takes in only micro-batches that it has never taken in."""
     return not (applied & offered).edges
@@ -237,6 +257,11 @@ def is_new(applied: Ranges, offered: Ranges) -> bool:
 def unsent(account: Account, epochs: int) -> Ranges:
     """Enforces *complete*: what is not in both blocks, retired or withdrawn is sent again."""
     return account.due(1 if account.rereads.pending else epochs) - account.saved - account.retired
+
+
+def unsent_in(account: Account, round_: Ranges) -> Ranges:
+    """A round's numbers are sent as any others are, but only while it is open."""
+    return round_ - account.saved - account.retired
 
 
 def count_unsent(account: Account, epochs: int) -> int:

@@ -15,6 +15,7 @@ from splitlap.profiles import OfficeProfile
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import Offer
 from splitlap.protocol.status import Activity, ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
 
@@ -86,6 +87,7 @@ class Hello(Message, frozen=True):
     texts: Texts = Texts()
     longest: Number = 0  # tokens that none of its sequences is over. 0: the job's limit
     exits: bool = False  # when the job ends
+    offer: Offer = Offer()
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
@@ -221,6 +223,7 @@ class Welcome(Message, frozen=True):
     block: BlockId | None  # which of those in the Hello to go on from
     account: Account  # with work that is not saved yet
     marks: tuple[int, ...] = ()  # of the generations that led to this one, and last its own
+    round: Ranges | None = None  # in a round, the only numbers to send. None in the main pass
 
 
 class Credit(Message, frozen=True):

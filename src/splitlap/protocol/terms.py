@@ -29,6 +29,7 @@ class Terms(Struct, frozen=True):
     model: str  # its fingerprint
     epochs: int
     has_cover: bool
+    rounds: int = 0  # of answers. These bound no job: an office only takes part in no more
 
     def include(self, asked: "Terms") -> bool:
         """Tells whether an office that agreed to these has agreed to `asked`."""

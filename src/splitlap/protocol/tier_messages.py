@@ -11,6 +11,7 @@ from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.turns import Turns
 from splitlap.protocol.waits import Waits
@@ -133,6 +134,7 @@ class Admit(Message, frozen=True):
     incarnation: int
     account: Account
     lead: float = 0  # from its last Release
+    round: Ranges | None = None  # as in a Welcome
 
 
 class Deny(Message, frozen=True):
@@ -167,6 +169,7 @@ class Plan(Message, frozen=True):
     draining: bool = False  # training has stopped, so scoring may have the whole budget
     waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
     is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
+    is_round: bool = False  # so no gradient may lag
 
 
 class Weigh(Message, frozen=True):
@@ -236,6 +239,7 @@ class Close(Message, frozen=True):
     pools_anchors: bool = False  # the servers share the anchors' weight by their drift
     guards_offices: bool = False  # their layers hold what no office could teach again
     calls_roll: bool = False  # some server runs anchors, and all can wait for it: see `RollCall`
+    pupils: frozenset[str] = frozenset()  # of a round, so anchors hold only their prose
 
 
 class Merged(Message, frozen=True):

@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Taught
-from splitlap.protocol.ledger import Account, Parts, is_new
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
@@ -162,6 +162,16 @@ class Manifest(msgspec.Struct, frozen=True):
         """Returns the first rows of an epoch's sequences, in its own order."""
         return _order(part, self.recipe.seed, epoch, self.recipe.chat_epochs)
 
+    @property
+    def chats(self) -> Ranges:
+        """The indices of a round's micro-batches: each part's first few, which hold its chats."""
+        chats, first = Ranges(), 0
+        for part in (self.training, *self.later):
+            if part.chats:
+                chats |= Ranges((first, first - -part.chats // self.recipe.micro_batch))
+            first += self.micro_batches(part)
+        return chats
+
     def rows_of(self, epoch: int, index: int) -> Indices:
         size, rest = self.recipe.micro_batch, index
         for part in (self.training, *self.later):
@@ -196,8 +206,10 @@ class Manifest(msgspec.Struct, frozen=True):
 
 @lru_cache(maxsize=8)
 def _order(part: Part, seed: int, epoch: int, passes: int) -> Indices:
-    """Each of the passes has all the chats, mixed with its share of the prose."""
+    """Each of the passes has all the chats, mixed with its share of the prose. A round has none."""
     order = shuffled(0, len(firsts := part.firsts), seed, epoch)
+    if epoch > ROUND_EPOCHS:
+        return firsts[order[order >= len(order) - part.chats]]
     if passes == 1:
         return firsts[order]
     is_chat, mixed = order >= len(order) - part.chats, []

@@ -513,7 +513,7 @@ class Member:
     def _next_for_passes(self, stepped_from: Future[Tensor], shared: Future[Tensor]) -> Tensor:
         """Returns the new weights, and adds the last step once more if their gradients may lag."""
         before, weights = stepped_from.result(), self.replica.weights
-        predicted = before.lerp(weights, 2) if self.job.train.lag_bound else weights
+        predicted = before.lerp(weights, 2) if self.shard.pipeline.max_lag else weights
         has_both = self.job.model.serves_shared_block
         return self._for_passes(shared.result(), predicted) if has_both else predicted
 

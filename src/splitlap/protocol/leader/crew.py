@@ -24,6 +24,7 @@ from splitlap.job import Job
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shard.session import PLAN_SLACK
+from splitlap.protocol.tier_messages import Pace
 from splitlap.protocol.turns import LITTLE, Turns
 
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
@@ -45,6 +46,7 @@ class Crew:
         # What `follow` decides.
         self.progress: float | None = None  # None: the job's
         self.batch_share = 1.0
+        self.pupils: frozenset[str] = frozenset()  # see `RoundCrew`
         self.late: frozenset[str] = frozenset()  # members that joined it behind the others
         self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
         self.is_much_idle = False
@@ -87,6 +89,10 @@ class Crew:
             self._left[office] = left
             (self._ready.add if is_ready else self._ready.discard)(office)
             self.is_outdated |= was != (is_ready, self._is_able(office))
+
+    def merge_pace(self, batch: int, progress: float) -> Pace | None:
+        """Returns that of the offices' layers, given the job's, unless it is the crew's."""
+        return Pace(batch, progress) if self.is_much_idle else None
 
     def note_step(self) -> Collection[str]:
         """Records that the crew has trained, and returns its members."""

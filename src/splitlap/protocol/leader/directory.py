@@ -13,8 +13,10 @@ from typing import NamedTuple
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.effects import ToShard
-from splitlap.protocol.ledger import Account
+from splitlap.protocol.ledger import Account, round_numbers
 from splitlap.protocol.messages import Hello, Texts
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import Offer, RoundBook
 
 MOST_OFFENCES = 5
 LET_GO = "The job goes on without the rest of its text."
@@ -27,6 +29,7 @@ SUPERSEDED = "a newer process of this office has joined. Run only one."
 SUSPECT_AWAITED_SECONDS = 60
 RETURN_SECONDS, TALLY_SECONDS = 5, 0.25  # for an office to dial again, and then to be counted
 INCARNATIONS_A_GENERATION = 2**28
+CLOSING_SHARE, CLOSING_SECONDS = 1 / 3, 600  # the end of its hours, whichever is shorter
 
 
 class Suspect(NamedTuple):
@@ -37,10 +40,12 @@ class Suspect(NamedTuple):
 
 class Directory:
     def __init__(
-        self, core: Core, generation: int, accounts: dict[str, Account], model: str, epochs: int = 1
+        self, core: Core, generation: int, accounts: dict[str, Account], model: str, epochs: int = 1, rounds: RoundBook | None = None
     ) -> None:
         self.core, self.generation, self.model = core, generation, model
         self.accounts, self.epochs = dict(accounts), epochs
+        self._rounds = rounds or RoundBook()
+        self.offers = dict(self._rounds.offers)
         self.reread: set[str] = set()  # for the leader to clear
         self.owners: dict[str, str] = {}
         self.answered: set[str] = set()  # a Welcome, so that their servers know of their work
@@ -95,8 +100,25 @@ class Directory:
         self.stays[client] = now, hello.leaves_in_seconds
         self.texts[client], self.exits[client] = hello.texts, hello.exits
         incarnation = hello.incarnation or self._issued
-        admit = t.Admit(client, claim.link, incarnation, account, self._leads.get(client, 0))
+        indices = Ranges.below(account.per_epoch + account.rereads.added)
+        self.offers[client] = Offer(hello.offer.chats & indices, hello.offer.most_rounds)
+        round_ = self.round_of(client) if self._rounds.pupils else None
+        lead = self._leads.get(client, 0)
+        admit = t.Admit(client, claim.link, incarnation, account, lead, round_)
         self.core.emit(ToShard(server, admit))
+
+    def round_of(self, client: str) -> Ranges:
+        """Returns its numbers in the open round. It may have other terms than when it was called."""
+        offer, call = self.offers.get(client, Offer()), self._rounds.calls.get(client, 0)
+        is_pupil = client in self._rounds.pupils and call <= offer.most_rounds
+        return round_numbers(offer.chats, call, call) if is_pupil else Ranges()
+
+    def is_closing(self, client: str, now: float) -> bool:
+        """Tells whether its hours are nearly over."""
+        came_at, seconds = self.stays.get(client, (0, None))
+        if seconds is None:
+            return False
+        return 0 <= came_at + seconds - now <= min(CLOSING_SHARE * seconds, CLOSING_SECONDS)
 
     def _open_account(self, client: str, hello: Hello) -> Account:
         known = self.accounts.get(client, Account(hello.digest, hello.per_epoch, rebuildable=True))

@@ -13,6 +13,7 @@ from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.claims import believed_left
 from splitlap.protocol.leader.crew import Crew
+from splitlap.protocol.leader.round_crew import RoundCrew
 from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
@@ -59,7 +60,10 @@ class Measures:
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
         self.attendance = Attendance(job.clients.grace_seconds, record, job.train.has_anchors)
-        self.crew = Crew(job, record, self.attendance)
+        self.rounds = record.history.rounds  # `Rounds` keeps this and the next two current
+        self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
+        self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
+        self.crew = (RoundCrew if self.is_in_round else Crew)(job, record, self.attendance)
         self.owing_scores: set[str] = set()  # absent offices for which the ending waits
         self._running_since: float | None = None
         self.tokens_before, self._saved_before = record.tokens_saved, record.saved
@@ -126,10 +130,12 @@ class Measures:
         return self.limit_left(self.tokens + in_flight) == 0
 
     def ending(self) -> Ending | None:
-        if self.roster and not self.unfinished:
+        if self.roster and not self.unfinished and not self.is_in_round:
             return "complete"
         if self.limit_left(self.record.tokens_saved) == 0:
-            return "limit"
+            return "limit" if self.unfinished else "complete"
+        if self.is_in_round:
+            return None
         if self.roster and all(map(self.attendance.has_departed, self.unfinished)):
             return "incomplete"
         return None
@@ -168,7 +174,7 @@ class Measures:
         self._seconds_before, self._running_since = self.seconds, self.now if running else None
 
     def count_absence(self, present: set[str], seconds: float) -> None:
-        absent = (self.unfinished | self.owing_scores) - present
+        absent = (self.unfinished | self.owing_scores | self.owing_rounds) - present
         self.attendance.count(absent | self.crew.owing_anchors, seconds)
 
     def work_in_hand(self) -> tuple[dict[str, tuple[int, int]], int]:

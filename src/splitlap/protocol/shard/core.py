@@ -170,7 +170,7 @@ class Shard(Core):
         if session.used >= session.granted:
             self.desk.refuse(session)
             self.expel(session.link, "it sent a micro-batch without credit", m.Busy())
-        elif seq in session.trips or not session.account.has(seq, self.job.train.epochs):
+        elif seq in session.trips or not session.may_send(seq, self.job.train.epochs):
             self.expel(session.link, "it sent a micro-batch twice, or one that it does not have")
         else:
             self.trips.accept(session, seq, payload, self.now)
@@ -199,6 +199,8 @@ class Shard(Core):
             case t.Plan():
                 self.desk.follow(message)
                 self.pipeline.is_slow = message.most_credit == 0
+                if message.is_round:
+                    self.pipeline.max_lag = 0
             case t.Borrow():
                 self.borrowing.follow(message)
             case t.Weigh():
@@ -259,6 +261,8 @@ class Shard(Core):
                 account.size(self.job.train.epochs), len(account.retired), account.passed_over
             ),
             admit.lead,
+            admit.round,
+            hello.offer.chats,
             starting=bool(self.pipeline.bound),
             scale=trip_scale(self.job.train, hello.longest),
             stops=hello.stops,
@@ -271,7 +275,7 @@ class Shard(Core):
         self.idle.wake(session)
         session.kept.extend(hello.kept)
         welcome = m.Welcome(
-            self.generation, admit.incarnation, self.checkpoint, session.block, account
+            self.generation, admit.incarnation, self.checkpoint, session.block, account, round=admit.round
         )
         self.emit(ToClient(admit.link, welcome))
 
@@ -417,7 +421,7 @@ class Shard(Core):
         """Tells whether work was sent back to an office that has not asked to send it again."""
         if session.remaining or session.uncollected:
             return False
-        return bool(ledger.unsent(session.ledger, self.job.train.epochs).edges)
+        return bool(session.unsent(self.job.train.epochs).edges)
 
     def _has_work_for(self, session: Session) -> bool:
         return session.is_scoring or bool(session.trips or session.uncollected)

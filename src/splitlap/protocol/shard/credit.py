@@ -57,7 +57,8 @@ class CreditDesk:
     def anchor(self, session: Session) -> None:
         """Gives a client that has come with work its place in the data plan, and in the line."""
         left, session.reserve = self.plan.left, self._reserve_of(session)
-        session.deferred = session.account.deferred(self.train.epochs)
+        if session.round is None:
+            session.deferred = session.account.deferred(self.train.epochs)
         # Without its lead, each client that moved would be the last, and stop the clock.
         session.anchor = (left * (1 - session.lead), session.remaining + session.deferred)
         # A limit runs the clock down faster than any client, so a newcomer would seem far ahead.
@@ -82,6 +83,8 @@ class CreditDesk:
     def _reserve_of(self, session: Session) -> int:
         account, epochs = session.account, self.train.epochs
         keep = 1 if session.client in self.plan.waiting else self.plan.keep
+        if session.round is not None:
+            return int(keep * len(session.round))
         return max(0, int(keep * account.size(epochs)) - account.deferred(epochs))
 
     def grant(self, slots: int | None, paused: bool, version: int, now: float) -> tuple[int, int]:

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, BlockId
+from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, BlockId, unsent, unsent_in
 from splitlap.protocol.messages import BLOCKS_KEPT
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.conduct import Conduct
@@ -52,6 +52,8 @@ class Session:
     heard_at: float  # when it last did something that we were waiting for
     conduct: Conduct
     lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
+    round: Ranges | None = None  # as in its Welcome
+    chats: Ranges = field(default_factory=Ranges)  # as in its `Offer`
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     scale: int = 1  # trips of prose whose bytes each of its own reserves
     stops: tuple[int, ...] = ()  # the tokens that end its answers
@@ -114,6 +116,14 @@ class Session:
     @property
     def ledger(self) -> Account:
         return replace(self.account, server_set=self.server_set, client_set=self.client_set)
+
+    def may_send(self, seq: int, epochs: int) -> bool:
+        return self.account.has(seq, epochs) if self.round is None else seq in self.round
+
+    def unsent(self, epochs: int) -> Ranges:
+        if self.round is None:
+            return unsent(self.ledger, epochs)
+        return unsent_in(self.ledger, self.round)
 
     @property
     def open_trips(self) -> int:

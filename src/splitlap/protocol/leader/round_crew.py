@@ -1,0 +1,66 @@
+"""The crew of a round: its pupils teach their chats, and anchors hold all the rest.
+
+1. An answer is learnt by the steps that it reaches. So the round has the batch of a job that is
+   only as large as its chats, and a decay of its own.
+2. Anchors stand for every other office's text, and for the pupils' own prose.
+3. Nobody trains while an office that is here has yet to send anchors that the servers lack.
+"""
+
+from collections.abc import Collection, Mapping
+from math import sqrt
+
+from splitlap.job import Job
+from splitlap.protocol.leader.attendance import Attendance
+from splitlap.protocol.leader.crew import Crew
+from splitlap.protocol.ledger import Record
+from splitlap.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
+
+
+class RoundCrew(Crew):
+    def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
+        super().__init__(job, start, attendance)
+        book = start.history.rounds
+        self._sizes = {office: len(book.chats_of(office)) for office in book.pupils}
+        self.pupils, self.progress = frozenset(book.pupils), 0.0
+        self._trip_tokens, self._whole_batch = trip_tokens(job), job.train.batch or 1
+        self._limit_left_at_start: float | None = None
+
+    def follow(
+        self,
+        work: Mapping[str, tuple[int, int]],
+        unknown: int,
+        present: set[str],
+        closing: set[str],
+        held: Collection[str],
+        outdated: Collection[str],
+        recalled: Collection[str],
+    ) -> None:
+        self.is_outdated = False
+        self._left = {office: left for office, left in self._left.items() if office in present}
+        self._ready &= present
+        taught = {x: size - left for x, (left, size) in work.items() if left < size}
+        here = self.pupils & self._ready
+        self._members = {office for office in here if self._left[office]}
+        lacking = {x for x in self._ready & taught.keys() if x not in held and x not in recalled}
+        self.resting = lacking | (self._ready & taught.keys() - self.pupils)
+        self.is_held = bool(lacking)
+        if not self._members:
+            return
+        size = max(1, sum(self._sizes[office] for office in here))
+        self.progress = 1 - min(sum(self._left[x] for x in here) / size, self._share_of_limit())
+        self.batch_share = min(1, self._batch(size) / self._whole_batch)
+        stakes = {x: steps - self._sizes[x] if x in here else steps for x, steps in taught.items()}
+        stakes = {office: stake for office, stake in stakes.items() if stake > 0}
+        self._anchor(stakes, set(stakes), size)
+
+    def merge_pace(self, batch: int, progress: float) -> None:
+        """The offices' layers keep the round's own pace, since a deep cut has few others."""
+
+    def _batch(self, trips: int) -> float:
+        return min(BATCH_TOKENS * sqrt(trips / self._trip_tokens), trips / FEWEST_VERSIONS)
+
+    def _share_of_limit(self) -> float:
+        """Returns how much is left of what the job's limit had when the round began."""
+        left = self._attendance.limit_left
+        self._limit_left_at_start = self._limit_left_at_start or left
+        return left / self._limit_left_at_start if left else 0
