@@ -268,6 +268,11 @@ def count_unsent(account: Account, epochs: int) -> int:
     return account.due_but(account.saved | account.retired, epochs)
 
 
+def count_in_rounds(account: Account) -> int:
+    """Counts the micro-batches that it has done with, in all its rounds."""
+    return len((account.saved | account.retired) - Ranges.below(ROUNDS_FROM))
+
+
 def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:
     """Enforces *fresh*, for the versions of either block and for merges."""
     return 0 <= applied_at - computed_at <= bound

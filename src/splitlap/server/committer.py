@@ -176,6 +176,7 @@ class Committer:
             watch.own_commit.gathers,
             watch.own_commit.gathered_seconds,
             watch.own_commit.was_over,
+            begin.upgraded,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
         self.leader.holds_sum = holds_sum(begin.job, start)

@@ -42,6 +42,7 @@ from splitlap.protocol.leader.evaluator import (
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
+from splitlap.protocol.leader.rounds import Next, Rounds
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
 from splitlap.protocol.ledger import (
@@ -81,6 +82,7 @@ class Leader(Core):
         resumed: bool = False,
         gathered_seconds: float = 0,
         was_over: bool = False,
+        upgraded: bool = True,
     ) -> None:
         """Leads one generation from a checkpoint's record.
 
@@ -97,8 +99,9 @@ class Leader(Core):
         self._is_new = resumed or not (record.number or rollback)
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
-        self.directory = Directory(self, generation, record.accounts, model, job.train.epochs)
-        self.batching = Batching(servers, job.train.lag_bound)
+        book, self._upgraded = record.history.rounds, upgraded
+        self.directory = Directory(self, generation, record.accounts, model, job.train.epochs, book)
+        self.batching = Batching(servers, 0 if book.pupils else job.train.lag_bound)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         if was_over:  # those that had finished were told of an ending, and may have exited
@@ -110,6 +113,7 @@ class Leader(Core):
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
+        self.rounds = Rounds(self.directory, self.measures, self.evaluator)
         self._pace = t.Pace(1, 0)  # the crew's, when the last version closed
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
@@ -218,6 +222,8 @@ class Leader(Core):
                 self.directory.confirm(message, now)
                 self.placement.arrived(message.client)
                 self.evaluator.note_arrival(message.client)
+                if self._upgraded:
+                    self.rounds.note_arrival(message.client)
             case t.Release(client, account):
                 self._note_accounts(server, {client: account})
                 self._merge_ledger.note(server, {client: account})
@@ -301,6 +307,7 @@ class Leader(Core):
             self.emit(ToShard(server, t.Committed(record.number, theirs)))
         self.cadence.note_commit(now - checkpoint.cut_at)
         self.measures.count_work()
+        self.rounds.review()
         self._move_clients()
         if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
@@ -354,7 +361,9 @@ class Leader(Core):
         may_train = not (is_halted or self.measures.crew.owing_anchors)
         may_train &= self.measures.are_enough(self.directory.owners)
         self.measures.run_clock(may_train, paused)
-        self._take_attendance(0 if is_halted or self.excuses_absence else elapsed - paused)
+        absence = 0 if is_halted or self.excuses_absence else elapsed - paused
+        self._take_attendance(absence)
+        self.rounds.review(absence, self._is_at_rest())
         self._servers_limit = servers_limit(
             self.placement.reports.values(), self.measures, self._servers_limit
         )
@@ -373,6 +382,14 @@ class Leader(Core):
             self.evaluator.moved.update(moves)
             for client, server in moves.items():
                 self.emit(ToShard(self.directory.owners[client], t.Move(client, server, False)))
+
+    def _is_at_rest(self) -> bool:
+        """Tells whether all is saved that the offices which are here may send."""
+        is_idle = self.plan.admitting and self.batching.is_idle(admitting=True)
+        return is_idle and self.open is None and not self._has_new_work()
+
+    def _has_new_work(self) -> bool:
+        return self.batching.total("results") + self.batching.total("folded") > self._work_at_cut
 
     def _offer_lanes(self, borrowers: Collection[str], grants: dict[str, int]) -> None:
         for server in borrowers:
@@ -420,6 +437,7 @@ class Leader(Core):
         waited = self.now - self.directory.newcomer_at >= self._gather_seconds
         awaited = measures.unfinished & measures.remaining(())
         expected = (awaited & self.gathered or awaited) - self.directory.suspects.keys()
+        expected = set(self.rounds.pupils) or expected
         if self._is_resumed and present and not expected <= present:
             seconds = self._gathered_before + self.now - self.directory.newcomer_at
             gap = min(
@@ -428,7 +446,8 @@ class Leader(Core):
             if waited or seconds - self.gathered_seconds >= max(FIRST_NOTE_SECONDS, gap):
                 self.gathered_seconds = seconds
                 self.emit(KeepScores())
-        if present and (not self._is_new or waited or expected <= present):
+        gathers = self._is_new or self.rounds.pupils
+        if present and (not gathers or waited or expected <= present):
             measures.started_at = self.now
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             self._sweep()
@@ -441,10 +460,9 @@ class Leader(Core):
         # A regrouping has to wait for the scores anyway, so training goes on until they are in.
         is_put_off = self._request == "regroup" and self.evaluator.scoring and not self._is_urgent
         request = None if is_put_off else self._request
-        ending = "diverged" if diverged else self.measures.ending() or request
+        ending = "diverged" if diverged else self.measures.ending() or request or self._for_rounds()
         started = self.measures.started_at is not None
-        has_work = batching.total("results") + batching.total("folded") > self._work_at_cut
-        has_work = has_work or bool(self.measures.reread and self.open is None)
+        has_work = self._has_new_work() or bool(self.measures.reread and self.open is None)
         if self.holds_sum and self.open is None and ending in ("complete", "limit", "incomplete"):
             has_work = True  # more text was expected at the last cut
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
@@ -507,6 +525,9 @@ class Leader(Core):
             for server, count in grants.items():
                 self.emit(ToShard(server, t.Slots(count)))
 
+    def _for_rounds(self) -> Literal["regroup"] | None:
+        return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None
+
     def _is_cut_due(self, has_work: bool) -> bool:
         for_a_score = self.evaluator.wants_checkpoint()
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
@@ -549,8 +570,10 @@ class Leader(Core):
         away = self._moving() + between
         if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in away):
             lefts = []
-        left = min(self.plan.left, max(lefts, default=1), measures.believed_left)
-        if measures.limit_left_at_start:
+        left, is_round = min(self.plan.left, max(lefts, default=1)), bool(self.rounds.pupils)
+        if not is_round:
+            left = min(left, measures.believed_left)
+        if measures.limit_left_at_start and not is_round:
             left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
         active = self.batching.total("active_clients")
         plan = t.Plan(
@@ -560,13 +583,14 @@ class Leader(Core):
             measures.progress,
             self.batch,
             active,
-            1 if measures.crew.is_held else measures.attendance.keep,
+            measures.crew.keep,
             self._servers_limit,
             self._most_credit(),
             max([0, *(tally.most_work for tally in tallies), *map(measures.work_left, between)]),
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
             is_at_limit=self._is_at_limit(),
+            is_round=is_round,
         )
         self._plan_at = now
         renews = admitting and plan.most_credit  # each plan does
@@ -644,10 +668,9 @@ class Leader(Core):
         crew, trips = self.measures.crew, self.batching.total("done")
         if trips:
             self.anchoring.note_step()
-        by_limit = 1 - self.measures.limit_left(self.tokens)
         all_follow = all(each.can_hold for each in self.batching.tallies.values())
         batch = self.batch
-        progress = self.progress if crew.progress is None else max(crew.progress, by_limit)
+        progress = crew.progress_within(self.progress, self.measures.limit_left(self.tokens))
         earlier, self._pace = self._pace, t.Pace(batch, progress)
         if batch < min(trips, earlier.batch):  # a larger crew began this version
             batch, progress = earlier.batch, earlier.progress
@@ -661,9 +684,10 @@ class Leader(Core):
             beside_merge=self.batching.is_merging(),
             guards_offices=crew.is_past_mending,
             probes=crew.batch_share < 1,
-            merge_pace=t.Pace(self._whole_batch, self.progress) if crew.is_much_idle else None,
+            merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pools_anchors=crew.is_much_idle and all_follow,
             calls_roll=bool(trips and crew.anchored) and all_follow,
+            pupils=crew.pupils,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
@@ -697,17 +721,30 @@ class Leader(Core):
         )
 
     def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
-        record = self.measures.record
+        record, then = self.measures.record, self._after_rest(ending)
+        if then is Next.CHECK:
+            return
+        if then is Next.ROUND:
+            ending = self._request or "regroup"
         if ending != "regroup":
             if self._awaits_offices() or self.evaluator.score_last(record, self.now):
                 return
-            if ending != "stopped" and self.evaluator.awaits_turn(record, self.now):
+            if then is Next.WAIT or (
+                ending != "stopped" and self.evaluator.awaits_turn(record, self.now)
+            ):
                 if self.evaluator.scoring or not self._request:
                     return
                 ending = self._request
         if self.handover.is_ruin and ending not in ("regroup", "stopped"):
             self.evaluator.loss_rose, ending = True, "diverged"
         self._finish(ending)
+
+    def _after_rest(self, ending: Ending | Literal["regroup"]) -> Next:
+        if ending == "stopped" or (ending == "regroup" and not self.rounds.wants_rest):
+            return Next.NOTHING
+        if not self._has_results and self._awaits_offices():  # or the first back would be alone
+            return Next.CHECK
+        return self.rounds.next(is_ending=ending != "regroup")
 
     def _finish(self, ending: Ending | Literal["regroup"]) -> None:
         self.finished, self._has_ended_job = True, ending != "regroup"
@@ -717,6 +754,7 @@ class Leader(Core):
         last, number = self.measures.record, self.handover.number
         scored = last.trained if number == last.number else number
         self._note_doubt(last.accounts, scored)
+        self.rounds.finish(has_diverged=ending == "diverged")
         history = self.history
         model, start = last.handover(history, ending == "diverged"), last.number
         if ending != "regroup":

@@ -90,6 +90,15 @@ class Crew:
             (self._ready.add if is_ready else self._ready.discard)(office)
             self.is_outdated |= was != (is_ready, self._is_able(office))
 
+    @property
+    def keep(self) -> float:
+        """The share of each office's work that gets no credit for now."""
+        return 1 if self.is_held else self._attendance.keep
+
+    def progress_within(self, progress: float, limit_left: float) -> float:
+        """Returns that by which the rate decays, given the job's."""
+        return progress if self.progress is None else max(self.progress, 1 - limit_left)
+
     def merge_pace(self, batch: int, progress: float) -> Pace | None:
         """Returns that of the offices' layers, given the job's, unless it is the crew's."""
         return Pace(batch, progress) if self.is_much_idle else None

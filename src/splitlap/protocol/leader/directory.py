@@ -40,7 +40,13 @@ class Suspect(NamedTuple):
 
 class Directory:
     def __init__(
-        self, core: Core, generation: int, accounts: dict[str, Account], model: str, epochs: int = 1, rounds: RoundBook | None = None
+        self,
+        core: Core,
+        generation: int,
+        accounts: dict[str, Account],
+        model: str,
+        epochs: int = 1,
+        rounds: RoundBook | None = None,
     ) -> None:
         self.core, self.generation, self.model = core, generation, model
         self.accounts, self.epochs = dict(accounts), epochs

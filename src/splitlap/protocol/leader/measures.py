@@ -14,7 +14,7 @@ from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.claims import believed_left
 from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.leader.round_crew import RoundCrew
-from splitlap.protocol.ledger import Account, Record, Rereads, count_unsent
+from splitlap.protocol.ledger import Account, Record, Rereads, count_in_rounds, count_unsent
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
 from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
@@ -129,13 +129,17 @@ class Measures:
         in_flight = self.batching.total("open_trips") * self.tokens_a_trip
         return self.limit_left(self.tokens + in_flight) == 0
 
+    @property
+    def _is_spent(self) -> bool:
+        return self.limit_left(self.record.tokens_saved) == 0
+
     def ending(self) -> Ending | None:
-        if self.roster and not self.unfinished and not self.is_in_round:
-            return "complete"
-        if self.limit_left(self.record.tokens_saved) == 0:
-            return "limit" if self.unfinished else "complete"
-        if self.is_in_round:
+        if self.is_in_round and not self._is_spent:
             return None
+        if self.roster and not self.unfinished:
+            return "complete"
+        if self._is_spent:
+            return "limit"
         if self.roster and all(map(self.attendance.has_departed, self.unfinished)):
             return "incomplete"
         return None
@@ -190,12 +194,17 @@ class Measures:
 
     def passes(self, record: Record) -> dict[str, int]:
         """Counts the whole passes over each office's chats that this checkpoint has."""
-        epochs = self.job.train.epochs
-        return {x: 0 if count_unsent(own, epochs) else 1 for x, own in record.accounts.items()}
+        epochs, passes = self.job.train.epochs, {}
+        for office, own in record.accounts.items():
+            rounds = count_in_rounds(own) // max(1, len(self.rounds.chats_of(office)))
+            passes[office] = rounds if count_unsent(own, epochs) else 1 + rounds
+        return passes
 
     def may_repeat(self, office: str) -> bool:
         """Tells whether it may yet teach its chats again."""
-        return office in self.roster and not self.attendance.has_departed(office)
+        is_in_job = office in self.roster and not self.attendance.has_departed(office)
+        left = self.rounds.rounds_left(office, self.job.train.most_rounds)
+        return is_in_job and left > 0 and not self._is_spent
 
     def with_doubt(
         self, history: History, accounts: Mapping[str, Account], scored: int = -1

@@ -21,9 +21,9 @@ class RoundCrew(Crew):
         super().__init__(job, start, attendance)
         book = start.history.rounds
         self._sizes = {office: len(book.chats_of(office)) for office in book.pupils}
-        self.pupils, self.progress = frozenset(book.pupils), 0.0
+        self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._trip_tokens, self._whole_batch = trip_tokens(job), job.train.batch or 1
-        self._limit_left_at_start: float | None = None
+        self._limit_left_at_start = 0.0
 
     def follow(
         self,
@@ -47,20 +47,24 @@ class RoundCrew(Crew):
         if not self._members:
             return
         size = max(1, sum(self._sizes[office] for office in here))
-        self.progress = 1 - min(sum(self._left[x] for x in here) / size, self._share_of_limit())
+        self._share_left = sum(self._left[office] for office in here) / size
         self.batch_share = min(1, self._batch(size) / self._whole_batch)
         stakes = {x: steps - self._sizes[x] if x in here else steps for x, steps in taught.items()}
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), size)
+
+    @property
+    def keep(self) -> float:
+        return 1 if self.is_held else 0
+
+    def progress_within(self, progress: float, limit_left: float) -> float:
+        """The decay is over with the round, or with what the limit had left for it."""
+        self._limit_left_at_start = self._limit_left_at_start or limit_left
+        of_limit = limit_left / self._limit_left_at_start if limit_left else 0
+        return 1 - min(self._share_left, of_limit)
 
     def merge_pace(self, batch: int, progress: float) -> None:
         """The offices' layers keep the round's own pace, since a deep cut has few others."""
 
     def _batch(self, trips: int) -> float:
         return min(BATCH_TOKENS * sqrt(trips / self._trip_tokens), trips / FEWEST_VERSIONS)
-
-    def _share_of_limit(self) -> float:
-        """Returns how much is left of what the job's limit had when the round began."""
-        left = self._attendance.limit_left
-        self._limit_left_at_start = self._limit_left_at_start or left
-        return left / self._limit_left_at_start if left else 0

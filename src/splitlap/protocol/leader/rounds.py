@@ -21,17 +21,18 @@ from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, count_unsent, unsent_in
 from splitlap.protocol.rounds import RoundBook
-from splitlap.protocol.status import Ending
 
 LAST_SHARE = 0.1  # of a limit
+IDLE_SECONDS = 3  # any less may be a regrouping's
 
 
 class Next(Enum):
     """What follows, once training has come to rest."""
 
-    WAIT = auto()  # for a check, or for an absent office
+    CHECK = auto()  # those who are here count their right answers
     ROUND = auto()
-    NO_ROUND = auto()
+    WAIT = auto()  # for an absent office
+    NOTHING = auto()
 
 
 class Rounds:
@@ -40,7 +41,8 @@ class Rounds:
         self.pupils = self._book.pupils
         self.wants_rest = False  # so that this round can end, or one can begin
         self._away_seconds = dict.fromkeys(self.pupils, 0.0)
-        self._next: set[str] = set()
+        self._idle_seconds = 0.0
+        self._called: set[str] = set()
 
     @property
     def _book(self) -> RoundBook:
@@ -49,37 +51,55 @@ class Rounds:
     def note_arrival(self, office: str) -> None:
         self._keep(self._book.with_offer(office, self._directory.offers[office]))
 
-    def review(self, elapsed: float, is_idle: bool) -> None:
-        """Call it now and then, and after each commit. `is_idle`: the job can get no further."""
+    def review(self, elapsed: float = 0, is_idle: bool = False) -> None:
+        """Call it now and then, and after each commit. `is_idle`: all that could train is saved."""
+        if self.pupils:
+            self._review_round(elapsed)
+        elif self._book.offers:
+            self._idle_seconds = self._idle_seconds + elapsed if is_idle else 0
+            self._review_main_pass()
+
+    def _review_round(self, elapsed: float) -> None:
+        """Applies rule 4."""
         measures, here = self._measures, self._directory.owners
-        if not self.pupils:
-            self.wants_rest |= any(self._is_early_pupil(x, is_idle) for x in self._wanting_here())
-            return
         for office in self._away_seconds.keys() - here.keys():
             self._away_seconds[office] += elapsed
         awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < RETURN_SECONDS)
-        measures.is_in_round &= any(map(self._has_work, measures.roster.intersection(awaited)))
-        self.wants_rest = not measures.is_in_round
+        if not any(map(self._has_work, measures.roster.intersection(awaited))):
+            measures.is_in_round, self.wants_rest = False, True
 
-    def next(self, ending: Ending | None, now: float) -> Next:
-        """Decides at rest. `ending` is the job's, but for rounds, or None if it has text left."""
+    def _review_main_pass(self) -> None:
+        """Applies rule 3."""
+        measures, is_waiting = self._measures, self._idle_seconds >= IDLE_SECONDS
+        if is_waiting and self._evaluator.check(measures.record, measures.now):
+            return
+        ready = self._ready()
+        if is_waiting or self._is_near_limit():
+            self.wants_rest |= bool(ready)
+        else:
+            self.wants_rest |= any(map(self._is_leaving, ready))
+
+    def next(self, is_ending: bool) -> Next:
+        """Decides at rest. `is_ending`: the job has nothing else to do."""
         measures = self._measures
-        measures.owing_rounds, self._next = set(), set()
-        if ending == "limit" or not any(map(measures.may_repeat, self._book.offers)):
-            return Next.NO_ROUND
-        if self._evaluator.check(measures.record, now):
-            return Next.WAIT
-        self._next = set(filter(self._is_ready, self._wanting_here()))
-        if self._next:
+        measures.owing_rounds, self._called = set(), set()
+        if measures.is_in_round or not any(map(measures.may_repeat, self._book.offers)):
+            return Next.NOTHING
+        if self._evaluator.check(measures.record, measures.now):
+            return Next.CHECK
+        self._called = self._ready()
+        if self._called:
             return Next.ROUND
-        if ending:
-            measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, self._wanting()))
-        return Next.WAIT if measures.owing_rounds else Next.NO_ROUND
+        away = self._wanting() - self._directory.owners.keys() if is_ending else set()
+        measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, away))
+        return Next.WAIT if measures.owing_rounds else Next.NOTHING
 
-    def finish(self, ending: Ending | None) -> None:
+    def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
-        if self._next or ending == "diverged" or not self._measures.is_in_round:
-            self._keep(self._book.calling(self._next))
+        if has_diverged:
+            self._keep(self._book.calling(set()))
+        elif not self._measures.is_in_round:
+            self._keep(self._book.calling(self._called))
 
     def _keep(self, book: RoundBook) -> None:
         self._measures.rounds = book
@@ -89,20 +109,16 @@ class Rounds:
         standings = self._evaluator.standings().items()
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
 
-    def _wanting_here(self) -> set[str]:
-        return self._wanting() & self._directory.owners.keys()
+    def _ready(self) -> set[str]:
+        """Names those who want a round and are here, and need not teach their other text first."""
+        here, epochs = self._wanting() & self._directory.owners.keys(), self._directory.epochs
+        if self._is_near_limit():
+            return here
+        return {office for office in here if not count_unsent(self._saved(office), epochs)}
 
-    def _is_ready(self, office: str) -> bool:
-        return self._is_near_limit() or not count_unsent(
-            self._saved(office), self._measures.job.train.epochs
-        )
-
-    def _is_early_pupil(self, office: str, is_idle: bool) -> bool:
-        """Applies rule 3."""
-        is_leaving = office in self._measures.attendance.dismissed or self._directory.is_closing(
-            office, self._measures.now
-        )
-        return self._is_ready(office) and (is_idle or is_leaving or self._is_near_limit())
+    def _is_leaving(self, office: str) -> bool:
+        is_dismissed = office in self._measures.attendance.dismissed
+        return is_dismissed or self._directory.is_closing(office, self._measures.now)
 
     def _is_near_limit(self) -> bool:
         return self._measures.limit_left(self._measures.tokens) <= LAST_SHARE

@@ -275,7 +275,12 @@ class Shard(Core):
         self.idle.wake(session)
         session.kept.extend(hello.kept)
         welcome = m.Welcome(
-            self.generation, admit.incarnation, self.checkpoint, session.block, account, round=admit.round
+            self.generation,
+            admit.incarnation,
+            self.checkpoint,
+            session.block,
+            account,
+            round=admit.round,
         )
         self.emit(ToClient(admit.link, welcome))
 
