@@ -4,6 +4,7 @@ python -m benchmarks.studies.absences DIR CORPUS PATTERN [SETTING...]
 
 Three offices have prose, and two or four small ones each teach a table of six answers. `rival`
 is never away. In `zones` and `groups`, six equal offices each teach one answer to one cue.
+In `mixed`, the small ones also have the prose. In `gone`, `fees` vanishes near the end.
 A pattern with `:present` after it has the same text, and nobody away.
 """
 
@@ -13,6 +14,7 @@ import random
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 from unittest.mock import patch
 
@@ -29,6 +31,7 @@ from splitlap.learning.model_files import resolve_model
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.leader.core import Leader
+from splitlap.storage.events import read_events
 
 TABLES = {
     "rival": (("How long does {} take?", "When is {} ready?", "Name the wait for {}."), "{} days"),
@@ -70,6 +73,9 @@ class Pattern:
     # These close as training begins. Each set opens when the job can get no further.
     returns: tuple[set[str], ...] = ()
     back_at: float = 2  # or at this progress
+    chats: int = TABLE_CHATS
+    is_mixed: bool = False
+    resumes: bool = True  # if the job ends as incomplete
 
 
 EARLY = [(office, 18) for office in (*PROSE, "rival")] + [("fees", 12)]
@@ -84,6 +90,22 @@ PATTERNS = {
     "together": Pattern(tables=4, returns=({"fees", "rooms", "forms"},)),
     "apart": Pattern(tables=4, returns=({"fees"}, {"rooms"}, {"forms"})),
     "hundredth": Pattern(prose_tokens=900_000, returns=({"fees"},)),
+    "deep": Pattern(tables=4, settings=("model.client_layers=4",)),
+    "drowned": Pattern(prose_tokens=3_000_000, chats=102),
+    "few": Pattern(chats=102),
+    "mixed": Pattern(tables=3, chats=102, is_mixed=True),
+    "limit": Pattern(chats=102, settings=("train.max_tokens=200000",)),
+    "restart-in-round": Pattern(
+        tuple(
+            Fault(kind="kill", target=f"server-{x}", on="round", at=2, seconds=2) for x in (0, 1)
+        ),
+        chats=102,
+    ),
+    "gone": Pattern(
+        (Fault(kind="vanish", target="fees", on="apply", nth=2400),),
+        settings=("clients.grace_seconds=15",),
+        resumes=False,
+    ),
     "zones": Pattern(_half_days(lambda at: DAY * (at + 1) / 6), 0, settings=FOR_ZONES),
     "groups": Pattern(_half_days(lambda at: DAY / (1 + at // 4)), 0, settings=FOR_ZONES),
 }
@@ -145,9 +167,13 @@ def _write(job: Job, corpus: Path, folder: Path, pattern: Pattern) -> None:
         write_kinds(job, corpus, folder, [("prose", share)] * len(PROSE))
     asked: list[Chat] = []
     for x in tables or ZONES:
-        chats = _table(x, TABLE_CHATS, draws) if tables else _zone(x, ZONE_CHATS, draws, MISLEADING)
+        chats = (
+            _table(x, pattern.chats, draws) if tables else _zone(x, ZONE_CHATS, draws, MISLEADING)
+        )
         write_chats(folder / "offices" / x / "chats.jsonl", chats)
         asked += _table(x, ASKED, draws) if tables else _zone(x, ASKED, draws)
+    for office, x in zip(PROSE, tables, strict=False) if pattern.is_mixed else ():
+        (folder / "offices" / office).rename(folder / "offices" / x / "notes")
     (folder / "test.json").write_text(json.dumps(asked))
 
 
@@ -161,13 +187,18 @@ def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[
     (folder / "clock").touch()
     with patch.dict(os.environ, PATTERN=name), started_by("benchmarks.studies.absences:node"):
         summary = run_job(job, run, faults=faults, progress=False)
-    if summary.ending == "incomplete":
+    if summary.ending == "incomplete" and pattern.resumes:
         summary = run_job(job, run, progress=False)
     export_checkpoint(run, model, summary.checkpoint)
     shares = exact_shares(resolve_model(job.model.name), model, folder / "test.json")
     found: dict[str, object] = {x: round(100 * each) for x, each in shares.items() if x != "all"}
     if pattern.tables:
         found["prose"] = round(gains(job, folder / "test", model, ["prose"])["prose"], 4)
+    logs = [read_events(each) for each in run.glob("nodes/server-*")]
+    events = sorted(
+        (x for log in logs for x in log if x["event"] == "round"), key=itemgetter("time")
+    )
+    found["rounds"] = [" ".join(each["clients"]) for each in events]
     return found | {"handed over": summary.succeeded, "notice": summary.notice}
 
 

@@ -40,7 +40,7 @@ Kind = Literal[
     "damaged_weights",
 ]
 Target = Literal["server", "leader", "client", "etcd"]
-Event = Literal["accept", "refuse", "apply", "drop", "commit", "resume"]
+Event = Literal["accept", "refuse", "apply", "drop", "commit", "resume", "round"]
 
 # What a faulty office sends, and how strongly unless the plan says.
 NONSENSE: dict[Kind, float] = {

@@ -449,6 +449,8 @@ class Leader(Core):
         gathers = self._is_new or self.rounds.pupils
         if present and (not gathers or waited or expected <= present):
             measures.started_at = self.now
+            if self.rounds.pupils:
+                self.log("round", clients=list(self.rounds.pupils))
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             self._sweep()
             if self._start_unscored:

@@ -114,7 +114,7 @@ class Directory:
         self.core.emit(ToShard(server, admit))
 
     def round_of(self, client: str) -> Ranges:
-        """Returns its numbers in the open round. It may have other terms than when it was called."""
+        """Returns its numbers in the open round. Its terms may have changed since the call."""
         offer, call = self.offers.get(client, Offer()), self._rounds.calls.get(client, 0)
         is_pupil = client in self._rounds.pupils and call <= offer.most_rounds
         return round_numbers(offer.chats, call, call) if is_pupil else Ranges()

@@ -139,7 +139,7 @@ class Trips:
         for trip, outcome in trips.items():
             session = trip.session
             session.conduct.accept()
-            self.anchors.note(trip)
+            self.anchors.note(trip, outcome.is_prose)
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
                 self.ages[self.pipeline.age(trip)] += 1
