@@ -102,7 +102,7 @@ PATTERNS = {
         chats=102,
     ),
     "gone": Pattern(
-        (Fault(kind="vanish", target="fees", on="apply", nth=2400),),
+        (Fault(kind="vanish", target="fees", on="apply", nth=1250),),
         settings=("clients.grace_seconds=15",),
         resumes=False,
     ),
