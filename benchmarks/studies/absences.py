@@ -198,7 +198,7 @@ def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[
     events = sorted(
         (x for log in logs for x in log if x["event"] == "round"), key=itemgetter("time")
     )
-    found["rounds"] = [" ".join(each["clients"]) for each in events]
+    found["rounds"] = {each["client"]: each["round"] for each in events}
     return found | {"handed over": summary.succeeded, "notice": summary.notice}
 
 

@@ -8,6 +8,7 @@ from multiprocessing import Pool
 from splitlap.lab.simulator.absences import simulate_absences
 from splitlap.lab.simulator.deaths import simulate_deaths
 from splitlap.lab.simulator.membership import simulate_membership
+from splitlap.lab.simulator.rounds import simulate_rounds
 from splitlap.lab.simulator.scenario import draw, draw_with_lag, draw_with_loans
 from splitlap.lab.simulator.world import simulate
 
@@ -20,10 +21,11 @@ def try_seed(
     loans: bool,
     deaths: bool,
     absences: bool,
+    rounds: bool,
 ) -> Counter[str]:
     drawn = draw_with_loans if loans else draw_with_lag if lag else draw
     own = simulate_deaths if deaths else simulate_membership if membership else None
-    own = simulate_absences if absences else own
+    own = simulate_rounds if rounds else simulate_absences if absences else own
     try:
         result = own(seed) if own else simulate(drawn(seed, clients))
     except Exception as error:  # a core that raises has failed as well
@@ -44,6 +46,7 @@ def main() -> int:
     parser.add_argument("--loans", action="store_true", help="jobs whose passes are lent")
     parser.add_argument("--deaths", action="store_true", help="survivors that keep their work")
     parser.add_argument("--absences", action="store_true", help="offices that keep hours")
+    parser.add_argument("--rounds", action="store_true", help="offices that teach chats again")
     parser.add_argument("--cores", type=int, default=1)
     options = parser.parse_args()
     seeds = range(options.first, options.stop)
@@ -57,6 +60,7 @@ def main() -> int:
                 loans=options.loans,
                 deaths=options.deaths,
                 absences=options.absences,
+                rounds=options.rounds,
             ),
             seeds,
         )

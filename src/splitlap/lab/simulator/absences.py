@@ -24,10 +24,10 @@ SAVING_SECONDS = 15  # until a checkpoint records that an office has no text
 
 
 def simulate_absences(seed: int) -> Result:
-    return _OfficeHours(_draw(seed)).run()
+    return OfficeHours(draw_absences(seed)).run()
 
 
-def _draw(seed: int) -> Scenario:
+def draw_absences(seed: int) -> Scenario:
     rng = Random(f"absences {seed}")
     pick = rng.choice
     sizes = [40, *(pick([0, 2, 10, 40, 40, 120]) for _ in range(pick([1, 2, 3, 5, 8])))]
@@ -66,7 +66,7 @@ class WithSpares(World):
                 heir.take_spare(giver, office, deepcopy(kept.samples[office]), other.budget.total)
 
 
-class _OfficeHours(WithSpares):
+class OfficeHours(WithSpares):
     def __init__(self, scenario: Scenario) -> None:
         super().__init__(scenario)
         rng = Random(f"hours {scenario.seed}")
@@ -85,7 +85,9 @@ class _OfficeHours(WithSpares):
     def run(self) -> Result:
         result = super().run()
         kept_all = all(fault.kind != "crash_server" for fault in self.scenario.faults)
-        is_withheld = kept_all and result.status.is_doubted
+        answers = [each.answers for each in result.status.clients if each.answers]
+        is_sound = kept_all and not any(each.is_mostly_wrong for each in answers)
+        is_withheld = is_sound and result.status.is_doubted
         require(not is_withheld, "complete", "a sound model is withheld: {}", result.status.notice)
         return result
 

@@ -5,6 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from splitlap.lab.simulator.answers import count_right
 from splitlap.lab.simulator.clock import Process
 from splitlap.lab.simulator.connection import SILENCE_SECONDS, Connection
 from splitlap.lab.simulator.generation import MODEL
@@ -15,7 +16,9 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import Account, BlockId, all_numbers
+from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import Offer
 
 MASK = bytes([2**TOKENS - 1])
 
@@ -74,8 +77,17 @@ class Learner:
                     )
                 if self._scored < self.spec.held_out:
                     return m.HeldOutActivation(Symbol.of(shared=self._scoring), self._evaluation)
-                return m.Score(1 / (1 + self._scoring.merges), TOKENS, self._evaluation)
+                return self._score()
         return None
+
+    def _score(self) -> m.Score:
+        spec, weights = self.spec, self._scoring
+        score = m.Score(1 / (1 + weights.merges), TOKENS if spec.held_out else 0, self._evaluation)
+        if not spec.chats:
+            return score
+        taught = [seq for office, seq in weights.keys if office == spec.name]
+        answers = count_right(spec.answers, taught, spec.chats, len(taught) >= spec.per_epoch)
+        return replace(score, marks=OfficeMarks(answers=answers))
 
     def _adopt(self, block: m.Block, kept: tuple[BlockId, ...]) -> None:
         given = read(block.payload)
@@ -125,6 +137,7 @@ class Office:
     def _take_up(self, text: Account) -> None:
         spec = self.spec
         self.core = c.Client(spec.name, self.referee.train, text, spec.held_out, MODEL)
+        self.core.offer = Offer(Ranges.below(spec.chats), spec.most_rounds)
         self.learner, self._text = Learner(spec, self.referee), text
 
     # Faults.
@@ -205,6 +218,7 @@ class Office:
         self._stricken = None
         is_lost, seconds = self._text.digest == LOST, 3 * self.spec.compute
         hello = replace(self.core.hello(), may_reread=is_lost, compute_seconds=seconds)
+        hello = replace(hello, texts=m.Texts(chat_batches=min(1, self.spec.chats)))
         connection.send(connection.up, hello)
         if self.rng.random() < 0.5:
             self._hello = hello

@@ -4,7 +4,8 @@ from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Literal
 
-from splitlap.job import Checkpoint, Clients, Job, Model, Server, Train, with_settings
+from splitlap.job import MOST_ROUNDS, Checkpoint, Clients, Job, Model, Server, Train, with_settings
+from splitlap.lab.simulator.answers import Answers
 from splitlap.protocol.shard.admission import Costs
 
 TOKENS = 8  # in each micro-batch
@@ -34,6 +35,9 @@ class OfficeSpec:
     compute: float = 0.01  # seconds for each of its three passes
     loss: float = 0  # the chance that a message waits for a retransmission
     overflows: dict[int, str] = field(default_factory=dict)  # by seq, the message that always does
+    chats: int = 0  # micro-batches in a round
+    answers: Answers = "slow"
+    most_rounds: int = MOST_ROUNDS
 
 
 @dataclass(frozen=True)

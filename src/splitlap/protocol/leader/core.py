@@ -114,6 +114,8 @@ class Leader(Core):
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
+        for pupil in book.pupils:
+            self.log("round", client=pupil, round=book.calls[pupil])
         self._pace = t.Pace(1, 0)  # the crew's, when the last version closed
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
@@ -449,8 +451,6 @@ class Leader(Core):
         gathers = self._is_new or self.rounds.pupils
         if present and (not gathers or waited or expected <= present):
             measures.started_at = self.now
-            if self.rounds.pupils:
-                self.log("round", clients=list(self.rounds.pupils))
             self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
             self._sweep()
             if self._start_unscored:

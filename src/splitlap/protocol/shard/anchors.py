@@ -46,7 +46,7 @@ class Anchors:
         self.held_bytes = self._used_bytes = self._spares_bytes = 0
         self._reserve()
 
-    def note(self, trip: Trip, is_prose: bool = False) -> None:
+    def note(self, trip: Trip) -> None:
         """Offers a trip whose gradient has been accepted."""
         if not self._is_used:
             return
@@ -61,7 +61,7 @@ class Anchors:
             ]
             sample.was_used = False
         sample.steps += 1  # this one has yet to join the ledger
-        self._add(sample, Anchor(trip.activation, trip.mask, is_prose=is_prose))
+        self._add(sample, Anchor(trip.activation, trip.mask, is_prose=trip.is_prose))
         has_enough = sample.anchors and sample.offered >= min(ENOUGH, len(session.server_set))
         if has_enough and session.client not in kept.offices:
             kept.offices |= {session.client}
