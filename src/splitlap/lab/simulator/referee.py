@@ -116,8 +116,8 @@ class Referee:
         event = {"time": self.clock.now, "event": log.event, "generation": generation}
         self.events.setdefault(node, []).append(event | log.fields)
         self.counts[log.event] += 1
-        if log.event == "finish" and log.fields["ending"] == "regroup":  # as before a round
-            self._short_batch = ""
+        if log.event == "round" or (log.event == "finish" and self.counts["round"]):
+            self._short_batch, self._applied_at = "", None  # a pass has ended, and was checked
         if node.startswith("server") and log.event in ("accept", "apply", "replay", "drop"):
             trip = node, *(log.fields[name] for name in ("client", "epoch", "index"))
             under_way = self.accepted_at.setdefault(generation, {})

@@ -31,9 +31,10 @@ REVOKE_SECONDS = 16  # that the command waits for any server that it cannot tell
 
 def _is_draining(leader: Leader) -> bool:
     """The last evaluation stops no training."""
-    awaits_scores = leader.evaluator.scoring or leader.measures.owing_scores
-    is_last_evaluation = leader.measures.ending() and awaits_scores
-    return not (leader.plan.admitting or leader.measures.started_at is None or is_last_evaluation)
+    measures = leader.measures
+    awaits_scores = leader.evaluator.scoring or measures.owing_scores or measures.owing_rounds
+    is_last_evaluation = measures.ending() and awaits_scores
+    return not (leader.plan.admitting or measures.started_at is None or is_last_evaluation)
 
 
 class Tier:

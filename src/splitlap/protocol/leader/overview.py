@@ -135,9 +135,11 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
     load = leader.placement.loads.get(name, ClientLoad())
     status = ClientStatus(name, "training", server, len(kept.saved), total, load)
     status.retired, status.fault = len(kept.retired), suspect.reason if suspect else ""
+    is_pupil = leader.measures.is_in_round and name in leader.rounds.pupils
+    is_due = name in leader.measures.unfinished or name in leader.measures.owing_rounds or is_pupil
     if name not in leader.measures.roster:
         status.state = "removed"
-    elif name not in leader.measures.unfinished or (server and ended):
+    elif not is_due or (server and ended):
         status.state = "done"
     elif server is None and suspect:
         grace = leader.measures.attendance.grace_left(name)
@@ -152,6 +154,20 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
     elif not has_work and (name in leader.plan.waiting or (leader.plan.keep and status.saved)):
         status.state = "waiting"
     return status
+
+
+def _rounds(leader: Leader) -> str:
+    if leader.finished:
+        return ""
+    if leader.measures.is_in_round:
+        pupils = _some(list(leader.rounds.pupils))
+        return f"These offices teach their chats again, since some answers are wrong: {pupils}."
+    if owing := sorted(leader.measures.owing_rounds):
+        return (
+            f"Some answers of {_some(owing)} are wrong, so the job waits for them to come and "
+            "teach their chats again. `splitlap dismiss` ends the wait."
+        )
+    return ""
 
 
 def _awaited_idle(leader: Leader) -> str:
@@ -192,6 +208,7 @@ def _notice(leader: Leader) -> str:
     goes_back = leader.handover.number != measures.record.number
     parts = [
         _awaited_idle(leader),
+        _rounds(leader),
         f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
         f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
         f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",

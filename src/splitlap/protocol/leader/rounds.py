@@ -111,10 +111,16 @@ class Rounds:
 
     def _ready(self) -> set[str]:
         """Names those who want a round and are here, and need not teach their other text first."""
-        here, epochs = self._wanting() & self._directory.owners.keys(), self._directory.epochs
-        if self._is_near_limit():
+        here = self._wanting() & self._directory.owners.keys()
+        if self._is_near_limit() or self._measures.ending():
             return here
-        return {office for office in here if not count_unsent(self._saved(office), epochs)}
+        return set(filter(self._may_be_early, here))
+
+    def _may_be_early(self, office: str) -> bool:
+        """It keeps most of its rounds, since the others' text may yet undo what it teaches."""
+        train, calls = self._measures.job.train, self._book.calls.get(office, 0)
+        has_spare = calls + 1 < self._book.rounds_left(office, train.most_rounds)
+        return has_spare and not count_unsent(self._saved(office), train.epochs)
 
     def _is_leaving(self, office: str) -> bool:
         is_dismissed = office in self._measures.attendance.dismissed
