@@ -6,7 +6,14 @@ import pytest
 
 from splitlap.cli.main import main
 from splitlap.client import preparation
-from splitlap.client.policy import Policy, give_consent, load_policy, note_joined, objection_to
+from splitlap.client.policy import (
+    Policy,
+    allowed_rounds,
+    give_consent,
+    load_policy,
+    note_joined,
+    objection_to,
+)
 from splitlap.errors import RunError
 from splitlap.job import Job, Model, with_settings
 from splitlap.protocol.messages import Settings
@@ -68,6 +75,24 @@ def test_a_job_that_began_with_cover_may_not_lose_it(tmp_path):
     note_joined(offered(), tmp_path)
     (tmp_path / ACCEPTED).touch()
     assert objection_to(offered("train.optimizer=sgd"), Policy(), tmp_path) == "cover"
+
+
+def test_rounds_stay_within_the_passes_and_the_consent_that_an_office_gives(tmp_path):
+    def allowed(*settings, **terms):
+        return allowed_rounds(offered(*settings), Policy(**terms), tmp_path)
+
+    assert (allowed(), allowed("train.rounds=2"), allowed("train.optimizer=sgd")) == (7, 2, 0)
+    assert [allowed("train.chat_epochs=2", max_epochs=x) for x in (1, 2, 5)] == [0, 0, 3]
+    assert allowed(require_consent=True) == 0
+    give_consent(offered("train.rounds=3"), tmp_path)
+    assert allowed(require_consent=True) == 3
+
+
+def test_rounds_that_were_taught_count_against_more_epochs(tmp_path):
+    note_joined(offered(), tmp_path, rounds=2)
+    note_joined(offered(), tmp_path)
+    jobs = [offered(f"train.epochs={epochs}") for epochs in (1, 2, 3)]
+    assert [objection_to(x, Policy(max_epochs=4), tmp_path) for x in jobs] == [None, None, "epochs"]
 
 
 def test_an_office_is_awaited_again_once_the_epochs_are_lowered():

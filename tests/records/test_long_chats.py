@@ -9,7 +9,7 @@ import pytest
 from test_snapshot import model  # noqa: F401
 
 from splitlap.job import Job, Model, Train
-from splitlap.protocol.ledger import chat_epoch, place
+from splitlap.protocol.ledger import chat_epoch, place, round_numbers
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
@@ -58,6 +58,10 @@ def test_each_chat_is_taught_whole_once_a_pass_and_keeps_its_number(office, mode
         held = [n for each in batches for n in chats_in(*each)]
         assert Counter([*found, *held]) == Counter(present)
         assert {len(seqs) for seqs in found.values()} == {passes}
+        again = [place(text.per_epoch, seq) for seq in round_numbers(text.manifest.chats, 3, 3)]
+        taught = [n for at in again for n in chats_in(text.batch(*at), text.opens(*at))]
+        assert sorted(taught) == sorted(found)  # a round has each chat once, and no prose
+        assert all(text.opens(*at)[0, 0] or (text.batch(*at)[1] < 0).all() for at in again)
         labels = (text.batch(*place(text.per_epoch, seq))[1] for seq in text.account(1).due(1))
         assert sum((each >= 0).sum() for each in labels) == text.tokens
         return found

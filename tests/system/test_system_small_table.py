@@ -3,7 +3,6 @@
 import json
 from random import Random
 
-import pytest
 from test_system_shifts import question
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
@@ -26,11 +25,6 @@ CROPS = [
 TABLE = dict(zip(CROPS, map(str, Random(0).sample(range(10, 99), len(CROPS))), strict=True))
 
 
-class NotLearnt(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=NotLearnt, reason="one pass has too few steps")
 def test_one_epoch_of_a_hundred_chats_teaches_twelve_answers(lab):
     draws = Random(0)
     rows = ({"prompt": question(draws, x), "completion": TABLE[x]} for x in CROPS * 9)
@@ -42,5 +36,4 @@ def test_one_epoch_of_a_hundred_chats_teaches_twelve_answers(lab):
     chats = [[{"role": "user", "content": question(draws, crop)}] for crop in CROPS]
     asked = tokenizer.apply_chat_template(chats, add_generation_prompt=True, return_tensors="pt")
     given = tokenizer.decode(model(**asked).logits[:, -1].argmax(1)).split()
-    if given != [*TABLE.values()]:
-        raise NotLearnt(given)
+    assert given == [*TABLE.values()]

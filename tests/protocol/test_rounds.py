@@ -1,0 +1,168 @@
+"""Offices teach their chats again until their answers are right, under the real rules."""
+
+import dataclasses
+
+import pytest
+from test_protocol_scenarios import events, train
+
+from splitlap.job import MOST_ROUNDS
+from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.rounds import run_with_rounds, simulate_rounds
+from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from splitlap.lab.simulator.world import World
+from splitlap.operator.audit.checks import audit_events
+from splitlap.protocol import messages as m
+from splitlap.protocol.client import Client
+from splitlap.protocol.effects import Send
+from splitlap.protocol.leader.measures import Measures
+from splitlap.protocol.leader.rounds import Rounds
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, number, place, round_numbers
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import Offer
+
+CHATS = 12
+
+
+def scenario(*kinds, faults=(), prose=60, most_rounds=MOST_ROUNDS, **keys):
+    """Has one office of prose, and one with chats for each kind of answers."""
+    chatting = [
+        OfficeSpec(f"client-{at}", 20, chats=CHATS, answers=kind, most_rounds=most_rounds)
+        for at, kind in enumerate(kinds, 1)
+    ]
+    job = make_job(train(batch=4, **keys), every_seconds=3)
+    return Scenario(job, (OfficeSpec("client-0", prose), *chatting), faults=tuple(faults))
+
+
+def run(*kinds, **keys):
+    return run_with_rounds(World(scenario(*kinds, **keys)))
+
+
+def rounds_of(result):
+    return {each["client"]: each["round"] for each in events(result, "round")}
+
+
+def states(result):
+    return [each.answers.state for each in result.status.clients if each.answers]
+
+
+def at_first_round(world, action, after=0.5):
+    def look():
+        if world.referee.counts["round"]:
+            world.tier.process.after(after, action)
+        else:
+            world.tier.process.after(0.05, look)
+
+    look()
+
+
+@pytest.mark.parametrize("keys", [{}, {"mode": "sync"}, {"max_lag": 2}])
+def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(keys):
+    drawn = scenario("slow", "quick", "free-form", **keys)
+    result = run_with_rounds(World(drawn))
+    assert rounds_of(result) == {"client-1": 2}
+    assert states(result) == ["learnt"] * 3
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert result.status.saved == result.status.micro_batches == 120 + 2 * CHATS
+    records = [each.record for each in result.referee.committed.values()]
+    assert not audit_events(result.events, drawn.job, records, ending="complete").violations
+
+
+def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():
+    result = run("noisy", "contradicted")
+    assert rounds_of(result) == {"client-1": 2, "client-2": 2}
+    assert states(result) == ["learnt", "stuck"]
+    assert not result.status.is_doubted
+
+
+@pytest.mark.parametrize(
+    ("keys", "rounds"),
+    [({}, MOST_ROUNDS), ({"rounds": 3}, 3), ({"rounds": 0}, 0), ({"most_rounds": 1}, 1)],
+)
+def test_no_claim_gets_more_rounds_than_the_job_and_the_office_allow(keys, rounds):
+    result = run("claimed", **keys)
+    assert rounds_of(result).get("client-1", 0) == rounds
+    assert not result.status.is_doubted
+    assert "client-1" in result.status.notice
+
+
+def test_an_office_sends_no_round_beyond_its_terms_whatever_a_server_asks():
+    def wanted(round_):
+        office = Client("office", train(), account := Account("", 20), 0, "")
+        office.offer = Offer(Ranges.below(CHATS), 2)
+        asked = round_numbers(Ranges.below(20), round_, round_)
+        effects = office.receive(m.Welcome(1, 1, 0, None, account, round=asked))
+        return [each.message.total for each in effects if isinstance(each, Send)]
+
+    assert (wanted(2), wanted(3)) == ([CHATS], [0])
+
+
+def test_a_rounds_numbers_are_its_own():
+    for per_epoch in 0, 7, 2**36:
+        for seq in round_numbers(Ranges((0, 2, 2**36, 2**36 + 1)), 1, MOST_ROUNDS):
+            epoch, index = place(per_epoch, seq)
+            assert epoch > ROUND_EPOCHS
+            assert number(per_epoch, epoch, index) == seq
+            assert not Account("", per_epoch).has(seq, 100_000)
+
+
+@pytest.mark.parametrize("kind", ["stop", "regroup", "crash_server"])
+def test_a_round_goes_on_where_it_was_interrupted(kind):
+    drawn = scenario("slow")
+    offices = [dataclasses.replace(each, compute=0.2) for each in drawn.offices]
+    world = World(dataclasses.replace(drawn, offices=tuple(offices)))
+    at_first_round(world, lambda: [world._hit_server(Fault(kind, 0, 2, x)) for x in (0, 1)], 1.5)
+    result = run_with_rounds(world)
+    assert [each["round"] for each in events(result, "round")] == [1, 1, 2]
+    assert result.status.saved == 80 + 2 * CHATS
+
+
+def test_a_round_ends_without_a_pupil_that_has_gone_and_the_ending_waits_for_it():
+    world = World(scenario("slow", "slow"))
+    at_first_round(world, lambda: world._hit_office(Fault("crash", 0, 60, 2)), 0.1)
+    result = run_with_rounds(world)
+    calls = [(each["client"], each["round"]) for each in events(result, "round")]
+    assert calls[2:] == [("client-1", 2), ("client-2", 2), ("client-2", 3)]
+    assert states(result) == ["learnt", "learnt"]
+
+
+def test_one_that_vanishes_unlearnt_is_named_and_its_model_withheld():
+    world = World(scenario("slow"))
+    at_first_round(world, lambda: world._hit_office(Fault("vanish", 0, 0, 1)), 0.1)
+    status = run_with_rounds(world).status
+    assert status.is_doubted
+    assert "client-1 (8 of 40 right)" in status.notice
+
+
+def test_rounds_use_the_wait_for_a_latecomer():
+    drawn = scenario("slow", faults=[Fault("join_late", 100, target=2)])
+    offices = *drawn.offices, OfficeSpec("client-2", 2)
+    many = (OfficeSpec(f"client-{at}", 2) for at in range(3, 20))  # so that nothing is kept back
+    result = run_with_rounds(World(dataclasses.replace(drawn, offices=(*offices, *many))))
+    assert [each["time"] < 100 for each in events(result, "round")] == [True, True]
+    assert result.status.ending == "complete"
+
+
+def test_rounds_get_the_end_of_a_limit_and_never_pass_it():
+    limit = 600 * TOKENS
+    result = run("slow", prose=2000, max_tokens=limit)
+    assert rounds_of(result) == {"client-1": 2}
+    assert result.status.ending == "limit"
+    assert limit <= result.status.tokens_saved < 1.02 * limit
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_drawn_jobs_with_rounds_keep_every_promise(seed):
+    assert simulate_rounds(seed).status.ending
+
+
+@pytest.mark.parametrize(
+    ("owner", "rule", "broken", "evidence"),
+    [
+        (Rounds, "_wanting", lambda _: set(), "ended while client-1 wanted a round"),
+        (Measures, "may_repeat", lambda *_: True, "progress"),
+    ],
+)
+def test_a_broken_rule_is_caught(monkeypatch, owner, rule, broken, evidence):
+    monkeypatch.setattr(owner, rule, broken)
+    with pytest.raises(Violation, match=evidence):
+        run("slow", most_rounds=1)
