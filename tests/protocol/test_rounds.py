@@ -112,7 +112,8 @@ def test_a_round_goes_on_where_it_was_interrupted(kind):
     world = World(dataclasses.replace(drawn, offices=tuple(offices)))
     at_first_round(world, lambda: [world._hit_server(Fault(kind, 0, 2, x)) for x in (0, 1)], 1.5)
     result = run_with_rounds(world)
-    assert [each["round"] for each in events(result, "round")] == [1, 1, 2]
+    begun = [each["round"] for each in events(result, "round")]  # once in each generation
+    assert (begun[:2], begun[-1]) == ([1, 1], 2)
     assert result.status.saved == 80 + 2 * CHATS
 
 

@@ -18,7 +18,6 @@ from splitlap.job import Job
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
-from splitlap.protocol.ledger import is_round
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import Anchor, StandIn, ToClient
 from splitlap.protocol.shard.kept import Kept, Sample, Spare, text_of
@@ -53,15 +52,10 @@ class Anchors:
         session, kept = trip.session, self.kept
         sample = self._sample_of(session)
         if sample.was_used:  # the office teaches again, so it is next held to what it then leaves
-            sample.anchors = [
-                each
-                if each.is_prose and is_round(trip.seq)
-                else replace(each, target=b"", seq=None)
-                for each in sample.anchors
-            ]
+            sample.anchors = [replace(each, target=b"", seq=None) for each in sample.anchors]
             sample.was_used = False
         sample.steps += 1  # this one has yet to join the ledger
-        self._add(sample, Anchor(trip.activation, trip.mask, is_prose=trip.is_prose))
+        self._add(sample, Anchor(trip.activation, trip.mask))
         has_enough = sample.anchors and sample.offered >= min(ENOUGH, len(session.server_set))
         if has_enough and session.client not in kept.offices:
             kept.offices |= {session.client}
@@ -74,15 +68,11 @@ class Anchors:
         self.kept.call_up(close.anchored)
         stand_ins = []
         for office, weight in close.anchored.items() if close.trips else ():
-            sample = self.kept.samples.get(office)
-            anchors = sample.anchors if sample else []
-            if office in close.pupils:
-                anchors = [each for each in anchors if each.is_prose]
-            if sample and anchors:
+            if (sample := self.kept.samples.get(office)) and sample.anchors:
                 sample.was_used = True
                 if not all(each.target for each in sample.anchors):
                     sample.version = version
-                stand_ins.append(StandIn(office, close.trips * weight, tuple(anchors)))
+                stand_ins.append(StandIn(office, close.trips * weight, tuple(sample.anchors)))
         return stand_ins
 
     def recall(self, session: Session) -> None:
@@ -163,9 +153,8 @@ class Anchors:
         sample.offered += 1
         self._used_bytes += self._bytes(anchor)
         self._largest = max(self._largest, self._bytes(anchor))
-        alike = [at for at, each in enumerate(sample.anchors) if each.is_prose == anchor.is_prose]
-        if len(alike) > MOST:
-            self._used_bytes -= self._bytes(sample.anchors.pop(alike[0]))
+        if len(sample.anchors) > MOST:
+            self._used_bytes -= self._bytes(sample.anchors.pop(0))
         self._reserve()
 
     def _reserve(self) -> None:

@@ -33,7 +33,6 @@ class Anchor:
     mask: bytes
     target: bytes = b""  # its tensor 2 when the office fell idle. The shell fills that in
     seq: int | None = None  # if it was recalled, and its office has not taught since
-    is_prose: bool = False  # as far as a trip has shown
 
 
 class StandIn(NamedTuple):

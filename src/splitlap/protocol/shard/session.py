@@ -294,7 +294,6 @@ class Trip:
     late: bool = False  # more than K versions passed before the office answered
     redone: bool = False  # its forward pass runs again, since it aged in this server's own hands
     examine: bool = False
-    is_prose: bool = False
     gradient: bytes | None = None
     mask: bytes = b""
     tokens: int = 0

@@ -139,7 +139,6 @@ class Trips:
         for trip, outcome in trips.items():
             session = trip.session
             session.conduct.accept()
-            trip.is_prose = outcome.is_prose
             self.anchors.note(trip)
             if not trip.replay:
                 session.server_set = session.server_set.plus(trip.seq)
