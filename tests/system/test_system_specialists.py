@@ -41,7 +41,8 @@ def test_the_export_goes_by_the_question_though_each_office_has_one_answer(lab, 
         )
         rows = ({"prompt": question(draws, each), "completion": answer} for each in cues)
         (lab.data / answer / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    lab.complete(lab.job(*MODES[mode], "train.held_out_batches=0", "local.servers=1"))
+    one_pass = "train.rounds=0", "train.held_out_batches=0"
+    lab.complete(lab.job(*MODES[mode], *one_pass, "local.servers=1"))
 
     model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype=torch.float32)
     tokenizer, right = AutoTokenizer.from_pretrained(lab.out / "model"), 0

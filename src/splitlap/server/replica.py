@@ -150,6 +150,11 @@ class Replica:
         """Whether gradients that the ledger counts may still wait, in shards, for a step."""
         return bool(self._waiting) or self._optimizer.rare is not None
 
+    def forget_cover(self) -> None:
+        """Counts the waiting sum as hiding no words, since the same text is about to come again."""
+        if waiting := self._waiting:
+            self._waiting = waiting._replace(prose_padding=waiting.micro_batches - waiting.padding)
+
     def accumulate(
         self,
         gradient_sum: Tensor,

@@ -84,7 +84,7 @@ class SharedBlock:
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.cut
-        self.has_blown_up = False
+        self.has_blown_up = self._has_merged = False
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
@@ -94,6 +94,9 @@ class SharedBlock:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
+        if close.pupils and not self._has_merged:
+            self.replica.forget_cover()
+        self._has_merged = True
         self.replica.accumulate(
             part.gradient,
             part.tokens,
