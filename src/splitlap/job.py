@@ -54,7 +54,8 @@ DERIVED = (
     "wire.bits",
     "wire.predicted",
 )
-NEWEST_KEYS = ("model.start_text", "train.expected_tokens")  # which release 0.4.0 refuses
+# Release 0.4.0 refuses these.
+NEWEST_KEYS = ("model.start_text", "train.expected_tokens", "train.rounds")
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
