@@ -7,7 +7,7 @@ and with no lag. The job must not end while a round could help, nor wait where n
 from collections import Counter
 from dataclasses import replace
 from random import Random
-from typing import get_args
+from typing import Any, get_args
 
 from splitlap.job import MOST_ROUNDS, with_settings
 from splitlap.lab.simulator.absences import OfficeHours, draw_absences
@@ -96,6 +96,6 @@ def _check_ending(scenario: Scenario, result: Result) -> None:
         require(not is_owed, "complete", "the job ended while {} wanted a round", spec.name)
 
 
-def _rounds(result: Result) -> list[dict[str, int]]:
+def _rounds(result: Result) -> list[dict[str, Any]]:
     events = (each for log in result.events.values() for each in log if each["event"] == "round")
     return sorted(events, key=lambda each: each["round"])
