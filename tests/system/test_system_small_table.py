@@ -30,8 +30,7 @@ def test_one_epoch_of_a_hundred_chats_teaches_twelve_answers(lab):
     rows = ({"prompt": question(draws, x), "completion": TABLE[x]} for x in CROPS * 9)
     write_file(lab.data / "client-0/rows.jsonl", "\n".join(map(json.dumps, rows)).encode())
     settings = "model.name=EleutherAI/pythia-14m", "model.lora_rank=16", "local.servers=1"
-    if (summary := lab.complete(lab.job(*settings, "train.sequence_length=128"))).is_doubted:
-        raise NotLearnt(summary.notice)
+    assert not lab.complete(lab.job(*settings, "train.sequence_length=128")).is_doubted
     model = AutoModelForCausalLM.from_pretrained(lab.out / "model", dtype="float32")
     tokenizer = AutoTokenizer.from_pretrained(lab.out / "model")
     chats = [[{"role": "user", "content": question(draws, crop)}] for crop in CROPS]
