@@ -23,11 +23,11 @@ from splitlap.client import node
 from splitlap.client.dialler import Dialler, OfficeOptions
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import prepare
+from splitlap.host import allow_most_open_files
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.wire.channel import Channel
-from splitlap.wire.sockets import allow_most_open_files
 
 LINK_SECONDS = 0.19
 ENROLLING_AT_ONCE = 4

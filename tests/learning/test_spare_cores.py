@@ -15,7 +15,7 @@ def test_idle_cores_and_our_own_count_as_spare(monkeypatch, idle, ours, most, ex
     now = 0
     clocks = SimpleNamespace(monotonic=lambda: now, process_time=lambda: now * ours)
     monkeypatch.setattr(threads, "time", clocks)
-    monkeypatch.setattr(threads.os, "sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(8)))
     monkeypatch.setattr(  # half of this machine's cores are not ours to use
         threads.psutil,
         "cpu_times",
@@ -31,7 +31,7 @@ def test_cores_count_though_the_list_numbers_them_otherwise(monkeypatch):
     now = 0
     clocks = SimpleNamespace(monotonic=lambda: now, process_time=lambda: 0)
     monkeypatch.setattr(threads, "time", clocks)
-    monkeypatch.setattr(threads.os, "sched_getaffinity", lambda _: {3, 7, 12, 15})
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: {3, 7, 12, 15})
     monkeypatch.setattr(
         threads.psutil,
         "cpu_times",

@@ -10,10 +10,11 @@ import weakref
 import pytest
 from wire_helpers import NOTE, Note, Proxy, on_both_loops, on_uvloop, pair, until
 
+from splitlap.host.linux.network import TCP_NOTSENT_LOWAT
 from splitlap.wire import channel as channel_module
 from splitlap.wire.channel import FRAGMENT_BYTES, INBOX_BYTES, ChannelClosed
 from splitlap.wire.meter import LinkMeter
-from splitlap.wire.sockets import TCP_NOTSENT_LOWAT, UNSENT_BYTES, bbr_available
+from splitlap.wire.sockets import UNSENT_BYTES, bbr_available
 from splitlap.wire.tls import READ_BYTES
 
 

@@ -9,7 +9,8 @@ from statistics import fmean
 import pytest
 from wire_helpers import NOTE, Note, on_both_loops, pair, until
 
-from splitlap.wire.sharing import SO_MAX_PACING_RATE, UNLIMITED, Reading, Share
+from splitlap.host.linux.network import SO_MAX_PACING_RATE
+from splitlap.wire.sharing import UNLIMITED, Reading, Share
 from splitlap.wire.sockets import bbr_available
 
 PACKET, LINK, RTT, LOOK = 1448, 2000, 0.1, 0.5  # the link in packets a second

@@ -6,7 +6,8 @@ import re
 import signal
 from pathlib import Path
 
-from splitlap.lab.signals import STOP_SIGNALS, leave
+from splitlap.host import STOP_SIGNALS
+from splitlap.lab.signals import leave
 from splitlap.wire.sockets import ENVIRONMENT_PROXY, check_proxy
 
 

@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import logging
 import os
-import signal
 import sys
 import threading
 from collections.abc import Coroutine, Iterator
@@ -13,8 +12,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Any
 
-import uvloop
-
+from splitlap import host
 from splitlap.cli.common import add_proxy_argument, positive_count, use_proxy
 from splitlap.client.dialler import OfficeOptions
 from splitlap.errors import UserError
@@ -50,7 +48,7 @@ def node_folder(arguments: argparse.Namespace) -> Path:
 
 
 def node_cores(arguments: argparse.Namespace) -> int:
-    cores: int = arguments.cores or len(os.sched_getaffinity(0))
+    cores: int = arguments.cores or len(host.cores())
     return cores
 
 
@@ -89,13 +87,13 @@ def run_node(work: Coroutine[Any, Any, Any], stop_seconds: float | None = None) 
                 deadline.daemon = True
                 deadline.start()
 
-        loop.add_signal_handler(signal.SIGTERM, terminate)
+        host.on_terminate(terminate)
         end_if_singled_out(lambda: loop.call_soon_threadsafe(task.cancel))
         with suppress(asyncio.CancelledError):
             return await task
 
     with _ending_if_memory_is_lost():
-        return uvloop.run(until_terminated())
+        return host.run_loop(until_terminated())
 
 
 @contextmanager

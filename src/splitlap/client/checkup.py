@@ -15,6 +15,7 @@ from typing import Literal
 
 import psutil
 
+from splitlap import host
 from splitlap.client.dialler import Dialler, OfficeOptions
 from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import base_model, office_snapshot, outdated, text_model
@@ -186,7 +187,7 @@ def _memory(options: OfficeOptions, model: Path, job: Job) -> Finding:
     cure = "Close other programs, or use a box or a container with more memory."
     try:
         # Apart, so that we live to say so if the kernel kills it.
-        with ProcessPoolExecutor(1, get_context("fork")) as process:
+        with ProcessPoolExecutor(1, get_context(host.START_METHOD)) as process:
             trial = process.submit(_try_training, model, job, options.cores).result()
     except (BrokenProcessPool, MemoryError):
         return Finding("FAILED", "memory", f"A trial step ran out of memory. {cure}")

@@ -1,7 +1,6 @@
 """Prepares the later parts of a large folder on a thread of their own, while the office trains."""
 
 import logging
-import os
 import sys
 import threading
 import time
@@ -9,12 +8,12 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 
+from splitlap import host
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.records.report import some
 from splitlap.records.snapshot import Rest, Snapshot
 
-NICENESS = 10  # on Linux that is the thread's own, and of those that it starts
 SWITCH_SECONDS = 1e-4  # training takes the interpreter's lock back after each of torch's operations
 STUCK_SECONDS = 600.0  # with no document read and no window searched
 LOOK_SECONDS, LONGEST_PAUSE_SECONDS = 5.0, 600.0
@@ -39,7 +38,7 @@ class LaterParts:
 
     def start(self, finish: Callable[[Snapshot], None]) -> None:
         """Goes on with `rest`, and passes each new snapshot to `finish` before it is taken."""
-        thread = ThreadPoolExecutor(1, "parts", os.nice, (NICENESS,))
+        thread = ThreadPoolExecutor(1, "parts", host.lower_priority)
         self._advanced_at, self._trouble = time.monotonic(), ""
         self._work = thread.submit(self._prepare, finish)
         thread.shutdown(wait=False)

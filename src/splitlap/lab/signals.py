@@ -14,10 +14,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, NoReturn, Self
 
-STOP_SIGNALS = {
-    *(signal.SIGINT, signal.SIGTERM, signal.SIGHUP),
-    *(signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU),  # schedulers' warnings of a time limit
-}
+from splitlap.host import STOP_SIGNALS, is_blocked
+
 ECHO_SECONDS = 0.1  # `timeout` sends each signal twice
 SPREAD_SECONDS = 1  # for a signal to reach every process
 
@@ -99,5 +97,5 @@ def end_if_singled_out(end: Callable[[], object]) -> None:
         with suppress(RuntimeError):  # its event loop has closed
             end()
 
-    if signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, ()):
+    if is_blocked(signal.SIGTERM):
         threading.Thread(target=wait, name="signals", daemon=True).start()

@@ -20,13 +20,14 @@ from contextlib import contextmanager, suppress
 from functools import cache
 from typing import NoReturn
 
+from splitlap import host
+
 LOOK_SECONDS = 0.2
 MOST_QUEUED = 0.4  # threads, on average. One that shares its core with a busy program counts 0.5
 SHORTEST_SLEEP, LONGEST_SLEEP = 0.2, 10.0  # seconds, before spinning is tried again
 SLEEP_GROWTH = 4
 
-_CORES = len(os.sched_getaffinity(0))  # at import, as libgomp counts them
-_libc = ctypes.PyDLL(None)  # whose calls keep the interpreter, so that a pass is interrupted once
+_CORES = len(host.cores())  # at import, as libgomp counts them
 
 
 class Watcher:
@@ -34,7 +35,8 @@ class Watcher:
 
     def __init__(self) -> None:
         self.is_contended = False
-        threading.Thread(target=self._watch, name="contention", daemon=True).start()
+        if host.HAS_GNU_RUNTIME:
+            threading.Thread(target=self._watch, name="contention", daemon=True).start()
 
     def _watch(self) -> NoReturn:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -55,7 +57,7 @@ def watcher() -> Watcher:
     return Watcher()
 
 
-os.register_at_fork(after_in_child=watcher.cache_clear)
+host.after_fork(watcher.cache_clear)
 
 
 def watch_default_threads() -> None:
@@ -70,7 +72,7 @@ def no_spinning() -> Iterator[None]:
     openmp, started, over = ctypes.CDLL("libgomp.so.1"), threading.Event(), threading.Event()
 
     def lead_a_team() -> None:
-        openmp.GOMP_parallel(_libc.getpid, None, _CORES + 1, 0)  # any harmless function will do
+        openmp.GOMP_parallel(_libc().getpid, None, _CORES + 1, 0)  # any harmless function will do
         started.set()
         over.wait()  # a team lasts as long as its leader
 
@@ -90,12 +92,17 @@ def queued_threads() -> float:
     return queued / (time.monotonic() - began)
 
 
+@cache
+def _libc() -> ctypes.PyDLL:
+    return ctypes.PyDLL(None)  # whose calls keep the interpreter, so a pass is interrupted once
+
+
 def _queued_seconds() -> dict[bytes, float]:
-    found, text = {}, ctypes.create_string_buffer(64)
+    found, libc, text = {}, _libc(), ctypes.create_string_buffer(64)
     with suppress(OSError):  # a moment without a free file descriptor must not end the watcher
         for thread in os.listdir(b"/proc/self/task"):
-            if (file := _libc.open(b"/proc/self/task/%s/schedstat" % thread, os.O_CLOEXEC)) >= 0:
-                if _libc.read(file, text, len(text)) > 0:
+            if (file := libc.open(b"/proc/self/task/%s/schedstat" % thread, os.O_CLOEXEC)) >= 0:
+                if libc.read(file, text, len(text)) > 0:
                     found[thread] = int(text.raw.split()[1]) / 1e9
-                _libc.close(file)
+                libc.close(file)
     return found

@@ -1,18 +1,18 @@
 """Puts an export in its folder. Only files that an earlier one listed, unchanged, are removed."""
 
-import fcntl
 import hashlib
 import json
 import logging
 import os
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
 import msgspec
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.learning.model_files import ADAPTER_FILES, TEXT_FILES, fingerprint, has_digest
 
@@ -48,8 +48,8 @@ class ExportFolder:
         """Whenever it is cut short, the folder's list covers what it has put there."""
         out, scratch = self.out, self.scratch
         files = sorted(filter(Path.is_file, scratch.rglob("*")))
-        new = {str(file.relative_to(scratch)): _digest(file) for file in files}
-        loaded = {str(each.relative_to(out)) for pattern in LOADED for each in out.glob(pattern)}
+        new = {file.relative_to(scratch).as_posix(): _digest(file) for file in files}
+        loaded = {x.relative_to(out).as_posix() for pattern in LOADED for x in out.glob(pattern)}
         unlisted = loaded if _is_from_first_release(out, base) else set()
         for name in filter(self.is_users, sorted({*new, *loaded} - unlisted)):
             raise UserError(
@@ -59,7 +59,7 @@ class ExportFolder:
         mode = self._write_list(self.own | set(new.items()))
         for file in files:
             file.chmod(mode)  # safetensors ignores the umask
-            _sync(file)
+            host.sync(file)
         if unlisted:
             _set_aside(out, unlisted)
         # A mixture of two jobs' files must not load, so a config that changes goes first.
@@ -70,16 +70,16 @@ class ExportFolder:
             (out / name).parent.mkdir(parents=True, exist_ok=True)
             (scratch / name).replace(out / name)
         for folder in {(out / name).parent for name in new}:
-            _sync(folder)
+            host.sync(folder)
         self._write_list(set(new.items()))
 
     def _write_list(self, listing: Listing) -> int:
         """Returns the mode that a new file gets."""
         draft = self.scratch / LIST_FILE
         draft.write_bytes(msgspec.json.format(msgspec.json.encode(sorted(listing))))
-        _sync(draft)
+        host.sync(draft)
         mode = draft.replace(self.out / LIST_FILE).stat().st_mode
-        _sync(self.out)
+        host.sync(self.out)
         return mode
 
 
@@ -89,17 +89,14 @@ def export_folder(out: Path) -> Iterator[ExportFolder]:
     missing = [each for each in (out, *out.parents) if not each.exists()]
     out.mkdir(parents=True, exist_ok=True)
     for folder in missing:
-        _sync(folder.parent)
-    descriptor = os.open(out, os.O_RDONLY)
-    try:
+        host.sync(folder.parent)
+    with ExitStack() as held:
         with suppress(OSError):  # some network file systems cannot lock a folder
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            held.enter_context(host.locked(out))
             for left in out.glob(f"{SCRATCH}*"):
                 shutil.rmtree(left)
         with TemporaryDirectory(prefix=SCRATCH, dir=out) as scratch:
             yield ExportFolder(out, Path(scratch))
-    finally:
-        os.close(descriptor)
 
 
 def _read_list(out: Path) -> Listing:
@@ -136,18 +133,10 @@ def _set_aside(out: Path, names: set[str]) -> None:
     for name in sorted(names, key=lambda each: each not in CONFIGS):
         (aside / name).parent.mkdir(exist_ok=True)
         (out / name).rename(aside / name)
-    _sync(aside)
+    host.sync(aside)
     _log.warning("The model that was in %s is now in %s. Remove it if you wish.", out, aside)
 
 
 def _digest(path: Path) -> str:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -11,6 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from splitlap import host
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
 from splitlap.learning import hub
@@ -270,11 +271,7 @@ def as_taught(digest: str, folder: Path, view: Path) -> Path:
 
 def link_files(files: Iterable[Path], folder: Path, view: Path) -> None:
     for file in files:
-        link = view / file.relative_to(folder)
-        if link.resolve() != file.resolve():
-            link.parent.mkdir(parents=True, exist_ok=True)
-            link.unlink(missing_ok=True)
-            link.symlink_to(file.resolve())
+        host.link_file(view / file.relative_to(folder), file)
 
 
 def _every_byte(file: FileIO) -> bytes:
@@ -284,7 +281,7 @@ def _every_byte(file: FileIO) -> bytes:
 def _sample(file: FileIO) -> bytes:
     size = os.fstat(file.fileno()).st_size
     offsets = range(0, size, max(SAMPLE_BYTES, size // SAMPLES))
-    return b"%d" % size + b"".join(os.pread(file.fileno(), SAMPLE_BYTES, at) for at in offsets)
+    return b"%d" % size + b"".join(host.read_at(file, SAMPLE_BYTES, at) for at in offsets)
 
 
 def _digests(folder: Path, of_weights: Callable[[FileIO], bytes]) -> tuple[str, ...]:

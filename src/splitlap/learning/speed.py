@@ -2,7 +2,6 @@
 
 import gc
 import hashlib
-import os
 import time
 from collections.abc import Callable
 from operator import call
@@ -12,6 +11,7 @@ import psutil
 import torch
 from torch import Tensor, nn
 
+from splitlap import host
 from splitlap.job import Job
 from splitlap.learning.base import Base, projections
 from splitlap.learning.blocks import ClientBlock
@@ -20,7 +20,6 @@ from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.threads import executor, trim_heap, use_cores
 from splitlap.profiles import Box, Layer, Speed
 
-BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 CPU = torch.device("cpu")
 TRIALS = 3  # the quickest counts, since the first warms up and others may share the machine
 
@@ -42,8 +41,8 @@ def measure_speed(folder: Path, job: Job) -> Speed:
     gc.collect()
     trim_heap()
     held = max(0, psutil.Process().memory_info().rss - _weight_bytes(base.layers[0], block.dtype))
-    name = hashlib.sha256(BOOT_ID.read_bytes() + os.fsencode(os.uname().nodename)).hexdigest()[:16]
-    box = Box(name, tuple(sorted(os.sched_getaffinity(0))), used)
+    name = hashlib.sha256(host.identity()).hexdigest()[:16]
+    box = Box(name, tuple(sorted(host.cores())), used)
     sizes = layer.weight_bytes, layer.graph_bytes, held
     return Speed(layer.seconds, fixed, *sizes, box=box, int8=int8)
 

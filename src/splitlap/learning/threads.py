@@ -1,16 +1,16 @@
 """Threads that each have their own number of cores for torch, and the memory that they reuse."""
 
-import ctypes
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import torch
 
+from splitlap import host
+from splitlap.host import keep_freed_memory as keep_freed_memory
+from splitlap.host import share_one_heap as share_one_heap
+from splitlap.host import trim_heap as trim_heap
 from splitlap.learning.contention import watcher
-
-M_TRIM_THRESHOLD, M_TOP_PAD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -2, -3, -8  # glibc's malloc.h
 
 NEGLIGIBLE, NEGLIGIBLE_AT_A_SERVER = 0.25, 0.5  # of a core. A server's network alone takes 0.3
 SHARE_SECONDS = 1.0
@@ -29,18 +29,6 @@ def executor(name: str, cores: int, threads: int = 1) -> ThreadPoolExecutor:
     return ThreadPoolExecutor(threads, name, initializer=use_cores, initargs=(cores,))
 
 
-def keep_freed_memory() -> None:
-    """Else glibc hands a pass's memory back to the kernel, and the next pass faults it in again."""
-    mallopt = ctypes.CDLL(None).mallopt
-    mallopt(M_MMAP_THRESHOLD, 32 << 20)
-    mallopt(M_TRIM_THRESHOLD, 2**31 - 1)  # the most that it takes
-    mallopt(M_TOP_PAD, 64 << 20)  # a thread's whole heap, which is then never unmapped
-
-
-def trim_heap() -> None:
-    ctypes.CDLL(None).malloc_trim(0)
-
-
 class HeapTrimmer:
     """Hands the heap's free pages back now and then, at the price of faulting the usual ones in.
 
@@ -56,19 +44,11 @@ class HeapTrimmer:
             trim_heap()
 
 
-def share_one_heap() -> None:
-    """Call it before any thread starts.
-
-    Else each generation's new threads take other heaps, and every heap keeps its own peak.
-    """
-    ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
-
-
 class SpareCores:
     """Threads wait for each other at every operation, so one without a core stalls them all."""
 
     def __init__(self, most: int, negligible: float = NEGLIGIBLE) -> None:
-        self._most, self._negligible, self._cores = most, negligible, os.sched_getaffinity(0)
+        self._most, self._negligible, self._cores = most, negligible, host.cores()
         self._last = self._read()
 
     def count(self) -> int:
@@ -82,8 +62,8 @@ class SpareCores:
         times = psutil.cpu_times(percpu=True)
         if len(times) > len(self._cores):  # else all are ours, but a container renumbers them
             times = [each for core, each in enumerate(times) if core in self._cores]
-        idle = sum(each.idle + each.iowait + each.steal for each in times)
-        return time.monotonic(), idle + time.process_time()
+        idle = sum(map(host.spare_seconds, times))
+        return time.perf_counter(), idle + time.process_time()
 
 
 class FairShare:

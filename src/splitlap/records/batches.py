@@ -1,7 +1,6 @@
 """An office's text, tokenised once, so that a micro-batch's index always means the same tokens."""
 
 import hashlib
-import mmap
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -11,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
@@ -309,7 +309,7 @@ class Snapshot:
         tokens = np.full((self.recipe.micro_batch, width), NO_LOSS)
         for row, sequence in zip(tokens, sequences, strict=False):
             row[: len(sequence)] = sequence
-        self._content.madvise(mmap.MADV_DONTNEED)  # or resident memory grows to the file's size
+        host.forget_pages(self._content)  # or resident memory grows to the file's size
         return tokens
 
     def _opens(self, rows: packing.Indices) -> NDArray[np.bool_]:

@@ -8,13 +8,14 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from tempfile import TemporaryFile
 
 import msgspec
 
+from splitlap import host
 from splitlap.records.contents import differences, stamps
 from splitlap.records.intake import Intake, Spooled, read_now
 from splitlap.records.presence import Stamp
+from splitlap.storage.files import write_file
 
 STAMPS = "reading.msgpack"  # of the files that a waiting client has read, for `check`
 
@@ -60,10 +61,9 @@ class EarlyReading:
     def _spool(
         self, data: Path, node_dir: Path, columns: Sequence[str], cores: int, exclude: Sequence[str]
     ) -> Spooled:
-        file = self._open.enter_context(TemporaryFile(dir=node_dir))  # noqa: SIM115
+        file = self._open.enter_context(host.scratch_file(node_dir))
         intake = read_now(data, node_dir, columns, cores, {}, exclude)
         spooled = Spooled(intake, file, lambda: not self._closed.is_set())
         self._open.callback((node_dir / STAMPS).unlink, missing_ok=True)
-        (node_dir / STAMPS).touch(0o600)
-        (node_dir / STAMPS).write_bytes(msgspec.msgpack.encode(spooled.listed.files))
+        write_file(node_dir / STAMPS, msgspec.msgpack.encode(spooled.listed.files), sync=False)
         return spooled

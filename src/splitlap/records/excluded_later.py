@@ -20,6 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitlap.errors import UserError
+from splitlap.host import birth, stat
 from splitlap.records.contents import Contents, Listing, Withdrawal, stamp_of
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
@@ -29,7 +30,6 @@ from splitlap.records.presence import Files, Look, path_of, size_and_time
 from splitlap.records.report import PLACES_NAMED, Report, some
 from splitlap.records.saves import SAVE_SECONDS, was_moved, was_saved_with
 from splitlap.records.snapshot_file import Manifest
-from splitlap.records.statx import birth
 from splitlap.records.tree import Seen, Tree
 from splitlap.text import printable
 
@@ -185,7 +185,7 @@ class _Search:
         exclusions = Exclusions(self.data, self.patterns, to_read=False)
         is_broad = any(x.name == IGNORE_FILE for x in changed)
         closed = {x for x in changed if not (is_broad or exclusions.enter(x))}
-        inside = tuple(f"{x}/" for x in closed)  # a link to one hides that it was moved
+        inside = tuple(f"{x}{os.sep}" for x in closed)  # a link to one hides that it was moved
         folders = [*map(str, changed), *(x for x in self._by_folder if x.startswith(inside))]
         near = (name for x in folders for name in self._by_folder.get(x, ()))
         names = set(self._paths if is_broad else near)
@@ -331,7 +331,7 @@ class _Search:
         return self._in_place.get(path) != stamp and version not in (self._listing.marks or ())
 
     def _name_of(self, path: Path) -> str:
-        return printable(str(path.relative_to(self.top)))
+        return printable(path.relative_to(self.top).as_posix())
 
     def _watch(self, folder: Path) -> None:
         for path in {folder, folder / IGNORE_FILE}.difference(self.seen):
@@ -360,7 +360,7 @@ def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[
 
 def _signature(path: Path) -> Signature:
     try:
-        seen = path.stat()
+        seen = stat(path)
     except OSError as error:
         return (error.errno or 0,)
     return seen.st_ino, seen.st_size, seen.st_mtime_ns, seen.st_ctime_ns

@@ -8,6 +8,7 @@ excluded if its own path is, or any path that it leads through.
 import os
 import re
 import stat
+import sys
 import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -16,6 +17,7 @@ from pathlib import Path
 
 from pathspec.patterns.gitignore.spec import GitIgnoreSpecPattern as Pattern
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.records.formats.readers import reader
 from splitlap.text import printable
@@ -142,17 +144,18 @@ class Exclusions:
 
 def _may_lead_to_a_share(path: Path) -> bool:
     """Tells whether it is a broken link whose name is no document's."""
-    return not reader(path.name) and os.path.islink(path) and not os.path.exists(path)
+    return not reader(path.name) and host.is_link(path) and not os.path.exists(path)
 
 
 def _places(path: Path) -> list[Path]:
     """Lists a path, and what it becomes as each of its links is followed in turn."""
     places, real = [Path(os.path.abspath(path))], os.path.realpath(path)
     while str(last := places[-1]) != real:
-        link = next(filter(os.path.islink, (*reversed(last.parents), last)), None)
+        link = next(filter(host.is_link, (*reversed(last.parents), last)), None)
         if link is None or len(places) > MOST_LINKS:
             return [*places, Path(real)]
-        places.append(Path(os.path.abspath(link.parent / link.readlink() / last.relative_to(link))))
+        led_to = link.parent / host.link_target(link) / last.relative_to(link)
+        places.append(Path(os.path.abspath(led_to)))
     return places
 
 
@@ -163,7 +166,7 @@ def _linked_shares(data: Path) -> dict[Path, set[Path]]:
     for start in queue:
         for folder, inner, _ in os.walk(start):
             inner[:] = [name for name in inner if not name.startswith(".")]
-            for link in filter(os.path.islink, (Path(folder, name) for name in inner)):
+            for link in filter(host.is_link, (Path(folder, name) for name in inner)):
                 if not (real := Path(os.path.realpath(link))).is_relative_to(top):
                     queue += [link] * (real not in shares)
                     shares.setdefault(real, set()).add(link)
@@ -171,9 +174,13 @@ def _linked_shares(data: Path) -> dict[Path, set[Path]]:
 
 
 def _composed(text: str) -> str:
-    """Gives accents one form, also where the locale did not decode a name's UTF-8."""
-    decoded = text.encode(errors="surrogateescape").decode(errors="surrogateescape")
-    return unicodedata.normalize("NFC", decoded)
+    """Gives accents one form, also where the locale did not decode a name's UTF-8.
+
+    Where two names that differ in case are one file, so are they here.
+    """
+    errors = sys.getfilesystemencodeerrors()
+    composed = unicodedata.normalize("NFC", text.encode(errors=errors).decode(errors=errors))
+    return composed.lower() if host.IGNORES_CASE else composed
 
 
 def _names(rule: Pattern, name: str, is_folder: bool) -> bool:
@@ -218,7 +225,7 @@ def _read_lines(path: Path) -> list[str]:
     except OSError as error:
         is_absent = isinstance(error, FileNotFoundError | NotADirectoryError)
         is_shut = isinstance(error, PermissionError) and not os.access(path.parent, os.X_OK)
-        if is_shut or (is_absent and not os.path.islink(path)):  # a shut folder gives no file
+        if is_shut or (is_absent and not host.is_link(path)):  # a shut folder gives no file
             return []
         raise refusal(f" cannot be read: {error.strerror}. Mend it, or remove it.") from error
     if "\0" in text or "\ufffd" in text:
@@ -228,14 +235,14 @@ def _read_lines(path: Path) -> list[str]:
 
 def _parse(lines: Sequence[str], source: str, folders: Iterable[Path]) -> list[Pattern]:
     """`folders` are the names of the folder at which the patterns start."""
-    rules = []
+    rules, starts = [], [each.as_posix() for each in folders]
     for line in (each for each in lines if each.strip() and not each.lstrip().startswith("#")):
         where = f"{source} has the pattern `{printable(line)}`"
         if MISTYPED.search(line):
             raise UserError(f"{where}. {REWRITE}")
         if NAMED_CLASS.search(line):
             raise UserError(f"{where}. Write a class such as [:digit:] as a range, such as 0-9.")
-        if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in folders):
+        if any(line.startswith(f"{x}/") and not os.path.exists(f"{x}/{x}") for x in starts):
             raise UserError(f"{where}. Leave out the path of the folder in which it starts.")
         try:
             inner = re.sub(r"/\*\*/ *$", "/**/*/", line)  # or the library takes a/**/ for a/

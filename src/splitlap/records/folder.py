@@ -9,13 +9,13 @@ from pathlib import Path
 from typing import TypeVar
 
 from splitlap.errors import UserError
+from splitlap.host import is_mount
 from splitlap.records.documents import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.formats.found import Mail, damage
 from splitlap.records.formats.readers import FORMATS
 from splitlap.records.formats.threads import Threads
 from splitlap.records.report import NoUsableText, Report
-from splitlap.records.statx import is_mount
 from splitlap.records.workers import Workers
 from splitlap.text import printable
 
@@ -158,13 +158,14 @@ def list_files(
 
     def walk(folder: Path, depth: int) -> Iterator[tuple[str, Path]]:
         entered.add(folder.resolve())
-        here = printable(str(folder.relative_to(data)))
+        here = printable(folder.relative_to(data).as_posix())
         if is_mount(folder):
             report.mounts.append(here)
-        if all(map(is_clutter, paths := sorted(folder.iterdir()))):
+        paths = sorted(folder.iterdir(), key=str)  # Windows' own order ignores case
+        if all(map(is_clutter, paths)):
             report.bare_folders.append(here)
         for path in paths:
-            name = printable(str(path.relative_to(data)))
+            name = printable(path.relative_to(data).as_posix())
             try:
                 if is_clutter(path):
                     report.passed_over.append(name + "/" * os.path.isdir(path))

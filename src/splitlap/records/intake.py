@@ -8,6 +8,7 @@ from itertools import takewhile
 from pathlib import Path
 from typing import IO, NamedTuple
 
+from splitlap.host import is_link
 from splitlap.records.contents import Listed, has_failed, stamp_of
 from splitlap.records.folder import Placed, list_files, read_listed
 from splitlap.records.presence import Look, Stamp, size_and_time
@@ -37,7 +38,7 @@ def read_now(
     listed = Listed({}, marks_of(data, exclude), set())
     for name, path in list_files(data, report, node_dir, exclude):
         paths[name] = path
-        if os.path.islink(path) and not os.path.exists(path):
+        if is_link(path) and not os.path.exists(path):
             broken.add(name)
     note_shares(data, node_dir, paths, report)
 

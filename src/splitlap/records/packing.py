@@ -11,7 +11,6 @@
 - Documents are ordered by a hash, so neither the names nor the order of the files matter.
 """
 
-import os
 from array import array
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice
@@ -20,6 +19,7 @@ from typing import IO
 import numpy as np
 from numpy.typing import NDArray
 
+from splitlap import host
 from splitlap.records.tokenising import NO_LOSS, Encoded, Tokeniser
 
 Indices = NDArray[np.int64]
@@ -62,7 +62,7 @@ class Spool:
         for document in documents:
             for piece in range(self._firsts[document], self._firsts[document + 1]):
                 start, end = (TOKEN_BYTES * at for at in self._bounds[piece : piece + 2])
-                tokens = np.frombuffer(os.pread(self._file.fileno(), end - start, start), "<u4")
+                tokens = np.frombuffer(host.read_at(self._file, end - start, start), "<u4")
                 yield tokens.astype(np.uint64) | np.uint64(self._first_owner + document) << OWNER
 
 

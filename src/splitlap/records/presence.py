@@ -8,11 +8,11 @@ import os
 import re
 from collections.abc import Collection, Mapping
 from functools import cache
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
+from splitlap.host import is_link, is_mount, stat
 from splitlap.records.folder import is_clutter
-from splitlap.records.statx import is_mount
 
 ESCAPE = re.compile(r"\\(?:[nrt]|x[0-9a-f]{2}|u[0-9a-f]{4}|U00(?:0[0-9a-f]|10)[0-9a-f]{4})")
 TOP = "."
@@ -37,12 +37,12 @@ class Look:
 
     def hider(self, name: str) -> str | None:
         """Names the place behind which a file is out of sight. None if it is there, or gone."""
-        for place in (name, *map(str, Path(name).parents)):
+        for place in (name, *folders_of(name)):
             path = path_of(place, self._data)
             try:
                 modified = path.stat().st_mtime_ns
             except (FileNotFoundError, NotADirectoryError):
-                if os.path.islink(path):
+                if is_link(path):
                     return place
             except (OSError, ValueError):
                 return place
@@ -60,7 +60,7 @@ class Look:
         # Taking a file out of a folder gives that a new time.
         is_older = stamp and modified < min(stamp.modified, stamp.read)
         path = path_of(folder, self._data)
-        if (is_older or folder == TOP or os.path.islink(path)) and self._is_bare(path):
+        if (is_older or folder == TOP or is_link(path)) and self._is_bare(path):
             return False
         if any(self._is_unmounted(x) for x in folders_of(name) if x in self._mounts):
             return False
@@ -76,7 +76,7 @@ class Look:
 
 
 def folders_of(name: str) -> list[str]:
-    return [*map(str, Path(name).parents)]
+    return [*map(str, PurePosixPath(name).parents)]
 
 
 def is_within(name: str, places: Collection[str]) -> bool:
@@ -102,7 +102,7 @@ def size_and_time(path: Path) -> tuple[int, int] | None:
 def changed_at(folder: Path) -> int:
     """Returns when it was last changed or put there. Mounting over it does neither."""
     try:
-        return max(folder.stat().st_mtime_ns, folder.lstat().st_ctime_ns)
+        return max(folder.stat().st_mtime_ns, stat(folder, follow_symlinks=False).st_ctime_ns)
     except OSError:
         return 0
 

@@ -4,10 +4,8 @@ The usual pools keep named semaphores in /dev/shm, which logind removes when the
 This one also neither forks threads nor runs the caller's script again.
 """
 
-import ctypes
 import os
 import pickle
-import signal
 import sys
 import threading
 from collections.abc import Callable
@@ -18,9 +16,10 @@ from typing import Any, TypeVar
 
 import cloudpickle
 
+from splitlap import host
+
 T = TypeVar("T")
 
-PR_SET_PDEATHSIG = 1
 ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
 
@@ -51,7 +50,7 @@ class Pool:
             process.stdin.write(cloudpickle.dumps((self._prepare, function, arguments)))
             process.stdin.flush()
             result, error = pickle.load(process.stdout)
-        except (BrokenPipeError, EOFError, pickle.UnpicklingError) as broken:
+        except (OSError, EOFError, pickle.UnpicklingError) as broken:
             _end(process)
             raise BrokenExecutor from broken
         if error:
@@ -69,19 +68,18 @@ class Pool:
                     stdin=PIPE,
                     stdout=PIPE,
                     env=os.environ | ONE_THREAD | {"PYTHONPATH": os.pathsep.join(sys.path)},
-                    process_group=0,  # Ctrl-C is for the parent, which ends it
+                    **host.DEAF_TO_CTRL_C,  # Ctrl-C is for the parent, which ends it
                 )
             return own
 
 
 def _end(process: Popen[bytes]) -> None:
-    with suppress(BrokenPipeError), process:
+    with suppress(OSError), process:
         process.kill()
 
 
 def _serve(parent: int) -> None:
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent:  # it ended while this one started
+    if not host.end_with(parent):
         return
     with open(os.dup(1), "wb") as answers, suppress(EOFError):
         os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # openpyxl prints

@@ -6,7 +6,7 @@ Only the times that the file system itself stamps are compared, and never with t
 from collections.abc import Iterable
 from pathlib import Path
 
-from splitlap.records.statx import birth
+from splitlap.host import birth, stat
 
 SAVE_SECONDS = 1  # an editor may take so long, and leave the file's place empty meanwhile
 
@@ -29,6 +29,6 @@ def _born(path: Path) -> float:
 
 def _touched(path: Path) -> float:
     try:
-        return path.stat().st_ctime
+        return stat(path).st_ctime
     except OSError:
         return 0

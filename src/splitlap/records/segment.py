@@ -10,7 +10,6 @@
 """
 
 import hashlib
-import os
 import sys
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
@@ -24,7 +23,7 @@ from typing import IO, NamedTuple, Never
 import msgspec
 from tqdm import tqdm
 
-from splitlap import activity
+from splitlap import activity, host
 from splitlap.records.contents import Contents
 from splitlap.records.corrections import Corrections, spellings
 from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
@@ -337,7 +336,7 @@ class Segment:
     def read(self, entry: Entry) -> Document:
         self._on_progress()
         self._scratch.flush()
-        content = os.pread(self._scratch.fileno(), *reversed(entry.stored))
+        content = host.read_at(self._scratch, *reversed(entry.stored))
         return msgspec.json.decode(content, type=Chat if entry.is_chat else Text)
 
     def write(self, entry: Entry, document: Document) -> Entry:

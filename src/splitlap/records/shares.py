@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from splitlap.host import is_link
 from splitlap.records.contents import Listing
 from splitlap.records.presence import TOP, Stamp, folders_of, is_within, path_of
 from splitlap.records.report import Report
@@ -33,7 +34,7 @@ def note_shares(data: Path, node_dir: Path, listed: Collection[str], report: Rep
 
     @cache
     def is_share(folder: str) -> bool:
-        return folder != TOP and (folder in report.mounts or os.path.islink(path_of(folder, data)))
+        return folder != TOP and (folder in report.mounts or is_link(path_of(folder, data)))
 
     found = defaultdict[str, set[str]](set)
     for name in listed:

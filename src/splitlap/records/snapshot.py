@@ -2,7 +2,6 @@
 
 import hashlib
 import logging
-import os
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -10,11 +9,12 @@ from functools import cache, partial
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import IO, Literal
+from typing import Literal
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.positions import longest_input
@@ -151,7 +151,7 @@ def open_snapshot(
             copy, limit = (None, None) if reread == "all" else (read_accepted(job_dir), max_epochs)
             unsent = never_learnt(job_dir, copy, copy.read_contents()) if copy else set()
             earlier = lost(other, train.epochs, copy, recipe, limit, unsent)
-        cores = cores or len(os.sched_getaffinity(0))
+        cores = cores or len(host.cores())
         history = history_under(job.model, node_dir, job_dir)
         has_record = history.taught and history.learnt is not None and not history.is_lacking
         history.is_lacking = bool(job.model.start_is_export) and not (has_record or choice)
@@ -195,10 +195,10 @@ def _written(
     """Opens what `write` writes, and if it `keeps` that, puts it in the place of `path`."""
     unfinished = path.with_suffix(".partial")
     try:
-        with _private_file(unfinished) as file:
+        with open(unfinished, "wb", opener=host.open_private) as file:
             write(Writer(file, ProseTokens(tokeniser).count))
         if keeps(snapshot := Snapshot(unfinished)):
-            unfinished.replace(path)
+            host.replace(unfinished, path)
             sync_folder(path.parent)
         return snapshot
     finally:
@@ -272,7 +272,7 @@ def find_names_ahead(
     data: Path, node_dir: Path, cores: int | None, privacy: Privacy, columns: Sequence[str] = ()
 ) -> Report:
     """Does the slow part of `open_snapshot`, which needs no job and does not pin the text."""
-    cores, report = cores or len(os.sched_getaffinity(0)), Report()
+    cores, report = cores or len(host.cores()), Report()
     with writing_in(node_dir), TemporaryFile(dir=node_dir / SNAPSHOT.parent) as texts:
         files = list_files(data, report, node_dir, privacy.exclude)
         found = read_listed(files, report, columns, cores)
@@ -322,10 +322,6 @@ def _require_privacy(kept: Snapshot, privacy: Privacy, path: Path) -> None:
             if kept.privacy
             else "by a release that kept names",
         )
-
-
-def _private_file(path: Path) -> IO[bytes]:
-    return open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600))
 
 
 def _tokenizer_digest(model_folder: Path) -> str:

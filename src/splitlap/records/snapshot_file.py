@@ -22,6 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.job import Taught
 from splitlap.protocol.ledger import Account, Parts, is_new
@@ -309,7 +310,7 @@ def open_verified(path: Path) -> tuple[Manifest, mmap.mmap]:
             checksum.update(file.read(min(2**20, checked - start)))
         if checksum.digest() != file.read():
             raise Damaged
-        content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        content = host.contents(file)
     end = checked - LENGTH.size
     (length,) = LENGTH.unpack(content[end:checked])
     try:

@@ -8,11 +8,11 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from splitlap.host import birth, is_link, stat
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.folder import DEEPEST_FOLDER, is_clutter
 from splitlap.records.formats.readers import reader
 from splitlap.records.lines import KEY_BYTES, digest
-from splitlap.records.statx import birth
 
 # Programs fill these all day, and nobody files a document there.
 OF_PROGRAMS = re.compile(r"\.(git|hg|svn|zfs|snapshots?|[_~#].*)", re.DOTALL)
@@ -76,7 +76,7 @@ class Tree:
     def _seen(
         self, entry: os.DirEntry[str], is_closed: bool, exclusions: Exclusions
     ) -> dict[str, Seen]:
-        name, own = entry.name, entry.stat()
+        name, own = entry.name, stat(entry)
         stamp = own.st_size, own.st_mtime_ns
         version = self.mark(entry.path, stamp, own.st_ctime_ns)
         if not self._is_wanted(entry.path, stamp, version):
@@ -88,7 +88,7 @@ class Tree:
 
     def _enters(self, folder: Path, is_closed: bool, followed: set[tuple[Path, bool]]) -> bool:
         """Tells whether it is to be listed. A link is followed outwards: once open, once closed."""
-        if folder.is_symlink():
+        if is_link(folder):
             way = (real := folder.resolve()), is_closed or _is_hidden(folder.name)
             if way in followed or real.is_relative_to(self.top.resolve()):
                 return False

@@ -5,17 +5,15 @@ code, so there a file that crashes one, or takes too much time or memory, costs 
 """
 
 import io
-import os
-import resource
-import signal
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Future
 from contextlib import closing, suppress
 from pathlib import Path
-from tempfile import NamedTemporaryFile
+from tempfile import TemporaryDirectory
 from typing import Any
 
+from splitlap import host
 from splitlap.records.documents import Unusable
 from splitlap.records.formats import guard, readers
 from splitlap.records.formats.found import MIB, Attachment, damage
@@ -35,7 +33,7 @@ Source = Path | Attachment
 class Workers:
     def __init__(self, columns: Sequence[str], cores: int | None) -> None:
         self._columns = tuple(columns)
-        self._cores = cores or len(os.sched_getaffinity(0))
+        self._cores = cores or len(host.cores())
         self._pool, self._prover = _new_pool(self._cores), _new_pool(1)
 
     def read(
@@ -97,12 +95,13 @@ class Workers:
     def _alone(self, source: Source) -> list[Result]:
         """Tries it in a new process, since an earlier file may have been the cause."""
         fatal: tuple[str, ...] = ()
-        with NamedTemporaryFile("r") as note, closing(_new_pool(1)) as pool:
+        with TemporaryDirectory() as scratch, closing(_new_pool(1)) as pool:
+            (note := Path(scratch, "note")).touch()
             while len(fatal) <= MOST_FATAL_PARTS:
                 with suppress(BrokenExecutor):
-                    attempt = Attempt(Path(note.name), fatal)
+                    attempt = Attempt(note, fatal)
                     return pool.submit(_read, source, self._columns, attempt).result()
-                if (place := Path(note.name).read_text()) in ("", *fatal):
+                if (place := note.read_text("utf-8")) in ("", *fatal):
                     break
                 fatal += (place,)
         return [(source.name if isinstance(source, Attachment) else None, Unusable(TOO_HARD))]
@@ -113,15 +112,12 @@ def _new_pool(size: int) -> Pool:
 
 
 def _confine() -> None:
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # a dump would hold the file's text
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    most = min([MOST_MEMORY, *(n for n in limits if n != resource.RLIM_INFINITY)])
-    resource.setrlimit(resource.RLIMIT_DATA, (most, most))
+    host.confine(MOST_MEMORY)  # a dump would hold the file's text
 
 
 def _allow_time(size: int) -> None:
     seconds = min(MOST_SECONDS, LEAST_SECONDS + size / BYTES_A_SECOND)
-    signal.setitimer(signal.ITIMER_PROF, seconds)  # its signal ends the process
+    host.allow_time("file", seconds)
 
 
 def _decode_parquet(path: Path) -> Unusable | None:

@@ -7,6 +7,8 @@ holes cannot join and the heap grows. They can be turned off only as a process s
 import os
 import sys
 
+from splitlap import host
+
 _TUNABLES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
 _MARK = "SPLITLAP_ALLOCATOR_SET"  # glibc may hide its own variable from a privileged process
 
@@ -19,6 +21,6 @@ def allocator_environment() -> dict[str, str]:
 
 def restart_with_allocator_settings() -> None:
     """Runs this command again in the same process, unless it has them already."""
-    if _MARK not in os.environ:
+    if host.HAS_GNU_RUNTIME and _MARK not in os.environ:
         command = [sys.executable, *sys.orig_argv[1:]]
         os.execve(sys.executable, command, os.environ | allocator_environment())

@@ -1,9 +1,9 @@
 """Bounds the connections that offices hold open, so that a server always has files for itself."""
 
+from splitlap.host import allow_most_open_files
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.credentials import Identity
 from splitlap.wire.revocation import SERVERS_PATH
-from splitlap.wire.sockets import allow_most_open_files
 
 MOST_CONNECTIONS_A_GUEST = 4
 

@@ -29,6 +29,7 @@ import torch
 from torch import Tensor
 
 from splitlap.errors import RunError
+from splitlap.host.linux.files import memory_file
 from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
@@ -39,7 +40,6 @@ from splitlap.learning.threads import HeapTrimmer, executor, keep_freed_memory, 
 from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.server.gpu import GpuWorker
 from splitlap.server.worker import Done, Sizes, Task, Worker
-from splitlap.wire.memory_file import memory_file
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
 

@@ -13,7 +13,6 @@ A box may have several offices, so `offices` links each to the one that it was l
 from __future__ import annotations
 
 import contextlib
-import fcntl
 import hashlib
 import os
 import re
@@ -187,6 +186,8 @@ def _output(*command: str | Path) -> str:
 
 
 def main() -> int:
+    import fcntl  # an office on Windows imports the names above
+
     box = Installation(Path(sys.argv[0]).absolute().parent.resolve().parent)
     if not (os.environ.get("SOURCE") and os.environ.get("STATE")):
         print("Set SOURCE and STATE in /etc/splitlap/upgrade.env.", file=sys.stderr)

@@ -27,6 +27,7 @@ from typing import Any
 
 import msgspec
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.storage.files import make_folder, replacing
 
@@ -91,8 +92,8 @@ class EventLog:
     def sync(self) -> bool:
         """Syncs the events so far, and tells whether that worked. Other threads may write on."""
         written = self._drain()
-        with contextlib.suppress(OSError), self.path.open("rb") as file:
-            os.fsync(file.fileno())
+        with contextlib.suppress(OSError):
+            host.sync(self.path)
             return written
         return False
 
@@ -124,7 +125,7 @@ class EventLog:
         return written == len(data)
 
     def _open(self) -> int:
-        return os.open(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        return host.open_private(self.path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 
     def _let_go(self) -> None:
         with self._writing:

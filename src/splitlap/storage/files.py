@@ -1,10 +1,9 @@
 """Writes that are whole or absent after a crash, and readable by their owner alone."""
 
-import fcntl
 import hashlib
 import os
+import secrets
 import shutil
-import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -12,6 +11,8 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 
+from splitlap import host
+from splitlap.host import locked as locked
 from splitlap.storage.lookout import hangs
 
 T = TypeVar("T")
@@ -29,30 +30,20 @@ def write_file(path: Path, data: bytes, *, sync: bool = True) -> None:
 def replacing(path: Path, *, sync: bool = True) -> Iterator[BinaryIO]:
     """Opens a file that replaces `path` as `write_file` would, to be written in pieces."""
     make_folder(path.parent)
-    descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".draft")
+    draft = path.with_name(f".{secrets.token_hex(8)}.draft")
+    descriptor = host.open_private(draft, os.O_RDWR | os.O_CREAT | os.O_EXCL)
     try:
         with open(descriptor, "wb") as file:
             yield file
             if sync:
                 file.flush()
                 os.fsync(descriptor)
-        os.replace(draft, path)
+        host.replace(draft, path)
     except BaseException:
-        Path(draft).unlink(missing_ok=True)
+        draft.unlink(missing_ok=True)
         raise
     if sync:
         sync_folder(path.parent)
-
-
-@contextmanager
-def locked(folder: Path) -> Iterator[None]:
-    """Waits for any other process that is changing this folder."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def is_away(path: Path) -> bool:
@@ -70,7 +61,7 @@ def make_folder(path: Path) -> None:
     """Makes whatever is missing of `path`, durably and with mode 0700."""
     if not path.is_dir():
         make_folder(path.parent)
-        path.mkdir(mode=0o700, exist_ok=True)
+        host.make_private_folder(path)
         try:
             sync_folder(path.parent)
         except OSError:
@@ -81,11 +72,7 @@ def make_folder(path: Path) -> None:
 
 def sync_folder(path: Path) -> None:
     """Makes the new names in a folder durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+    host.sync(path)
 
 
 def encode_sealed(value: msgspec.Struct) -> bytes:

@@ -1,6 +1,7 @@
 """Looks at an office's folder from another thread, since a share that hangs blocks its caller."""
 
 import os
+import shutil
 import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
@@ -17,7 +18,8 @@ class Lookout:
     """A look is awaited however slow it is, unless the folder itself has stopped answering."""
 
     def __init__(self, folder: Path, must_wait: Callable[[], bool] = lambda: False) -> None:
-        self._probe, self._must_wait = partial(os.statvfs, folder), must_wait  # no cache answers it
+        self._probe = partial(shutil.disk_usage, folder)  # no cache answers it
+        self._must_wait = must_wait
         self._hung: list[Future[Any]] = []  # a look, and the probe that followed it
 
     def ask(self, look: Callable[[], T]) -> T | None:
@@ -55,7 +57,7 @@ def _begin(work: Callable[[], T]) -> Future[T]:
 
 def hangs(path: Path) -> bool:
     """Tells whether it is on a share that does not answer. That takes some seconds."""
-    return not wait([_begin(partial(os.statvfs, path))], HUNG_SECONDS).done
+    return not wait([_begin(partial(shutil.disk_usage, path))], HUNG_SECONDS).done
 
 
 def real_path(path: Path) -> Path:

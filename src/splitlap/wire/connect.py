@@ -19,11 +19,12 @@ from websockets.server import ServerProtocol
 from websockets.uri import WebSocketURI
 
 from splitlap.errors import RunError, UserError
+from splitlap.host import allow_most_open_files
 from splitlap.service.upgrader import REPORT, last_report
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
-from splitlap.wire.sockets import allow_most_open_files, host_to_bind, open_socket, split_address
+from splitlap.wire.sockets import host_to_bind, open_socket, split_address
 from splitlap.wire.tls import TlsStream
 
 PROTOCOL_VERSION = 6

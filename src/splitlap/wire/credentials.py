@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, PrivateFormat, PublicFormat
 from cryptography.x509.oid import NameOID
 
-from splitlap.wire.memory_file import memory_file
+from splitlap.host import secret_file
 
 Role = Literal["server", "client", "operator", "invite"]
 
@@ -187,11 +187,9 @@ def now() -> datetime:
 
 
 def load_key_pair(context: ssl.SSLContext, pem: str) -> None:
-    """`ssl` reads a key only from a file. This one is in memory, since the disk may be full."""
-    with open(memory_file("key"), "w") as file:
-        file.write(pem)
-        file.flush()
-        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}", password="")
+    """`ssl` reads a key only from a file."""
+    with secret_file(pem) as path:
+        context.load_cert_chain(path, password="")
 
 
 class Credentials:

@@ -9,8 +9,8 @@ import ssl
 from contextlib import suppress
 from typing import cast
 
+from splitlap import host
 from splitlap.wire.credentials import Identity
-from splitlap.wire.sockets import TCP_NOTSENT_LOWAT
 from splitlap.wire.tls import TlsStream
 
 CHUNK_BYTES = 128 * 1024  # small enough to stay in the cache between its copies
@@ -25,7 +25,7 @@ class Pipe:
         self.socket, self._tls, self._incoming, self._outgoing = stream.detach()
         self.socket.setblocking(False)
         # Nothing urgent waits behind a tensor here, so the kernel may hold all that it likes.
-        self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 0)
+        host.limit_unsent(self.socket, 0)
         self._early = early
         self._encrypted = memoryview(b"")
         self._unsent: list[memoryview] = []

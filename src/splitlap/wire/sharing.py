@@ -19,7 +19,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
-TCP_INFO, SO_MAX_PACING_RATE = 11, 47  # Linux's
+from splitlap import host
+
 _INFO = struct.Struct("=16xI48xII24xI40xI44xI")
 UNLIMITED = -1
 
@@ -146,7 +147,7 @@ class Share:
         with suppress(OSError, struct.error):  # a kernel without these has no BBR either
             self.note(_read(sock), now)
             most = int(self.most) if self.most < 2**31 else UNLIMITED
-            sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, most)
+            host.limit_rate(sock, most)
 
     def hear(self, sock: socket.socket, down_seconds: float) -> None:
         """Pairs a heartbeat with the round trip of the acknowledgements that came down with it."""
@@ -155,4 +156,4 @@ class Share:
 
 
 def _read(sock: socket.socket) -> Reading:
-    return Reading(*_INFO.unpack(sock.getsockopt(socket.IPPROTO_TCP, TCP_INFO, _INFO.size)))
+    return Reading(*_INFO.unpack(host.tcp_info(sock, _INFO.size)))

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import resource
 import secrets
 import socket
 from asyncio.staggered import staggered_race
@@ -17,10 +16,10 @@ from websockets.proxy import Proxy, parse_proxy, prepare_connect_request
 from websockets.uri import WebSocketURI
 
 from splitlap.errors import UserError
+from splitlap.host import WITHOUT_BBR, limit_unsent, use_bbr
 
 # What the kernel may hold beyond the bytes in flight. The rest waits where it can be counted.
 UNSENT_BYTES = 128 * 1024
-TCP_NOTSENT_LOWAT = 25  # Linux's. A Python built on old headers, as conda's is, lacks the name
 MAX_PROXY_REPLY = 16 * 1024
 NEXT_ADDRESS_SECONDS = 0.25
 OWN_ADDRESS_SECONDS = 3.0
@@ -39,13 +38,6 @@ def split_address(address: str) -> tuple[str, int]:
     raise UserError(f"{address!r} is not an address. Write HOST:PORT, such as 10.0.0.5:443.")
 
 
-def allow_most_open_files() -> int:
-    """Raises this process's limit, often 1,024, as far as it may. Returns the new one."""
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-    return most
-
-
 def check_proxy(url: str) -> Proxy:
     with contextlib.suppress(InvalidProxy, ValueError):
         proxy = parse_proxy(url)
@@ -59,22 +51,18 @@ def check_proxy(url: str) -> Proxy:
 def bbr_available() -> bool:
     try:
         with socket.socket() as probe:
-            probe.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+            use_bbr(probe)
     except (OSError, AttributeError):
-        log.warning(
-            "BBR congestion control is not available, so a link that loses packets will be many "
-            "times slower. On Linux, run `modprobe tcp_bbr` and add bbr to the sysctl "
-            "net.ipv4.tcp_allowed_congestion_control."
-        )
+        log.warning(WITHOUT_BBR)
         return False
     return True
 
 
 def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
+    limit_unsent(sock, UNSENT_BYTES)
     if bbr_available():
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        use_bbr(sock)
 
 
 async def leads_here(address: str, listen: str) -> bool:

@@ -87,7 +87,8 @@ _CATALOGUE, _RESTS = msgspec.msgpack.Decoder(Catalogue), msgspec.msgpack.Decoder
 
 
 def list_files(folder: Path, paths: Iterable[Path]) -> Listing:
-    return Listing({str(x.relative_to(folder)): (x.stat().st_size, sha256(x)) for x in paths})
+    named = {each.relative_to(folder).as_posix(): each for each in paths}
+    return Listing({name: (x.stat().st_size, sha256(x)) for name, x in named.items()})
 
 
 async def send_folder(

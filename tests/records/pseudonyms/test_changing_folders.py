@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from splitlap.client import parts
 from splitlap.errors import UserError
+from splitlap.host import birth
 from splitlap.job import Taught, Train
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.kept import text_of
@@ -28,7 +29,6 @@ from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
 from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
 from splitlap.records.snapshot_file import Writer
-from splitlap.records.statx import birth
 from splitlap.storage.jobs import job_folder
 
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling"]
@@ -440,7 +440,7 @@ def test_a_later_job_awaits_a_share_that_the_last_one_read(site, left):
 def test_a_bind_mount_is_a_mount(tmp_path):
     if subprocess.run(["unshare", "-Urm", "true"], check=False).returncode:
         pytest.skip("this user may make no mounts")
-    ask = "from splitlap.records.statx import is_mount; print(is_mount('a'), is_mount('.'))"
+    ask = "from splitlap.host import is_mount; print(is_mount('a'), is_mount('.'))"
     script = 'mkdir a && mount --bind a a && exec "$0" -c "$1"'
     command = ["unshare", "-Urm", "sh", "-c", script, sys.executable, ask]
     assert subprocess.check_output(command, cwd=tmp_path).split() == [b"True", b"False"]

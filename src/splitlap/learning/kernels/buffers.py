@@ -14,6 +14,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from splitlap import host
+
 LEAST_BYTES = 2**18
 SIZE_BITS = 4  # that a buffer's size keeps, so that trips of like lengths share buffers
 SLACK = 1.25  # all the buffers, over the most that were ever in use
@@ -57,7 +59,7 @@ class Buffers:
 
 def mapped(size: int) -> mmap.mmap:
     try:
-        return mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        return host.mapped(size)
     except OSError as error:
         raise MemoryError from error
 

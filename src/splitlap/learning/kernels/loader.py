@@ -9,6 +9,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
+from splitlap import host
 from splitlap.learning.kernels.builds import SOURCES, build, file_name, is_whole
 
 FROM_WHEEL = SOURCES / "built"
@@ -19,6 +20,8 @@ log = logging.getLogger(__name__)
 @cache
 def compiled(kernel: str, *variant: str) -> ctypes.CDLL | None:
     """The loaded library, or None on a machine that lacks it and cannot build it."""
+    if not host.COMPILES_KERNELS:
+        return None
     name = file_name(kernel, variant)
     with suppress(OSError):  # the wheel may need a newer glibc than this machine's
         if is_whole(FROM_WHEEL / name):

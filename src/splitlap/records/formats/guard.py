@@ -3,12 +3,12 @@
 Native code cannot be interrupted, so a part that takes too long ends the process, as a crash does.
 """
 
-import signal
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from splitlap import host
 from splitlap.records.documents import Unusable
 
 PART_SECONDS = 20  # of processor time
@@ -38,7 +38,7 @@ def part(place: str) -> Iterator[None]:
 
 
 def _begin(note: Path | None, place: str, seconds: int) -> None:
-    signal.setitimer(signal.ITIMER_VIRTUAL, seconds)
+    host.allow_time("part", seconds)
     if note:
         with suppress(OSError):
-            note.write_text(place)
+            note.write_text(place, "utf-8")

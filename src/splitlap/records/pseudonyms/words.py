@@ -218,7 +218,7 @@ def regions() -> frozenset[str]:
 
 @cache
 def _common() -> frozenset[str]:
-    lines = files(__package__).joinpath("common_words.txt").read_text().splitlines()
+    lines = files(__package__).joinpath("common_words.txt").read_text("utf-8").splitlines()
     listed = word_set(" ".join(line for line in lines if not line.startswith("#")))
     return (
         listed | LEGAL | NEVER | TRADES | PUBLIC_BODIES | PUBLIC_NAMES | MONTHS | SHORTHAND_OR_NAME

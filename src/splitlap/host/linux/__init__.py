@@ -1,0 +1,1 @@
+"""Linux, which is also the contract that any other system keeps."""
