@@ -13,7 +13,7 @@ from splitlap.learning import threads
 )
 def test_idle_cores_and_our_own_count_as_spare(monkeypatch, idle, ours, most, expected):
     now = 0
-    clocks = SimpleNamespace(monotonic=lambda: now, process_time=lambda: now * ours)
+    clocks = SimpleNamespace(perf_counter=lambda: now, process_time=lambda: now * ours)
     monkeypatch.setattr(threads, "time", clocks)
     monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(8)))
     monkeypatch.setattr(  # half of this machine's cores are not ours to use
@@ -29,7 +29,7 @@ def test_idle_cores_and_our_own_count_as_spare(monkeypatch, idle, ours, most, ex
 def test_cores_count_though_the_list_numbers_them_otherwise(monkeypatch):
     """A container lists only its own cores, from 0. So does a machine with some switched off."""
     now = 0
-    clocks = SimpleNamespace(monotonic=lambda: now, process_time=lambda: 0)
+    clocks = SimpleNamespace(perf_counter=lambda: now, process_time=lambda: 0)
     monkeypatch.setattr(threads, "time", clocks)
     monkeypatch.setattr("os.sched_getaffinity", lambda _: {3, 7, 12, 15})
     monkeypatch.setattr(

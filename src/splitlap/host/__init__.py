@@ -23,6 +23,7 @@ else:
 __all__ = [
     "COMPILES_KERNELS",
     "DEAF_TO_CTRL_C",
+    "DISK_FAULTS",
     "HAS_GNU_RUNTIME",
     "IGNORES_CASE",
     "START_METHOD",

@@ -3,7 +3,6 @@
 training | held out | later segments | manifest (JSON) | its length | SHA-256 of all before
 """
 
-import errno
 import hashlib
 import mmap
 import os
@@ -41,8 +40,6 @@ NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
 CHECKSUM_BYTES = hashlib.sha256().digest_size
 READS = 3
-# File systems that keep checksums report a bad one with the last two.
-DISK_FAULTS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 T = TypeVar("T")
 
@@ -288,7 +285,7 @@ def insisting(read: Callable[[], T]) -> T:
         try:
             return read()
         except OSError as error:
-            if error.errno not in DISK_FAULTS:
+            if error.errno not in host.DISK_FAULTS:
                 raise
     raise Damaged
 

@@ -1,6 +1,7 @@
 """Private files, locks, syncs and what the file system knows of a file."""
 
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -12,6 +13,8 @@ from tempfile import TemporaryFile
 from typing import IO
 
 IGNORES_CASE = False  # in names
+# File systems that keep checksums report a bad one with the last two.
+DISK_FAULTS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 MFD_CLOEXEC = 1
 AT_FDCWD, STATX_INO, STATX_BTIME, STATX_ATTR_MOUNT_ROOT = -100, 0x100, 0x800, 0x2000

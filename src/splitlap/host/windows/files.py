@@ -27,6 +27,7 @@ import win32security
 assert sys.platform == "win32"
 
 IGNORES_CASE = True
+DISK_FAULTS = (errno.EIO,)
 
 LOCK_FILE = ".splitlap.lock"
 SHARED = win32con.FILE_SHARE_READ | win32con.FILE_SHARE_WRITE | win32con.FILE_SHARE_DELETE
