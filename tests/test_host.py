@@ -156,7 +156,8 @@ def test_a_reader_ends_when_its_parent_is_killed():
 
 
 def test_a_files_raw_copy_goes_when_its_reader_is_killed():
-    assert (folder := first_line_before_a_kill(WITH_SCRATCH))
+    folder = first_line_before_a_kill(WITH_SCRATCH)
+    assert folder
     until(lambda: not os.path.exists(folder))
 
 
