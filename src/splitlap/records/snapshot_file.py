@@ -3,7 +3,6 @@
 training | held out | later segments | manifest (JSON) | its length | SHA-256 of all before
 """
 
-import errno
 import hashlib
 import mmap
 import os
@@ -22,6 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.job import Taught
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Parts, is_new
@@ -40,8 +40,6 @@ NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
 CHECKSUM_BYTES = hashlib.sha256().digest_size
 READS = 3
-# File systems that keep checksums report a bad one with the last two.
-DISK_FAULTS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 T = TypeVar("T")
 
@@ -299,7 +297,7 @@ def insisting(read: Callable[[], T]) -> T:
         try:
             return read()
         except OSError as error:
-            if error.errno not in DISK_FAULTS:
+            if error.errno not in host.DISK_FAULTS:
                 raise
     raise Damaged
 
@@ -321,7 +319,7 @@ def open_verified(path: Path) -> tuple[Manifest, mmap.mmap]:
             checksum.update(file.read(min(2**20, checked - start)))
         if checksum.digest() != file.read():
             raise Damaged
-        content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        content = host.contents(file)
     end = checked - LENGTH.size
     (length,) = LENGTH.unpack(content[end:checked])
     try:
