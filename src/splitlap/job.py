@@ -28,6 +28,7 @@ MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
 UNEVENED_FACTOR = 3  # as much text, where `Learnt.evened` leaves most matrices alone
+UNLEVELLED_FACTOR = 4  # likewise for plain SGD, whose step is neither evened nor levelled
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -38,6 +39,7 @@ DERIVED = (
     "model.lora_rank",
     "model.learns_a",
     "model.rehearsal",
+    "model.cover",
     "train.sequence_length",
     "train.prose_length",
     "train.batch",
@@ -55,7 +57,7 @@ DERIVED = (
     "wire.predicted",
 )
 # Release 0.4.0 refuses these.
-NEWEST_KEYS = ("model.start_text", "train.expected_tokens", "train.rounds")
+NEWEST_KEYS = ("model.start_text", "train.expected_tokens", "train.rounds", "model.cover")
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
@@ -119,6 +121,7 @@ class Model(Section, frozen=True, dict=True):
     lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
     precision: Literal["auto", "fp32", "bf16"] = "auto"
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
+    cover: Count | msgspec.UnsetType = msgspec.UNSET  # a merge's tokens for each unit of rank
     start_from: str | None = None
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
@@ -361,11 +364,24 @@ class Job(Section, frozen=True):
 
     @property
     def fewest_merged(self) -> int:
-        """Micro-batches in a step of the shared client block. SGD stays a plain sum."""
-        tokens = self.train.micro_batch * self.train.length
-        hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
-        hidden *= UNEVENED_FACTOR if self.model.learns_a else 1
-        return 1 if self.train.optimizer == "sgd" else hidden
+        """Micro-batches in a step of the shared client block.
+
+        They must hide both a list of rare words and, by `model.cover`, the text itself. A job
+        that release 0.4.0 began has no such key, and under SGD no cover at all.
+        """
+        tokens, cover = self.train.micro_batch * self.train.length, self.model.cover
+        for_words = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
+        if self.train.optimizer == "sgd":
+            for_words = 1 if cover is msgspec.UNSET else for_words * UNLEVELLED_FACTOR
+        elif self.model.learns_a:
+            for_words *= UNEVENED_FACTOR
+        for_text = 0 if cover is msgspec.UNSET else -(-cover * self.model.rank // tokens)
+        return max(for_words, for_text)
+
+    @property
+    def fewest_merged_last(self) -> int:
+        """Those in the job's last step. SGD's weights must be the sum of every micro-batch."""
+        return 1 if self.train.optimizer == "sgd" else self.fewest_merged
 
     def tokens_to_hide(self, inputs: int) -> float:
         """Returns the fewest in a step of the offices' matrices A, if the widest has `inputs`."""
@@ -462,7 +478,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["model.lora_targets", "model.cuts", "model.learns_a"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
-    fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
+    fixed += ["train.chat_epochs", "train.optimizer", "train.correction", "model.cover"]
     fixed += ["train.text", "train.replay"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
@@ -476,7 +492,8 @@ def require_resumable(saved: Job, new: Job) -> None:
 
 def _is_unset(job: Job, key: str) -> bool:
     value = attrgetter(key)(job)
-    return key in DERIVED and (value is None or (key, value) == ("model.client_layers", "auto"))
+    is_open = value in (None, msgspec.UNSET) or (key, value) == ("model.client_layers", "auto")
+    return key in DERIVED and is_open
 
 
 def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job:
