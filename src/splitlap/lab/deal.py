@@ -1,6 +1,5 @@
 """Gives each client of a local run its data: its own sub-folder, or a share of one corpus."""
 
-import hashlib
 import heapq
 import logging
 import os
@@ -26,7 +25,7 @@ from splitlap.records.contents import Contents, differences, stamps
 from splitlap.records.documents import Document, Text, Unusable
 from splitlap.records.edited_chats import answers
 from splitlap.records.exclusions import IGNORE_FILE, Exclusions
-from splitlap.records.families import Families
+from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import (
     is_clutter,
     list_files,
@@ -256,7 +255,7 @@ def _deal(
             held[file].update(
                 *(x.piece.digests for x in lines), () if lines else _digests(document)
             )
-            if (digest := hashlib.sha256(line).digest()) not in seen:
+            if (digest := digest_of(document)) not in seen:
                 own = _digests(document) if holders else ()
                 seen[digest] = [holders[name] for name in own if name in holders]
                 families.enter(digest, document, lines, is_known=True)

@@ -129,7 +129,8 @@ def _rest_of(row: bytes, lines: Lines, present: set[bytes]) -> tuple[bytes, Line
     if len(kept) == len(own):
         return row, lines
     rest = "".join(text[end - size : end] for end, (size, _) in kept.items())
-    return msgspec.json.encode(Text(rest)) + b"\n" if rest else b"", list(kept.values())
+    left = msgspec.json.encode(fields | {"text": rest}) + b"\n" if rest else b""
+    return left, list(kept.values())
 
 
 def _keep_only(dealt: Path, present: set[bytes]) -> None:

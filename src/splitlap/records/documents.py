@@ -10,6 +10,8 @@ from msgspec.structs import replace
 
 LONGEST_DOCUMENT = 1_000_000  # characters; bounds the tokenizer's memory
 UNSEEN = re.compile("[\0\xad\u200b\u2060\ufeff]")  # soft hyphens, and spaces of no width
+CUT = "\v"  # in a cell, after a word that filled its line and so may go on in the next
+TABLES = "splitlap_tables"  # their field in JSON, as a local run deals a document
 
 
 class Unusable(Exception):
@@ -18,8 +20,24 @@ class Unusable(Exception):
     cells: Any = None  # of skipped rows, as JSON nests them: a reread must not erase their text
 
 
-class Text(msgspec.Struct, frozen=True):
+class Table(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Cells as a reader saw them. An empty one keeps its place, and a form's field is a row.
+
+    Within a cell a line break parts two paragraphs, and `CUT` marks where a word may be cut.
+    """
+
+    rows: tuple[tuple[str, ...], ...]
+
+
+class Text(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Only `text` is learnt, and only that tells two documents apart.
+
+    `tables` repeat parts of it, for the search for identifiers. They hold words and no positions,
+    so they stay true when other parts of the text are dropped or wrapped anew.
+    """
+
     text: str
+    tables: tuple[Table, ...] = msgspec.field(default=(), name=TABLES)
 
 
 class Function(msgspec.Struct, frozen=True):
@@ -114,6 +132,11 @@ def _changed(document: Document, change: Change) -> Document:
     return Chat(tuple(map(message, document.messages)), visit("instruction", document.tools))
 
 
+def bare(document: Document) -> Document:
+    """Without its tables."""
+    return Text(document.text) if isinstance(document, Text) else document
+
+
 def field_name(written: str) -> str:
     return written.strip().lower()
 
@@ -121,6 +144,10 @@ def field_name(written: str) -> str:
 def tidy(text: str) -> str:
     """Drops blank lines at both ends, and keeps the first line's indentation."""
     return _plain(text).lstrip("\n").rstrip()
+
+
+def table_of(rows: Iterable[Iterable[str]]) -> Table:
+    return Table(tuple(tuple(_plain(cell).strip() for cell in row) for row in rows))
 
 
 def cut_text(stream: TextIO) -> Iterator[Text]:

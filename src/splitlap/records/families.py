@@ -17,7 +17,7 @@ from functools import cached_property
 
 import msgspec
 
-from splitlap.records.documents import Chat, Document, Text
+from splitlap.records.documents import Chat, Document, Text, bare
 from splitlap.records.edited_chats import SHORTEST_CLUE, answers
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
 
@@ -28,7 +28,7 @@ Ticket = tuple[int, int, bytes]  # a rank, and the lot that the highest gives it
 
 
 def digest_of(document: Document) -> bytes:
-    return hashlib.sha256(msgspec.json.encode(document)).digest()
+    return hashlib.sha256(msgspec.json.encode(bare(document))).digest()
 
 
 @dataclass(eq=False, slots=True)

@@ -117,7 +117,7 @@ def _read(
                 threads.add(name, found)
                 on_mail(name, found)
                 if found.own:
-                    yield from take(name, place, Text(found.own))
+                    yield from take(name, place, Text(found.own, found.tables))
                 quoting.add(name)
     for name, quotation in threads.unsaid():
         yield from take(name, "a quoted message", quotation)
@@ -130,7 +130,7 @@ def _within_limit(found: Document | Unusable) -> Iterator[Document]:
     if isinstance(found, Unusable):
         raise found
     if isinstance(found, Text) and len(found.text) > LONGEST_DOCUMENT:
-        yield from cut_text(io.StringIO(found.text))
+        yield from (Text(part.text, found.tables) for part in cut_text(io.StringIO(found.text)))
     else:
         yield found
 

@@ -27,7 +27,16 @@ from tqdm import tqdm
 from splitlap import activity
 from splitlap.records.contents import Contents
 from splitlap.records.corrections import Corrections, spellings
-from splitlap.records.documents import Chat, Document, Text, Unusable, strings, with_strings
+from splitlap.records.documents import (
+    Chat,
+    Document,
+    Table,
+    Text,
+    Unusable,
+    bare,
+    strings,
+    with_strings,
+)
 from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import Placed
@@ -52,13 +61,15 @@ NOT_ENGLISH = (
 BYTES_A_TOKEN = 4  # of original text, roughly
 MOST_FOREIGN = 1 / 3  # of a document's prose; beyond it, what is left is likely foreign too
 
+Stored = tuple[int, int]  # an offset and a count of bytes in the scratch file
+
 
 class Entry(NamedTuple):
     digest: bytes
     file: str
     place: str | None
     is_chat: bool
-    stored: tuple[int, int] = (0, 0)  # its offset and bytes in the scratch file
+    stored: Stored = (0, 0)
     size: int = 0  # bytes that are to be read
     learnt: int = 0  # those of them that have a loss
     stretches: Sequence[Stretch] = ()
@@ -111,6 +122,7 @@ class Segment:
         self._on_progress = on_progress
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
+        self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         digests, usable = set(), []
         present, owed = earlier.present, earlier.owed or set()
         due = owed.union(unlearnt)
@@ -133,10 +145,14 @@ class Segment:
             if isinstance(document, Unusable):
                 skipped.add(file, document)
                 continue
+            tables = document.tables if isinstance(document, Text) else ()
+            document = bare(document)
             digest, in_file = digest_of(document), self.held.setdefault(file, set())
             if isinstance(document, Text) and has_taught and digest not in present:
                 digest = digest_of(document := Text(unwrap(document.text)))
             entry = Entry(digest, file, place, isinstance(document, Chat))
+            if tables and not privacy.keep_names:
+                self._tables.setdefault(digest, []).append(self._store(tables))
             try:
                 document = screen(document)
             except Unusable as problem:
@@ -336,13 +352,22 @@ class Segment:
 
     def read(self, entry: Entry) -> Document:
         self._on_progress()
-        self._scratch.flush()
-        content = os.pread(self._scratch.fileno(), *reversed(entry.stored))
-        return msgspec.json.decode(content, type=Chat if entry.is_chat else Text)
+        return msgspec.json.decode(self._load(entry.stored), type=Chat if entry.is_chat else Text)
+
+    def tables(self, entry: Entry) -> list[Table]:
+        """Those that any copy of it has, so that the order of the files decides nothing."""
+        copies = map(self._load, self._tables.get(entry.digest, ()))
+        return sorted({x for each in copies for x in msgspec.json.decode(each, type=list[Table])})
 
     def write(self, entry: Entry, document: Document) -> Entry:
-        offset = self._scratch.tell()
-        return entry._replace(stored=(offset, self._scratch.write(msgspec.json.encode(document))))
+        return entry._replace(stored=self._store(document))
+
+    def _store(self, value: object) -> Stored:
+        return self._scratch.tell(), self._scratch.write(msgspec.json.encode(value))
+
+    def _load(self, stored: Stored) -> bytes:
+        self._scratch.flush()
+        return os.pread(self._scratch.fileno(), *reversed(stored))
 
 
 def measured(entry: Entry, document: Document) -> Entry:

@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.records.documents import Chat, Document, Text, Unusable
+from splitlap.records.documents import Chat, Document, Text, Unusable, bare
 from splitlap.records.edited_chats import answers
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.families import digest_of
@@ -70,7 +70,7 @@ class Tested(set[bytes]):
         """
         for file, place, document in found:
             if self._runs and isinstance(document, Text):
-                document = Text(self.set_apart(document.text))
+                document = Text(self.set_apart(document.text), document.tables)
             yield file, place, document
 
     def set_apart(self, text: str) -> str:
@@ -128,7 +128,7 @@ def withheld(
         for document in read_documents(
             folder, report, lambda each: each, None, columns, 1, privacy.exclude
         ):
-            if (size := size + len(msgspec.json.encode(document))) > MOST_BYTES:
+            if (size := size + len(msgspec.json.encode(bare(document)))) > MOST_BYTES:
                 raise UserError(
                     f"the test folder {folder} has over {MOST_BYTES >> 10} KiB of text, and all of "
                     "it is scored each time. Keep a sample of it there."

@@ -3,13 +3,13 @@
 import io
 import posixpath
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import IO, Any
 
 import msgspec
 from lxml import etree
 
-from splitlap.records.documents import Document, Text, Unusable, tidy
+from splitlap.records.documents import Document, Table, Text, Unusable, tidy
 
 MIB = 2**20
 LARGEST_FILE = 256 * MIB  # of the formats that are read whole
@@ -53,6 +53,7 @@ class Mail(msgspec.Struct, frozen=True):
 
     own: str
     quoted: tuple[str, ...]
+    tables: tuple[Table, ...] = ()  # of any of them
 
 
 class Cleaned(msgspec.Struct):
@@ -69,9 +70,9 @@ class Cleaned(msgspec.Struct):
 Found = tuple[str | None, Document | Attachment | Mail | Unusable]
 
 
-def prose(text: str) -> Iterator[Found]:
+def prose(text: str, tables: Iterable[Table] = ()) -> Iterator[Found]:
     if text := tidy(text):
-        yield None, Text(text)
+        yield None, Text(text, tuple(tables))
 
 
 def require_small(size: int, limit: int = LARGEST_FILE) -> None:

@@ -6,7 +6,7 @@ Nothing that a page links to is fetched.
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import count, pairwise
 from typing import IO, Any, Literal, NamedTuple
@@ -17,7 +17,7 @@ import tinycss2
 import tinycss2.color3
 import webencodings
 
-from splitlap.records.documents import Unusable
+from splitlap.records.documents import Table, Unusable, table_of
 from splitlap.records.formats import plain
 from splitlap.records.formats.colours import (
     BLACK,
@@ -73,6 +73,7 @@ NOT_TYPED = {"hidden", "password", "file", "range", "color", "submit", "reset", 
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
 LINKED = "links to a style sheet, which may conceal some of its text; save it as PDF"
 UNFETCHED = "links to a style sheet that it does not hold, so it is read as it shows without one"
+ROWS = "tr | thead/tr | tbody/tr | tfoot/tr"
 SHEET = "//link[contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]"
 
 
@@ -98,7 +99,7 @@ def read(file: IO[bytes]) -> Iterator[Found]:
     if UNFETCHED in page.problems:  # a browser would fetch it, unlike a mail program
         raise Unusable(LINKED)
     yield from page.reported()
-    yield from prose(page.text)
+    yield from prose(page.text, page.tables)
 
 
 def decoded(content: bytes, label: str | None = None) -> str:
@@ -126,7 +127,10 @@ class Page:
         self._concealed = self._has_symbols = self._has_comments = False
         self._lined: set[int] = set()  # the lines of the source that draw one
         self.problems: list[str] = []
-        self._tables: list[bool] = []  # whether each has a cell under no single heading
+        self.tables: list[Table] = []
+        self._said: list[str] = []  # all that is shown, with a line break around each block
+        self._shown: dict[Any, str] = {}  # what each cell or box of a grid holds
+        self._unheaded: list[bool] = []  # whether each table has a cell under no single heading
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = self._label = ""
@@ -139,7 +143,7 @@ class Page:
             raise RecursionError  # the parser forgives all else
         if root is not None:
             root.extend(list(root.itersiblings()))  # what follows </html>, which browsers show
-            self._styles, self._spanned = _styles(root), dict(_spanned(root, self._tables))
+            self._styles, self._spanned = _styles(root), dict(_spanned(root, self._unheaded))
             self._visit(root, Look())
             self._end_line(Look())
             imports = any("@import" in (each.text or "").lower() for each in root.iter("style"))
@@ -152,7 +156,7 @@ class Page:
 
     def reported(self) -> list[Found]:
         lined = ((f"line {number}", Unusable(LINED)) for number in sorted(self._lined))
-        return [*((None, Unusable(why)) for why in self.problems), *lined, *doubts(self._tables)]
+        return [*((None, Unusable(why)) for why in self.problems), *lined, *doubts(self._unheaded)]
 
     def _visit(self, element: Any, around: Look) -> None:
         tag = element.tag
@@ -161,7 +165,7 @@ class Page:
         style, row = self._style(element), len(self._lines)
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
-            is_laid_out = style.get("display") != "none" and "hidden" not in element.attrib
+            is_laid_out = not _is_gone(element, style)
             if tag in ("td", "th") and around.in_row and is_laid_out:
                 self._line += "\t" * (self._spanned.get(element, 0) + 1)
             if is_laid_out:
@@ -193,6 +197,8 @@ class Page:
             self._line = ""
         self._line += "\t" * self._spanned.get(element, 0)
         self._counters.update(style, element.getparent())
+        start, tables_before = len(self._said), len(self.tables)
+        self._said += ["\n"] if block else []
         label = ""
         if tag == "li" and (items := element.getparent()).tag == "ol":
             step = -1 if "reversed" in items.attrib else 1
@@ -208,24 +214,34 @@ class Page:
         elif label:
             self._label = label
             self._line = self._line * (is_inside or tag != "li") + label
+            self._said.append(label)
         if tag == "input" and element.type in ("checkbox", "radio"):
             self._add(" ☒ " if "checked" in element.attrib else " ☐ ", look)
         elif tag == "input" and element.type not in NOT_TYPED:
             self._add(f" {element.get('value', '')} ", look)
         if tag != "option" or "selected" in element.attrib:
             self._add(element.text, look)
-        filled = 0
+        filled, grid = 0, list[list[Any]]()
         for child in element:
             width = look.across and _columns_of(child, self._style(child), look.across)
             if width and not 0 < filled <= look.across - width:
                 filled = 0
+                grid.append([])
                 if not look.in_row and not self._is_label():
                     self._end_line(look)
                 row = len(self._lines)
             column = (filled if look.across else look.column) * (row == len(self._lines))
             self._visit(child, look._replace(column=column))
             filled += width
+            if width:
+                grid[-1] += [child, *[None] * (width - 1)]
             self._add(child.tail, look)
+        self._said += ["\n"] if block else []
+        if element in self._spanned or around.across > 1:
+            self._shown[element] = "".join(self._said[start:])
+        # One that holds another only lays out the page.
+        if (tag == "table" or look.across > 1) and len(self.tables) == tables_before:
+            self._note_table(self._cells_of(element) if tag == "table" else grid)
         if tag in ("td", "th") and (
             is_inside or self._line.strip() or not element.text_content().strip()
         ):
@@ -236,6 +252,15 @@ class Page:
             self._end_line(look)
         elif is_beside and (element.getnext() is not None or (element.tail or "").strip()):
             self._add(" ", look)
+
+    def _cells_of(self, table: Any) -> Iterator[list[Any]]:
+        """Each row's, with None in the places that other cells span."""
+        for row in table.xpath(ROWS):
+            cells = (x for x in row.iterchildren("td", "th") if not _is_gone(x, self._style(x)))
+            yield [each for cell in cells for each in (*[None] * self._spanned[cell], cell)]
+
+    def _note_table(self, rows: Iterable[list[Any]]) -> None:
+        self.tables.append(table_of([self._shown.get(cell, "") for cell in row] for row in rows))
 
     def _style(self, element: Any) -> dict[str, str]:
         return self._styles.get((element, None), {}) | _declared(element.get("style") or "")
@@ -280,16 +305,23 @@ class Page:
             *ended, last = (self._line + text).split("\n")
             self._lines += [self._quote_mark * look.quoted + line for line in ended]
             self._line = last
+            self._said.append(text)
         else:
             text = re.sub(r"\s+", " ", text)
             if self._line.endswith(" ") and self._entry_end == (len(self._lines), len(self._line)):
                 self._line = self._line[:-1] + parting(self._line[:-1], text.lstrip())
+            self._said.append(text)
             self._line += text.lstrip() if self._line[-1:] in " \t" else text
 
     def _end_line(self, look: Look) -> None:
         if self._line.strip():
             self._lines.append(self._quote_mark * look.quoted + self._line.rstrip())
         self._line = ""
+
+
+def _is_gone(element: Any, style: dict[str, str]) -> bool:
+    """Other concealed elements still take up their room."""
+    return style.get("display") == "none" or "hidden" in element.attrib
 
 
 def _is_block(tag: str, style: dict[str, str], around: Look) -> bool:
@@ -313,7 +345,7 @@ def _spanned(root: Any, doubtful: list[bool]) -> Iterator[tuple[Any, int]]:
     for table in root.iter("table"):
         until: dict[int, int] = {}  # the first free row of each column
         rows: list[dict[range, Any]] = []
-        for at, row in enumerate(table.xpath("tr | thead/tr | tbody/tr | tfoot/tr")):
+        for at, row in enumerate(table.xpath(ROWS)):
             column = 0
             rows.append({})
             for cell in row.iterchildren("td", "th"):
@@ -439,8 +471,7 @@ def _look(element: Any, style: dict[str, str], look: Look) -> Look:
 
 def _columns_of(child: Any, style: dict[str, str], across: int) -> int:
     """How many of its grid's columns it takes."""
-    is_hidden = "hidden" in child.attrib or child.get("type") == "hidden"
-    if not isinstance(child.tag, str) or is_hidden or style.get("display") == "none":
+    if not isinstance(child.tag, str) or _is_gone(child, style) or child.get("type") == "hidden":
         return 0
     if child.tag in NOT_SHOWN or style.get("position") in ("absolute", "fixed"):
         return 0

@@ -9,7 +9,7 @@ from typing import IO, Any
 import msgspec
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable, field_name
+from splitlap.records.documents import TABLES, Table, Text, Unusable, field_name
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import CHECK, LARGEST_FILE, Found, damage, require_small
 
@@ -22,7 +22,16 @@ BETWEEN = re.compile(r"[\s,\ufeff]*")
 
 
 def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
-    return rows.documents(_objects(file), columns)
+    tables: dict[str | None, tuple[Table, ...]] = {}
+
+    def without_tables() -> Iterator[rows.Placed]:
+        for place, row in _objects(file):
+            if isinstance(row, dict) and TABLES in row:
+                tables[place] = msgspec.convert(row.pop(TABLES), tuple[Table, ...])
+            yield place, row
+
+    for place, found in rows.documents(without_tables(), columns):
+        yield place, Text(found.text, tables.pop(place, ())) if isinstance(found, Text) else found
 
 
 def _objects(file: IO[bytes]) -> Iterator[rows.Placed]:

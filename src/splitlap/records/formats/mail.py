@@ -8,7 +8,7 @@ from email import errors
 from itertools import chain, pairwise
 from typing import IO, Any
 
-from splitlap.records.documents import Unusable
+from splitlap.records.documents import Table, Text, Unusable
 from splitlap.records.formats import html, plain, threads
 from splitlap.records.formats.colours import COVERED
 from splitlap.records.formats.found import (
@@ -122,17 +122,18 @@ def _message(message: Any, forwarded: bool) -> Iterator[Found]:
     if "\ufffd" in subject:
         yield "subject", Unusable(UNDECLARED)
         subject = ""
-    bodies: list[str] = []
+    bodies: list[Text] = []
     has_sheet = any(part.get_content_type() == "text/css" for part in message.walk())
     others = list(_parts(message, bodies, has_sheet))
     # As a plain header, since the parser of addresses fails on some that are malformed.
     named = (value for name, value in message.raw_items() if name.lower() in ("from", "to", "cc"))
     to = str(message.policy.header_fetch_parse("subject", ", ".join(named)))
-    yield from threads.mail(subject.translate(C1), "\n".join(bodies), forwarded, to)
+    body, tables = "\n".join(x.text for x in bodies), [x for each in bodies for x in each.tables]
+    yield from threads.mail(subject.translate(C1), body, forwarded, to, tables)
     yield from others
 
 
-def _parts(part: Any, bodies: list[str], has_sheet: bool) -> Iterator[Found]:
+def _parts(part: Any, bodies: list[Text], has_sheet: bool) -> Iterator[Found]:
     """Adds each inline text to `bodies`, since a picture in the middle splits a body in two."""
     kind, name = part.get_content_type(), part.get_filename()
     if _has(part, errors.CloseBoundaryNotFoundDefect):
@@ -148,11 +149,11 @@ def _parts(part: Any, bodies: list[str], has_sheet: bool) -> Iterator[Found]:
     elif kind == "multipart/alternative" and part.is_multipart():
         # HTML says what is struck out or hidden, and its plain twin does not.
         for choice in sorted(part.iter_parts(), key=_plainness):
-            found = list(_parts(choice, texts := list[str](), has_sheet))
+            found = list(_parts(choice, texts := list[Text](), has_sheet))
             yield from found
             bodies += texts
             conceals = any(str(why) in (CONCEALED, COVERED, html.LINKED) for _, why in found)
-            if conceals or any(map(str.strip, texts)):
+            if conceals or any(each.text.strip() for each in texts):
                 break
     elif kind == "message/rfc822" and part.get("content-transfer-encoding") != "base64":
         yield from _message(part.get_payload(0), forwarded=True)
@@ -164,14 +165,14 @@ def _parts(part: Any, bodies: list[str], has_sheet: bool) -> Iterator[Found]:
             yield from _parts(child, bodies, has_sheet)
     elif kind in ("text/plain", "text/html"):
         try:
-            text = _text(part)
+            text, tables = _text(part), list[Table]()
             if kind == "text/html":
                 page = html.Page(text, threads.QUOTE_MARK)
                 if has_sheet and html.UNFETCHED in page.problems:
                     raise Unusable(html.LINKED)
-                text = page.text
+                text, tables = page.text, page.tables
                 yield from page.reported()
-            bodies.append(text.strip("\r\n"))
+            bodies.append(Text(text.strip("\r\n"), tuple(tables)))
         except Exception as error:
             yield "body", damage(error)
     else:

@@ -10,7 +10,7 @@ from typing import IO, Any
 import compressed_rtf
 import olefile
 
-from splitlap.records.documents import Text, Unusable
+from splitlap.records.documents import Table, Text, Unusable
 from splitlap.records.formats import html, plain, rtf, threads, word
 from splitlap.records.formats.found import ATTACHED, Found, whole
 
@@ -31,6 +31,7 @@ def _message(ole: Any) -> Iterator[Found]:
     table = ole.openstream("__properties_version1.0").read()[32:]
     page = dict(iter_unpack("<I4xI4x", table[: len(table) // 16 * 16])).get(CODE_PAGE, 20127)
     body, source = _string(ole, BODY), _string(ole, HTML)
+    tables: list[Table] = []
     if content := _stream(ole, HTML, "0102"):
         source = html.decoded(content, LABELS.get(page, f"windows-{page}"))
     # The plain body does not say what is struck out or hidden, so it is the last choice.
@@ -41,15 +42,16 @@ def _message(ole: Any) -> Iterator[Found]:
         elif b"\\fromtext" not in rich[:256] or not body:
             found = list(word.read(io.BytesIO(rich)))
             body = "\n".join(part.text for _, part in found if isinstance(part, Text))
+            tables = [x for _, part in found if isinstance(part, Text) for x in part.tables]
             yield from (pair for pair in found if not isinstance(pair[1], Text))
     if source:
         shown = html.Page(source, threads.QUOTE_MARK)
-        body = shown.text
+        body, tables = shown.text, shown.tables
         yield from shown.reported()
     parties = ""
     with suppress(UnicodeError):  # they are only clues
         parties = "; ".join(_string(ole, name) for name in PARTIES)
-    yield from threads.mail(_string(ole, SUBJECT), body, to=parties)
+    yield from threads.mail(_string(ole, SUBJECT), body, to=parties, tables=tables)
     for path in sorted("/".join(path) for path in ole.listdir(streams=False, storages=True)):
         if re.fullmatch(r"__attach_version1\.0_#\w+", path):
             name = _string(ole, LONG_NAME, f"{path}/") or _string(ole, SHORT_NAME, f"{path}/")

@@ -108,9 +108,9 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             yield from ((f"page {index + 1}", Unusable(why)) for why in dict.fromkeys(problems))
             if length > LONGEST_TEXT:
                 raise Unusable(f"has over {LONGEST_TEXT:,} characters; split it")
-        text = pdf_layout.text(pages, dropped := pdf_layout.Problems())
+        laid_out = pdf_layout.text(pages, dropped := pdf_layout.Problems())
         yield from ((place, Unusable(why)) for place, why in dict.fromkeys(dropped))
-        yield from prose(text)
+        yield from prose(laid_out.text, laid_out.tables)
         for attached in map(document.get_attachment, range(document.count_attachments())):
             yield attached.get_name(), Unusable(ATTACHED)
 

@@ -32,6 +32,7 @@ class Word(NamedTuple):
     artifact: bool = False  # the file says that it is no part of the content
     column: int = 0  # how many of that table's cells are to its left
     ends_line: bool = False  # of a cell whose lines are set on one
+    ends_paragraph: bool = False  # and the next word would have had room
     fills_line: bool = False  # so it may have been cut for want of room
     framed: bool = False  # its column is known to be prose
 

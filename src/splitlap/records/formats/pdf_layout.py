@@ -7,10 +7,11 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterator
-from itertools import islice, pairwise, starmap
+from itertools import groupby, islice, pairwise, starmap
 from statistics import median
 from typing import NamedTuple
 
+from splitlap.records.documents import CUT, Table, Text, table_of
 from splitlap.records.formats.english import RAREST, dictionary, may_be_name
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
@@ -95,7 +96,7 @@ class Line(NamedTuple):
     tabular: bool
 
 
-def text(whole: list[Page], problems: Problems) -> str:
+def text(whole: list[Page], problems: Problems) -> Text:
     """Places alone are never proof, so all that they drop is reported, but a page's own number."""
     pages = _without_line_numbers(whole, problems)
     problems += [(None, NUMBERED)] * (pages != whole)
@@ -121,12 +122,30 @@ def text(whole: list[Page], problems: Problems) -> str:
             notes += lines[end:]
             in_body += column[:end]
             places += [page.place] * end
-    for at, placed in gridded(in_body, doubts := list[tuple[int, str]]()):
+    doubts, in_tables = list[tuple[int, str]](), dict[int, list[Row]]()
+    for at, placed in list(gridded(in_body, doubts, in_tables)):
         body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
+        in_tables[at] = placed
     body = [line for line in body if line.text]  # some have joined a cell above
     problems += [(places[at], why) for at, why in doubts]
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
-    return mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), dictionary())
+    said = mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), dictionary())
+    return Text(said, tuple(_tables(in_tables)))
+
+
+def _tables(lines: dict[int, list[Row]]) -> Iterator[Table]:
+    """Nothing in a PDF marks a table's end, so each run of its lines is one."""
+    for _, run in groupby(enumerate(sorted(lines)), lambda pair: pair[1] - pair[0]):
+        yield table_of(map(_cell, lines[at]) for _, at in run if lines[at])
+
+
+def _cell(words: Row) -> str:
+    def after(word: Word) -> str:
+        if word.ends_paragraph:
+            return "\n"
+        return CUT if word.ends_line and word.fills_line else " "
+
+    return "".join(word.text + after(word) for word in words)
 
 
 def without_holes(words: list[Word]) -> list[Word]:

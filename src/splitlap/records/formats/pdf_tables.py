@@ -157,6 +157,7 @@ def _on_one_line(parts: Sequence[list[Row]]) -> Iterator[Word]:
             yield moved._replace(
                 text=word.text + marks.get(word, ""),
                 ends_line=word in ends,
+                ends_paragraph=word in marks,
                 fills_line=_fills_line(word),
             )
 
@@ -212,9 +213,14 @@ def _lists_entries(cell: list[Row], lines: list[Row]) -> bool:
     )
 
 
-def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
-    """Yields each table line's index and its words in each column. A doubt has its line's index."""
-    aligned = dict(_aligned(lines, doubts))
+def gridded(
+    lines: list[Row], doubts: list[tuple[int, str]], plain: dict[int, list[Row]]
+) -> Iterator[tuple[int, list[Row]]]:
+    """Yields each table line's index and its words in each column. A doubt has its line's index.
+
+    The lines of a table for which spaces will do are put in `plain` instead.
+    """
+    aligned = dict(_aligned(lines, doubts, plain))
     # Cells that wrap are read one after another, so a row may come in parts.
     for first, rest in reversed([*pairwise(sorted(filter(aligned.get, aligned)))]):
         width = len(aligned[first])
@@ -229,7 +235,9 @@ def gridded(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[i
             yield at, [[word for word in line if word.column == n] for n in own]
 
 
-def _aligned(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[int, list[Row]]]:
+def _aligned(
+    lines: list[Row], doubts: list[tuple[int, str]], plain: dict[int, list[Row]]
+) -> Iterator[tuple[int, list[Row]]]:
     """The lines of each table in which a cell is empty, or under no single heading."""
     parted, at = list(_parted(lines)), 0
     while at < len(parted):
@@ -245,7 +253,11 @@ def _aligned(lines: list[Row], doubts: list[tuple[int, str]]) -> Iterator[tuple[
             # With no gutter beside it, a cell of several lines is not read by itself.
             is_tight = any(len(row) > len(parted[n]) > 1 for n, row in apart)
             doubts += [(at, WRAPPED)] * (is_tight and max(table) - at >= len(table))
-            for index, (placed, is_unheaded) in zip(table, _placed(*table.values()), strict=False):
+            laid, needs_tabs = _placed(*table.values())
+            for index, (placed, is_unheaded) in zip(table, laid, strict=True):
+                if not needs_tabs:
+                    plain[index] = placed
+                    continue
                 doubts += [(index, UNHEADED)] * is_unheaded
                 for n in range(index + 1, end) if is_tight else ():
                     if n in table or not (cell := _continued(placed, lines[n])):
@@ -332,8 +344,8 @@ def _straddles(cell: Row, headings: list[Reach]) -> bool:
     )
 
 
-def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
-    """Each row's words by column, and whether any has no heading. Nothing, if spaces would do."""
+def _placed(head: list[Row], *body: list[Row]) -> tuple[list[tuple[list[Row], bool]], bool]:
+    """Each row's words by column, and whether any has no heading. Then whether it needs tabs."""
     below = {_reach(piece) for row in body for cell in row for piece in _drawn(cell)}
     (head,) = _unjoined([head], sorted(set(_bands(below).values())))
     headings = list(map(_reach, head))
@@ -343,8 +355,6 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
     bands = sorted(set(band_of.values()))
     if len(bands) > 1 and bands[0].right < headings[0].left and bands[1].meets(headings[0]):
         headings = bands[:1] + headings  # the labels at the left have none
-    if max(len(headings), len(bands)) < FEWEST_COLUMNS:
-        return []
     under = _columns(bands, headings)
     column_of = {cell: under.get(band, band) for cell, band in band_of.items()} | _bands(wide)
     column_of |= {heading: heading for heading in headings}
@@ -359,7 +369,7 @@ def _placed(head: list[Row], *body: list[Row]) -> list[tuple[list[Row], bool]]:
             placed[at] += cell  # never to the left of the cell before
         table.append((placed, not set(own) <= set(headings)))
     is_plain = all(all(placed) and not is_unheaded for placed, is_unheaded in table[1:])
-    return [] if is_plain else table
+    return table, not is_plain and max(len(headings), len(bands)) >= FEWEST_COLUMNS
 
 
 def _unjoined(table: Sequence[list[Row]], columns: list[Reach]) -> Iterator[list[Row]]:

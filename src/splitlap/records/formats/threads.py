@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import groupby, pairwise
 
-from splitlap.records.documents import Text, Unusable, tidy
+from splitlap.records.documents import Table, Text, Unusable, tidy
 from splitlap.records.formats.english import may_be_name
 from splitlap.records.formats.found import CHECK, Found, Mail
 
@@ -53,7 +53,9 @@ NO_END = "".join(rf"(?<!\b{each}\.)" for each in SHORT_FORMS)
 SENTENCE = re.compile(rf".*?(?:(?<![.!?])[.!?]+{NO_END}[\"'\u201d\u2019)]*\s+|\Z)", re.S)
 
 
-def mail(subject: str, body: str, forwarded: bool = False, to: str = "") -> Iterator[Found]:
+def mail(
+    subject: str, body: str, forwarded: bool = False, to: str = "", tables: Iterable[Table] = ()
+) -> Iterator[Found]:
     by_depth: dict[int, list[str]] = defaultdict(list)
     above = None  # the depth and place of the last line with words
     for line in tidy(body).split("\n"):
@@ -76,7 +78,7 @@ def mail(subject: str, body: str, forwarded: bool = False, to: str = "") -> Iter
         own = tidy(f"{subject}\n\n{own}")
     yield from doubts[:1]
     if own or any(quoted):
-        yield None, Mail(own, tuple(filter(None, quoted)))
+        yield None, Mail(own, tuple(filter(None, quoted)), tuple(tables))
 
 
 def _messages(text: str, to: str, doubts: list[Found], marked: bool) -> list[str]:
@@ -123,6 +125,7 @@ class Threads:
         self._sentences: set[bytes] = set()
         self._phrases = bytearray()  # a Bloom filter, for sentences that are quoted in part
         self._quoted: dict[bytes, tuple[str, str]] = {}
+        self._tables: dict[bytes, set[Table]] = {}  # of the mail that has each quotation
 
     def add(self, file: str, message: Mail) -> None:
         self._note(message.own)
@@ -131,6 +134,8 @@ class Threads:
         for text in message.quoted:
             key = _key(_words(text))
             self._quoted[key] = min((text, file), self._quoted.get(key, (text, file)))
+            if message.tables:
+                self._tables.setdefault(key, set()).update(message.tables)
 
     def unsaid(self) -> Iterator[tuple[str, Text]]:
         """What only quotations say, each with a file that has it. File names decide nothing."""
@@ -139,7 +144,8 @@ class Threads:
             new = "".join(_in_context(sentences, self._are_new(sentences)))
             self._note(text)
             if _words(new):
-                yield file, Text(tidy(new))
+                tables = sorted(self._tables.get(_key(_words(text)), ()))
+                yield file, Text(tidy(new), tuple(tables))
 
     def _are_new(self, sentences: list[str]) -> list[bool]:
         return [

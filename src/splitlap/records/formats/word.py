@@ -12,7 +12,7 @@ from typing import IO
 
 import anydoc
 
-from splitlap.records.documents import Unusable
+from splitlap.records.documents import Table, Unusable, table_of
 from splitlap.records.formats import doc, docx, html, mail, odt, programs, rtf
 from splitlap.records.formats.colours import LINED
 from splitlap.records.formats.columns import doubts, seen_columns
@@ -75,8 +75,8 @@ def read(file: IO[bytes]) -> Iterator[Found]:
     happened = {CONCEALED: writer.struck, SYMBOLS: symbols, SCANNED: document.assets and not text}
     problems = [*cleaned.problems, *(why for why, did in happened.items() if did)]
     yield from ((None, Unusable(why)) for why in dict.fromkeys(problems))
-    yield from doubts(writer.tables)
-    yield from prose(text)
+    yield from doubts(writer.unheaded)
+    yield from prose(text, writer.tables)
     yield from ((None, attachment) for attachment in cleaned.attachments)
 
 
@@ -85,7 +85,8 @@ class _Writer:
 
     def __init__(self, document: anydoc.Document) -> None:
         self.struck = False
-        self.tables: list[bool] = []  # whether each has a cell under no single heading
+        self.tables: list[Table] = []
+        self.unheaded: list[bool] = []  # whether each has a cell under no single heading
         self._notes = {note.id: note for note in document.notes}
         self._cited: list[str] = []
 
@@ -123,15 +124,19 @@ class _Writer:
             for row in table.grid
         ]
         columns, is_doubtful = seen_columns([list(row) for row in rows])
-        self.tables.append(is_doubtful)
+        self.unheaded.append(is_doubtful)
+        seen = []
         for row, own in zip(rows, columns, strict=True):
             cells = zip(own, row.values(), strict=True)
             texts = {at: "\n".join(self.lines(cell.blocks)) for at, cell in cells}
+            seen.append([texts.get(at, "") for at in range(max(texts, default=0) + 1)])
             # A row is one line, unless it only frames a text or another table.
             if len(texts) > 1 and not any(x.table for cell in row.values() for x in cell.blocks):
                 texts = {at: on_one_line(text) for at, text in texts.items()}
             if any(texts.values()):
                 yield "\t".join(texts.get(at, "") for at in range(max(texts) + 1))
+        if not any(x.table for row in rows for cell in row.values() for x in cell.blocks):
+            self.tables.append(table_of(seen))
 
     def _items(self, items: anydoc.List) -> Iterator[str]:
         for number, item in enumerate(items.items, items.start):
