@@ -44,6 +44,7 @@ from splitlap.records.lines import Line, digests_of, lines_of, split_lines
 from splitlap.records.old_lines import OldLines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.presence import is_within
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.options import Privacy, listed_names
 from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
@@ -245,7 +246,8 @@ class Segment:
         def replaced(part: list[Entry]) -> Iterator[tuple[Entry, Document]]:
             for entry in part:
                 texts, own = in_context(document := self.read(entry))
-                texts = names.replace(texts, own if entry.is_chat else [entry.new], entry.digest)
+                shown = own if entry.is_chat else [entry.new]
+                texts = names.replace(texts, shown, entry.digest, self.tables(entry))
                 for why in names.doubts:
                     self._doubt(entry, why)
                 yield entry, with_strings(document, texts)
@@ -344,7 +346,10 @@ class Segment:
             del self._report.read[entry.file]
 
     def _texts(self, entries: Iterable[Entry]) -> Iterator[str]:
-        return (text for entry in entries for text in in_context(self.read(entry))[0])
+        """As the detector reads them."""
+        for entry in entries:
+            for text in in_context(self.read(entry))[0]:
+                yield Layout(text, self.tables(entry)).punctuated
 
     def chats(self) -> Iterator[tuple[bytes, Chat]]:
         chats = ((entry.digest, self.read(entry)) for entry in self.searched if entry.is_chat)

@@ -2,12 +2,12 @@
 
 import pytest
 
-from splitlap.records.pseudonyms import births
+from splitlap.records.pseudonyms import birth_tables, births
 from splitlap.records.pseudonyms.patterns import Kind, Span
 
 
 def in_table(text):
-    return [text[start:end] for start, end, _ in births.spaced_birth_columns(text)]
+    return [text[start:end] for start, end, _ in birth_tables.spaced_columns(text)]
 
 
 def after_first(text):

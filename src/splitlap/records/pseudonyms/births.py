@@ -1,19 +1,14 @@
-"""Dates of birth that only their place gives away: in an answer, a list or a table's column."""
+"""Dates of birth that only their place gives away: in an answer or a list."""
 
 import re
 from collections.abc import Iterator
 from itertools import pairwise
 
 from splitlap.records.pseudonyms.patterns import BORN, DATE, YEAR, Kind, Span, compiled
-from splitlap.records.pseudonyms.tables import BORDER, CELL, LINE, Reading, along_rows
 from splitlap.records.pseudonyms.words import is_common, is_known_name, keys_of
 
 ANY_DATE = compiled(DATE)
 ONLY_YEAR = compiled(rf"\W*(?:in\ )?({YEAR})(?![-/.]?\d)")
-BIRTH_HEADING = compiled(rf"""(?<![a-z])(?:{BORN})(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z
-    |\A(?:\S+\ )?(?:date\ of\ birth|birth\ ?date|d\.?o\.?b\.?)[,;:]?
-        \ (?:(?:if|and|or|mm?|dd?|yyyy|month|day)\b|&).{{0,30}}\Z""")
-NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])")
 ASKS_BIRTH = compiled(r"""
     (?:(?:\b(?:what|give|state|confirm|enter|tell|provide|know|list|identify
         |(?:can|could|may)\ (?:i|we)\ (?:\w+\ )?(?:have|get|take|ask))\b[^.?!\d]{0,160}
@@ -58,42 +53,10 @@ NAMED_DATE = compiled(rf"""[\s,;.)]{{0,20}}(?:and\s)?(?:[-•*]\s+|\(?\w{{1,2}}[
     [\s,:(\u2014-]{{1,8}}(?P<BIRTH>{DATE})(?:,?\ \(?aged?\ \d\d?)?""")
 # It may open an entry of its own, but a lost date is better than a birth that stays.
 NEXT_DATE = compiled(rf"""(?:\ \([^()\d]{{1,30}}\))?
-    (?:(?:\s(?:in|at)(?:\s[^\W\d][\w'\u2019-]{{0,30}}){{1,4}}?)?,?\s(?:and|&)\s|[,;]\ |\t\ *)
+    (?:(?:\s(?:in|at)(?:\s[^\W\d][\w'\u2019-]{{0,30}}){{1,4}}?)?,?\s(?:and|&)\s|[,;]\ )
     (?P<BIRTH>{DATE})(?!\ (?:is|was)\ the\ (?:\w+\ )?(?:date|day)\b)""")
-# Among other headings, with only spaces between them.
-SPACED_HEADING = re.compile(
-    r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
-    r"(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
-    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld)\b)"
-    r"(?:(?P<loose>(?i:of|to|during)\b)|(?P<after>[A-Z(]))[^\d\t|:,?!]{0,80})?"
-)
-ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
-LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
-# Prose too may stand under "Children Born Of The Marriage".
-OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
-# Not one of prose, or of a quoted sum.
-BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 LEADS_TO_BOUND = compiled(r"""\bborn\s(?:[io]n\sor\s)?
     (?:before|after|between|since|prior\sto)\W{1,4}(?:the\s)?\Z""")
-OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
-    |date\ (?:signed|filed|issued|received|served|hired|married|separated|divorced)
-    |[a-z ]*\b(?:deadline|expires)
-    |(?:accident|arrest|closing|court|effective|end|expiration|expiry|filing|hearing|hire|incident
-        |injury|issue|marriage|separation|start|termination|today['\u2019]?s|trial)\ date)
-    (?:\ \([mdy/.-]+\))?:?""")
-IN_THREE_CELLS = compiled(rf"\ *(\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR})\b")
-FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
-SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
-# A merged "Birth" above "Date" and "Place". The other headings may lie between their lines.
-UNDER_BIRTH = re.compile(
-    # Not a section's title above a chronology.
-    r"^(?!birth\ndate\t.*\b(?:event|description|treatment|summary|finding)s?\b)"
-    r"(\t*birth\t*\n(?:[a-z \t]{1,200}\n)?(?=.*\t)(?:[a-z ]*\t)*?)date(?=\t|$)",
-    re.M | re.I,
-)
-HEADINGS = re.compile(
-    r"(?!.*\b(?i:of birth|birth (?:mother|father|parent|center|centre)))(?:[A-Z][^\W\d]*+ ?)+"
-)
 
 
 def has_bound(texts: list[str], spans: list[list[Span]]) -> bool:
@@ -148,12 +111,12 @@ def listed_births(text: str) -> Iterator[Span]:
     """Each date after a name, in a list that words such as "were born:" lead up to."""
     for lead in LEADS_TO_LIST.finditer(text):
         end = lead.end()
-        while (entry := NAMED_DATE.match(text, end)) and _is_name(entry["name"]):
+        while (entry := NAMED_DATE.match(text, end)) and is_name(entry["name"]):
             yield Span(*entry.span("BIRTH"), Kind.BIRTH)
             end = entry.end()
 
 
-def _is_name(words: str) -> bool:
+def is_name(words: str) -> bool:
     return any(is_known_name(key) or not is_common(key) for key in keys_of(words))
 
 
@@ -162,118 +125,3 @@ def further_births(text: str, found: list[Span]) -> Iterator[Span]:
     for end in [span.end for span in found if span.kind is Kind.BIRTH]:
         while date := NEXT_DATE.match(text, end):
             yield Span(date.start("BIRTH"), end := date.end(), Kind.BIRTH)
-
-
-def spaced_birth_columns(text: str) -> Iterator[Span]:
-    """In a PDF's table nothing shows where a cell ends, so a row's earliest date is the birth."""
-    spare = 0  # lines that may still pass without a date, as a wrapped cell's does
-    may_open = False  # a row; otherwise a line that a date opens is a chronology's
-    is_loose = False
-    for line in LINE.finditer(text):
-        dates = list(ANY_DATE.finditer(line[0])) if spare else []
-        opens = len(dates) == 1 and not dates[0].start()
-        is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not may_open))
-        if heading := SPACED_HEADING.fullmatch(line[0]):
-            spare, may_open = 2, not heading["before"] or bool(heading["after"])
-            is_loose = bool(heading["loose"])
-        elif is_loose and spare == 2 and SECOND_HEADING.fullmatch(line[0]):
-            spare = 1
-        elif not spare or is_no_row or ENDS_ROWS.search(line[0]):
-            spare = 0
-        else:
-            dates = dates if not is_loose or OPENS_WITH_NAME.match(line[0]) else []
-            spare = 2 if dates else spare - 1
-            if dates and LEADS_TO_EVENT.fullmatch(line[0], 0, dates[0].start()):
-                del dates[0]
-            for date in _earliest(dates):
-                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
-
-
-def _above_labels(text: str) -> Iterator[Span]:
-    """A form may print "Name" and "Date of birth" under the line that is filled in."""
-    for line, labels in pairwise(LINE.finditer(text)):
-        heading = SPACED_HEADING.fullmatch(labels[0])
-        is_named = heading and (heading["before"] or "").lower().endswith("name ")
-        if is_named and (date := ANY_DATE.search(text, *line.span())):
-            name = FULL_NAME.fullmatch(text, line.start(), date.start())
-            if name and _is_name(name[0]):
-                yield Span(*date.span(), Kind.BIRTH)
-
-
-def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
-    """With every date whose year has two digits, since its century is a guess."""
-    years = [int(max(re.findall(r"\d+", date[0])[::-1], key=len)) for date in dates]
-    first = min((y if y > 99 else y + (1900 if y >= 50 else 2000) for y in years), default=0)
-    return [date for date, year in zip(dates, years, strict=True) if year <= first]
-
-
-def _unstacked(text: str) -> str:
-    """Has "Born", which is as long, for a heading's "Date" that stands under its "Birth"."""
-    lines = UNDER_BIRTH.sub(r"\1Born", text).split("\n")
-    for at, pair in enumerate(pairwise(lines.copy()), 1):
-        if "birth" not in pair[0].lower() or not all(map(HEADINGS.fullmatch, pair)):
-            continue
-        upper, lower = (line.lower().split(" ") for line in pair)
-        # Otherwise the upper line may be a title, such as "Birth Records".
-        is_heading = len(upper) == len(lower) or lower.count("date") > 1
-        if is_heading and "name" in lower and "birth" in upper:
-            column = upper.index("birth") + len(lower) - len(upper)
-            if column >= 0 and lower[column] == "date":
-                words = pair[1].split(" ")
-                lines[at] = " ".join([*words[:column], "Born", *words[column + 1 :]])
-    return "\n".join(lines)
-
-
-def in_tables(text: str) -> Iterator[Span]:
-    """The dates below a heading such as Date of birth, however the cells are parted."""
-    if (unstacked := _unstacked(text)) != text:
-        yield from _birth_columns(unstacked)
-        yield from spaced_birth_columns(unstacked)
-    yield from _birth_columns(text)
-    yield from _birth_columns(BARE_COMMA.sub("\t", BORDER.sub(" ", text)))
-    yield from spaced_birth_columns(text)
-    yield from _above_labels(text)
-    if BORDER.search(text) and NAMES_BIRTH.search(text):
-        spaced = Reading(along_rows(text))
-        # A line with no borders has no columns, even below headings that have them.
-        for span in spaced.restored(spaced_birth_columns(spaced.text)):
-            line = LINE.match(text, text.rfind("\n", 0, span.start) + 1)
-            if line and not BORDER.search(line[0]):
-                yield span
-
-
-def _birth_columns(text: str) -> Iterator[Span]:
-    """In a table of births, a date stays only under another heading.
-
-    A line with one cell may be a cell's second paragraph, so it does not end the table.
-    """
-    others: set[int] | None = None  # the columns with other headings, within such a table
-    follows_prose, labelled = False, set[int]()  # a form has a label above each value
-    follows_date = False  # otherwise a bare "Date" may be the rest of the heading
-    bare = set[int]()  # a "Date" may belong to the row above, so it spares no person's row below
-    for line in LINE.finditer(text):
-        cells = list(CELL.finditer(line[0]))
-        if bare and not _is_name(ANY_DATE.sub("", line[0])):
-            below = LINE.match(text, line.end() + 1)
-            labelled |= set() if below and NAMES_BIRTH.search(below[0]) else bare
-        for at, cell in enumerate(cells):
-            is_birth = others is not None and at not in others | labelled and len(cells) > 1
-            for date in ANY_DATE.finditer(line[0], *cell.span()) if is_birth else ():
-                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
-            if is_birth and (parts := IN_THREE_CELLS.match(line[0], cell.start())):
-                yield Span(line.start() + parts.start(1), line.start() + parts.end(), Kind.BIRTH)
-        said = {at: cell[0].strip() for at, cell in enumerate(cells) if cell[0].strip()}
-        labelled = {at for at in said if OTHER_LABEL.fullmatch(said[at][:40])}
-        bare = {at for at in said if follows_date and said[at].lower() in ("date", "date:")}
-        has_date = len(cells) > 1 and bool(ANY_DATE.search(line[0]))
-        if not line[0].strip():
-            others = None
-        elif len(cells) > 1 and not has_date:
-            headed = {at for at in said if BIRTH_HEADING.search(said[at])}
-            if not headed and SPACED_HEADING.fullmatch(" ".join(said.values())):
-                headed = {at for at in said if NAMES_BIRTH.search(said[at])}
-            if headed:
-                others = said.keys() - headed
-            elif follows_prose and not any(map(str.isdigit, line[0])):
-                others = None
-        follows_prose, follows_date = len(cells) == 1, has_date

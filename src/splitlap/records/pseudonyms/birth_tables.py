@@ -1,0 +1,260 @@
+"""Dates of birth in tables and forms. A date goes if any of its labels speaks of birth.
+
+Its labels are its column's heading, the cell before it, its table's caption, and a form's caption
+under it. A table that was typed with only spaces has no cells, so there the rules are rougher.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+
+from splitlap.records.pseudonyms.births import ANY_DATE, is_name
+from splitlap.records.pseudonyms.cells import BORDER, LINE, Cell, Layout, Row, paired
+from splitlap.records.pseudonyms.patterns import BORN, DASHES, DATE, YEAR, Kind, Span, compiled
+from splitlap.records.pseudonyms.tables import Reading, along_rows
+
+BIRTH_HEADING = compiled(rf"""(?<![a-z])(?:{BORN})s?(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z
+    |\A(?:\S+\ )?(?:date\ of\ birth|birth\ ?date|d\.?o\.?b\.?)[,;:]?
+        \ (?:(?:if|and|or|mm?|dd?|yyyy|month|day)\b|&).{{0,30}}\Z""")
+NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})s?(?![a-z])")
+BIRTH_FIELD = compiled(rf"""[\W\d]*(?:\w+['\u2019]s\ )?
+    (?:(?:dates?\ of\ birth|birth\ ?date|d[./]?o[./]?b)s?\b|(?:{BORN})\W*\Z)""")
+NAMES_BIRTHS = compiled(rf"(?<![a-z])(?:dates\ of\ birth|(?:{BORN})['\u2019]?s)\b")
+# Not "Birth Mother", or "Visits since birth".
+TITLE_OF_BIRTHS = compiled(rf"""\A(?!.*\b(?:before|after|since|until|from)\b).*?(?<![a-z])
+    (?:(?:born|of\ birth|birth\ ?date|d[./]?o[./]?b)s?\b|(?:{BORN})s?\W*\Z)""")
+LABEL_AND_DATE = compiled(rf"(?<![a-z])(?:{BORN})(?![a-z])\D{{0,40}}{DATE}\Z")
+NO_VALUE = compiled(r"\W*(?:unknown|not\ \w+|n/?a|none|tb[cd]|redacted|withheld)?\W*")
+BARE_DATE = compiled(r"date:?")
+CHRONOLOGY = compiled(r"\b(?:event|description|treatment|summary|finding)s?\b")
+LONGEST_CAPTION = 80  # characters
+# Among other headings, with only spaces between them.
+SPACED_HEADING = re.compile(
+    r"(?P<before>[A-Z][^\d\t|:,?!]{0,80}\ )?"
+    r"(?:Date\ [Oo]f\ [Bb]irth|DATE\ OF\ BIRTH|Birth\ ?[Dd]ate|Born"
+    r"|D\.?[Oo]\.?B\.?)(?:\ (?!(?i:unknown|not|n/a|tbc|redacted|withheld)\b)"
+    r"(?:(?P<loose>(?i:of|to|during)\b)|(?P<after>[A-Z(]))[^\d\t|:,?!]{0,80})?"
+)
+ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
+LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
+# Prose too may stand under "Children Born Of The Marriage".
+OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
+# Not one of prose, or of a quoted sum.
+BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
+OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
+    |date\ (?:signed|filed|issued|received|served|hired|married|separated|divorced)
+    |[a-z ]*\b(?:deadline|expires)
+    |(?:accident|arrest|closing|court|effective|end|expiration|expiry|filing|hearing|hire|incident
+        |injury|issue|marriage|separation|start|termination|today['\u2019]?s|trial)\ date)
+    (?:\ \([mdy/.-]+\))?:?""")
+IN_THREE_CELLS = compiled(rf"\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR}\b")
+FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
+SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
+HEADINGS = re.compile(
+    r"(?!.*\b(?i:of birth|birth (?:mother|father|parent|center|centre)))(?:[A-Z][^\W\d]*+ ?)+"
+)
+
+
+def in_tables(layout: Layout) -> Iterator[Span]:
+    text = layout.text.translate(DASHES)
+    if not NAMES_BIRTH.search(text):
+        return
+    for rows in layout.rows, Layout(BARE_COMMA.sub("\t", BORDER.sub(" ", text))).rows:
+        yield from _under_headings(text, rows)
+    for value in (*_after_labels(layout.rows), *_above_captions(layout.rows)):
+        yield from _dates_in(text, value)
+    for each in dict.fromkeys([text, _unstacked(text)]):
+        yield from spaced_columns(each)
+    yield from _above_labels(text)
+    if layout.has_cells:
+        spaced = Reading(text, along_rows(layout))
+        # A line with no cells has no columns, even below headings that have them.
+        for span in spaced.restored(spaced_columns(spaced.text)):
+            line = LINE.match(text, text.rfind("\n", 0, span.start) + 1)
+            if line and not BORDER.search(line[0]):
+                yield span
+
+
+def _dates_in(text: str, cell: Cell) -> Iterator[Span]:
+    return (Span(*x.span(), Kind.BIRTH) for x in ANY_DATE.finditer(text, cell.start, cell.end))
+
+
+def _has_date(*cells: Cell) -> bool:
+    return any(ANY_DATE.search(cell.text.translate(DASHES)) for cell in cells)
+
+
+def _has_digit(row: Row) -> bool:
+    return any(map(str.isdigit, "".join(cell.text for cell in row.cells.values())))
+
+
+def _opens(rows: Sequence[Row], at: int) -> bool:
+    return rows[at].opens or at == 0 or not rows[at - 1].is_tabular
+
+
+def _said(rows: Sequence[Row], at: int) -> dict[int, str]:
+    cells = rows[at].cells if 0 <= at < len(rows) else {}
+    return {column: cell.text for column, cell in cells.items()}
+
+
+def _under_headings(text: str, rows: Sequence[Row]) -> Iterator[Span]:
+    """In a table of births, a date stays only under another heading.
+
+    A line with one cell may be a cell's second paragraph, so it does not end the table.
+    """
+    others: set[int] | None = None  # the columns with other headings, within such a table
+    caption = ""  # one that speaks of birth, until its table's first figure
+    for at, row in enumerate(rows):
+        if not row.cells:
+            others = None
+            continue
+        if not row.is_tabular:
+            caption = _caption(row.cells[0])
+            continue
+        has_date = _has_date(*row.cells.values())
+        if has_date and _opens(rows, at) and NAMES_BIRTHS.search(caption):
+            others = set()
+        if others is not None:
+            for column in sorted(row.cells.keys() - others - _relabelled(rows, at)):
+                yield from _dates_in(text, row.cells[column])
+                if parts := IN_THREE_CELLS.match(text, row.cells[column].start):
+                    yield Span(*parts.span(), Kind.BIRTH)
+        if not has_date and (headed := _birth_columns(_said(rows, at), caption)):
+            others = row.cells.keys() - headed
+        elif _opens(rows, at) and not _has_digit(row):
+            others = None
+        caption = "" if _has_digit(row) else caption
+
+
+def _caption(line: Cell) -> str:
+    """The line, if it is a title that speaks of birth."""
+    is_title = len(line.text) <= LONGEST_CAPTION and not _has_date(line)
+    return line.text if is_title and TITLE_OF_BIRTHS.search(line.text) else ""
+
+
+def _birth_columns(said: dict[int, str], caption: str) -> set[int]:
+    whole = " ".join(said.values())
+    if headed := {column for column in said if BIRTH_HEADING.search(said[column])}:
+        return headed
+    if SPACED_HEADING.fullmatch(whole):
+        return {column for column in said if NAMES_BIRTH.search(said[column])}
+    if caption and not CHRONOLOGY.search(whole):
+        return {column for column in said if BARE_DATE.fullmatch(said[column])}
+    return set()
+
+
+def _relabelled(rows: Sequence[Row], at: int) -> set[int]:
+    """The columns of a row that have a form's label of another event just above them.
+
+    A bare "Date" may be the rest of a heading, or the caption of the row above it. So it counts
+    only after a dated row, and spares no person's row.
+    """
+    before, above, own, below = (_said(rows, at + offset) for offset in range(-2, 2))
+    labelled = {column for column in above if OTHER_LABEL.fullmatch(above[column][:40])}
+    if bare := {column for column in above if BARE_DATE.fullmatch(above[column])}:
+        follows_date = len(before) > 1 and any(map(ANY_DATE.search, before.values()))
+        is_persons = is_name(ANY_DATE.sub("", " ".join(own.values())))
+        if follows_date and not is_persons and not any(map(NAMES_BIRTH.search, below.values())):
+            labelled |= bare
+    return labelled
+
+
+def _after_labels(rows: Sequence[Row]) -> Iterator[Cell]:
+    """The values of each label of birth, up to the next label in its row."""
+    for row in rows:
+        label = None
+        for cell in row.cells.values():
+            if label and _has_date(cell):
+                yield from (value for x, value in paired(label, cell) if _labels_next(x))
+            elif not NO_VALUE.fullmatch(cell.text):
+                label = None if _has_date(cell) and not NAMES_BIRTH.search(cell.text) else cell
+
+
+def _labels_next(cell: Cell) -> bool:
+    """A label with its first value, as in "DOB: 4 May 1980", may have a second one."""
+    return _is_label(cell) or bool(LABEL_AND_DATE.search(cell.text))
+
+
+def _is_label(cell: Cell) -> bool:
+    is_short = len(cell.text) <= LONGEST_CAPTION
+    return is_short and bool(BIRTH_HEADING.search(cell.text) or BIRTH_FIELD.match(cell.text))
+
+
+def _above_captions(rows: Sequence[Row]) -> Iterator[Cell]:
+    """A form may print a label under its value, in the same cell or in the next row.
+
+    It does so if it opens with that value, or if no date follows the label.
+    """
+    for at, (row, below) in enumerate(pairwise([*rows, Row({}, False)])):
+        has_labels = below.is_tabular and not _opens([row, below], 1)
+        labels = below.cells if has_labels and not _has_date(*below.cells.values()) else {}
+        for column, cell in row.cells.items():
+            *values, last = cell.paragraphs
+            if values and _is_field(last):
+                yield values[-1]
+            is_taken = ANY_DATE.search(_said(rows, at + 2).get(column, "")) and not _opens(rows, at)
+            if column in labels and _is_field(labels[column]) and not is_taken:
+                yield cell
+
+
+def _is_field(cell: Cell) -> bool:
+    return bool(BIRTH_FIELD.match(cell.text)) and _is_label(cell) and not _has_date(cell)
+
+
+def spaced_columns(text: str) -> Iterator[Span]:
+    """In a PDF's table nothing shows where a cell ends, so a row's earliest date is the birth."""
+    spare = 0  # lines that may still pass without a date, as a wrapped cell's does
+    may_open = False  # a row; otherwise a line that a date opens is a chronology's
+    is_loose = False
+    for line in LINE.finditer(text):
+        dates = list(ANY_DATE.finditer(line[0])) if spare else []
+        opens = len(dates) == 1 and not dates[0].start()
+        is_no_row = opens and (dates[0][0] == line[0] or (spare == 2 and not may_open))
+        if heading := SPACED_HEADING.fullmatch(line[0]):
+            spare, may_open = 2, not heading["before"] or bool(heading["after"])
+            is_loose = bool(heading["loose"])
+        elif is_loose and spare == 2 and SECOND_HEADING.fullmatch(line[0]):
+            spare = 1
+        elif not spare or is_no_row or ENDS_ROWS.search(line[0]):
+            spare = 0
+        else:
+            dates = dates if not is_loose or OPENS_WITH_NAME.match(line[0]) else []
+            spare = 2 if dates else spare - 1
+            if dates and LEADS_TO_EVENT.fullmatch(line[0], 0, dates[0].start()):
+                del dates[0]
+            for date in _earliest(dates):
+                yield Span(line.start() + date.start(), line.start() + date.end(), Kind.BIRTH)
+
+
+def _above_labels(text: str) -> Iterator[Span]:
+    """A form may print "Name" and "Date of birth" under the line that is filled in."""
+    for line, labels in pairwise(LINE.finditer(text)):
+        heading = SPACED_HEADING.fullmatch(labels[0])
+        is_named = heading and (heading["before"] or "").lower().endswith("name ")
+        if is_named and (date := ANY_DATE.search(text, *line.span())):
+            name = FULL_NAME.fullmatch(text, line.start(), date.start())
+            if name and is_name(name[0]):
+                yield Span(*date.span(), Kind.BIRTH)
+
+
+def _earliest(dates: list[re.Match[str]]) -> list[re.Match[str]]:
+    """With every date whose year has two digits, since its century is a guess."""
+    years = [int(max(re.findall(r"\d+", date[0])[::-1], key=len)) for date in dates]
+    first = min((y if y > 99 else y + (1900 if y >= 50 else 2000) for y in years), default=0)
+    return [date for date, year in zip(dates, years, strict=True) if year <= first]
+
+
+def _unstacked(text: str) -> str:
+    """Has "Born", which is as long, for a heading's "Date" that stands under its "Birth"."""
+    lines = text.split("\n")
+    for at, pair in enumerate(pairwise(lines.copy()), 1):
+        if "birth" not in pair[0].lower() or not all(map(HEADINGS.fullmatch, pair)):
+            continue
+        upper, lower = (line.lower().split(" ") for line in pair)
+        # Otherwise the upper line may be a title, such as "Birth Records".
+        is_heading = len(upper) == len(lower) or lower.count("date") > 1
+        if is_heading and "name" in lower and "birth" in upper:
+            column = upper.index("birth") + len(lower) - len(upper)
+            if column >= 0 and lower[column] == "date":
+                words = pair[1].split(" ")
+                lines[at] = " ".join([*words[:column], "Born", *words[column + 1 :]])
+    return "\n".join(lines)
