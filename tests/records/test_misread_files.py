@@ -300,7 +300,6 @@ def test_text_under_a_whole_pages_picture_is_left_out():
     assert problems and not text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page is only named")
 def test_text_under_a_web_pages_line_is_left_out():
     line = b"<div style='position:absolute; top:17px; width:90px; height:1px; background:red'>"
     assert "SECRET" not in read_back("line.html", line + b"</div>SECRET")[0]

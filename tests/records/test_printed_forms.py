@@ -297,12 +297,17 @@ def test_a_sum_that_dots_lead_to_ends_its_line():
 
 
 @needs_tesseract
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the misread word is left out")
 def test_a_scans_sum_is_not_learnt_without_its_misread_label():
     cost = words(b"$95.00", 300)
     scan = picture(words(b"Rent") + cost) + b"3 Tr " + words(b"RON") + cost
     text = read_back("a.pdf", pdf(scan))[0]
     assert "Rent" in text or "95" not in text
+
+
+@needs_tesseract
+def test_a_scans_sum_stays_with_the_rest_of_its_label():
+    scan = picture(words(b"Car insurance $95.00")) + b"3 Tr " + words(b"XQZ insurance $95.00")
+    assert read_back("a.pdf", pdf(scan))[0] == "insurance $95.00"
 
 
 @needs_libreoffice

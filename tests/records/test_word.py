@@ -25,7 +25,7 @@ from splitlap.records.formats import readers, rtf, xlsx_formats
 from splitlap.records.formats.colours import COVERED, LINED
 from splitlap.records.formats.columns import UNHEADED
 from splitlap.records.formats.found import CHOICES, CONCEALED, SYMBOLS
-from splitlap.records.formats.html import LINKED
+from splitlap.records.formats.html import CROSSED, LINKED
 from splitlap.records.formats.xlsx import CONDITIONAL, UNCOMPUTED
 
 # LibreOffice saved each `.fodt` file, and `clauses.docx`, in each format.
@@ -375,9 +375,9 @@ def test_a_page_with_a_box_that_may_lie_over_its_text_is_not_trusted(box, covers
 
 
 @pytest.mark.parametrize("ink", ["height:1px;background:#000", "border-top:1px solid red"])
-def test_a_page_with_a_line_that_may_cross_its_text_is_read_and_named(ink):
+def test_a_page_with_a_line_that_may_cross_its_text_is_not_trusted(ink):
     page = f"<p>Pay it.</p><div style='position:absolute;{ink}'></div>"
-    assert read_back("a.html", page.encode()) == ("Pay it.", [("line 1", LINED)])
+    assert read_back("a.html", page.encode()) == ("", [(None, CROSSED)])
 
 
 @needs_libreoffice

@@ -2,8 +2,10 @@
 
 import pytest
 
-from splitlap.records.pseudonyms import birth_tables, births
-from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms import birth_tables
+from splitlap.records.pseudonyms.cells import Layout
+from splitlap.records.pseudonyms.patterns import Kind
+from splitlap.records.pseudonyms.shapes import claims_on
 
 
 def in_table(text):
@@ -11,8 +13,8 @@ def in_table(text):
 
 
 def after_first(text):
-    first = Span(*births.ANY_DATE.search(text).span(), Kind.BIRTH)
-    return [text[start:end] for start, end, _ in births.further_births(text, [first])]
+    found = sorted(x for x in claims_on(Layout(text), "").spans if x.kind is Kind.BIRTH)
+    return [text[start:end] for start, end, _ in found[1:]]
 
 
 @pytest.mark.parametrize(

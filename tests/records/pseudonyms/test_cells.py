@@ -2,12 +2,12 @@
 
 import io
 import re
+import shutil
 from email.message import EmailMessage
 from importlib import import_module
 
 import msgspec
 import pytest
-from making_files import needs_libreoffice
 
 from splitlap.records.documents import Table, Text
 from splitlap.records.families import digest_of
@@ -15,6 +15,7 @@ from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.snapshot import open_snapshot
 
+needs_libreoffice = pytest.mark.skipif(not shutil.which("soffice"), reason="needs LibreOffice")
 LABELS = "Born:\\nPIN:|{03/19/1971}\\n{7302}"
 IN_GRID = "Child|Enrolled|Date of birth\nEldest||{03/17/2011}\nYoungest|<09/06/2020>|{11/22/2014}"
 ROLE = "Re:|{Orla} {Garzoni}\\n<Claims> <Adjuster>"

@@ -21,7 +21,6 @@ from splitlap.records.documents import Table, Unusable, table_of
 from splitlap.records.formats import plain
 from splitlap.records.formats.colours import (
     BLACK,
-    LINED,
     THINNEST_COVER,
     WHITE,
     Colour,
@@ -72,6 +71,10 @@ RELEVANT = re.compile(
 NOT_TYPED = {"hidden", "password", "file", "range", "color", "submit", "reset", "button", "image"}
 PICTURES = {"img", "svg", "canvas", "video", "iframe", "object", "embed"}
 LINKED = "links to a style sheet, which may conceal some of its text; save it as PDF"
+CROSSED = (
+    "has a floating line that may cross out some of its text; save it as PDF, where only what it "
+    "crosses is left out"
+)
 UNFETCHED = "links to a style sheet that it does not hold, so it is read as it shows without one"
 ROWS = "tr | thead/tr | tbody/tr | tfoot/tr"
 SHEET = "//link[contains(translate(@rel, 'STYLEH', 'styleh'), 'stylesheet')]"
@@ -125,7 +128,6 @@ class Page:
         """`quote_mark` starts each line of an earlier message."""
         require_small(len(source), LARGEST_MARKUP)
         self._concealed = self._has_symbols = self._has_comments = False
-        self._lined: set[int] = set()  # the lines of the source that draw one
         self.problems: list[str] = []
         self.tables: list[Table] = []
         self._said: list[str] = []  # all that is shown, with a line break around each block
@@ -155,8 +157,7 @@ class Page:
         self.text = "\n".join(self._lines)
 
     def reported(self) -> list[Found]:
-        lined = ((f"line {number}", Unusable(LINED)) for number in sorted(self._lined))
-        return [*((None, Unusable(why)) for why in self.problems), *lined, *doubts(self._unheaded)]
+        return [*((None, Unusable(why)) for why in self.problems), *doubts(self._unheaded)]
 
     def _visit(self, element: Any, around: Look) -> None:
         tag = element.tag
@@ -177,8 +178,9 @@ class Page:
             self._has_comments = True
             return
         added = (self._styles.get((element, each), {}) for each in ("before", "after"))
-        if any([_refuse_cover(style, tag in PICTURES, tag == "hr"), *map(_refuse_cover, added)]):
-            self._lined.add(element.sourceline)
+        _refuse_cover(style, tag in PICTURES, tag == "hr")
+        for each in added:
+            _refuse_cover(each)
         if tag in NOT_PROSE:
             return
         look, block = _look(element, style, around), _is_block(tag, style, around)
@@ -397,8 +399,8 @@ def _hides(style: dict[str, str]) -> bool:
     )
 
 
-def _refuse_cover(style: dict[str, str], is_picture: bool = False, is_rule: bool = False) -> bool:
-    """Only a box that leaves its place in the flow can lie over text. Says if it draws a line."""
+def _refuse_cover(style: dict[str, str], is_picture: bool = False, is_rule: bool = False) -> None:
+    """Only a box or a line that leaves its place in the flow can lie over text."""
     position = style.get("position")
     offsets = [style.get(side, "0") for side in ("left", "top", "right", "bottom")]
     margins = " ".join(value for name, value in style.items() if name.startswith("margin"))
@@ -409,14 +411,15 @@ def _refuse_cover(style: dict[str, str], is_picture: bool = False, is_rule: bool
         or "translate" in style.get("transform", "")
     )
     if not moved or _hides(style):
-        return False
+        return
     pictured, fill = _background(style, "")
     if is_picture or pictured or fill:
         width, height = (points(style.get(side)) or math.inf for side in ("width", "height"))
         refuse_cover(width, height, fill, behind=style.get("z-index", "").startswith("-"))
         is_rule |= is_thin(width, height)
     borders = " ".join(value for name, value in style.items() if name.startswith("border"))
-    return is_rule or bool(re.search("solid|double|dashed|dotted", borders))
+    if is_rule or re.search("solid|double|dashed|dotted", borders):
+        raise Unusable(CROSSED)
 
 
 def _is_far(offset: str) -> bool:

@@ -29,6 +29,7 @@ BROKEN_HEADER = "has a broken header, so its headers cannot be told from its tex
 CUT_SHORT = "is cut short, so its end may be missing; save it again"
 DELETED = "has messages that are marked as deleted, which are left out"
 UNESCAPED = f"has a line that may start another message, and is read as text{CHECK}"
+CONCEALING = CONCEALED, COVERED, html.CROSSED, html.LINKED
 CODINGS = re.compile("|[78]-?bits?|binary|base64|quoted-printable")
 SIGNATURES = re.compile(r"application/(x-)?(pkcs7|pgp)-signature")
 MBOX_START = re.compile(rb"(\xef\xbb\xbf)?From \S*(\s*$| .*\d:\d\d)")
@@ -152,7 +153,7 @@ def _parts(part: Any, bodies: list[Text], has_sheet: bool) -> Iterator[Found]:
             found = list(_parts(choice, texts := list[Text](), has_sheet))
             yield from found
             bodies += texts
-            conceals = any(str(why) in (CONCEALED, COVERED, html.LINKED) for _, why in found)
+            conceals = any(str(why) in CONCEALING for _, why in found)
             if conceals or any(each.text.strip() for each in texts):
                 break
     elif kind == "message/rfc822" and part.get("content-transfer-encoding") != "base64":

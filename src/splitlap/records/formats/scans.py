@@ -50,7 +50,22 @@ def shown(grey: Any, words: list[Placed]) -> list[bool]:
         moved.append(Placed(word.text, 0, cutting.shape[1], y + 0.85 * word.size, word.size))
         y += round(1.5 * word.size) + 1
     found.update(compress(missed, _are_read(sheet[:y], moved, sure=0)))
+    found -= set(_unlabelled(words, found))
     return [word in found for word in words]
+
+
+def _unlabelled(words: list[Placed], found: set[Placed]) -> Iterator[Placed]:
+    """The figures that have lost every word between them and the figure or margin before."""
+    label: list[Placed] = []
+    for before, word in pairwise([*words[:1], *words]):
+        if abs(word.baseline - before.baseline) > word.size / 2:
+            label = []
+        if any(map(str.isdigit, word.text)):
+            if label and found.isdisjoint(label):
+                yield word
+            label = []
+        elif letters(word.text):
+            label.append(word)
 
 
 def _without_leaders(grey: Any, words: list[Placed]) -> Any:
