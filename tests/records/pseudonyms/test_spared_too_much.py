@@ -2,6 +2,7 @@
 
 import pytest
 
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.finding import Known, find
 
@@ -9,7 +10,7 @@ from splitlap.records.pseudonyms.finding import Known, find
 def found(text, tagged=None):
     """What is replaced, if the detector is sure that the `tagged` word is a person."""
     starts = [text.index(tagged)] if tagged else []
-    (spans,) = find([text], [{at: Tag(at, 0, 99, 0, 0, False) for at in starts}], Known())
+    (spans,) = find([Layout(text)], [{at: Tag(at, 0, 99, 0, 0, False) for at in starts}], Known())
     return [text[start:end] for start, end, _ in spans]
 
 

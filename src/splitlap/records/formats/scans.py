@@ -1,5 +1,6 @@
 """Compares the text that a scan was once recognised to have with what its picture shows now."""
 
+import re
 import unicodedata
 from collections.abc import Iterator
 from difflib import SequenceMatcher
@@ -14,6 +15,7 @@ SURE = 90  # of 100; with less confidence, Tesseract may have misread a letter
 LIKENESS = 0.75
 SHEET = 16_000, 1_500  # pixels, for the words that are tried again
 LOOKALIKES = str.maketrans("l1|!0", "iiiio")
+SUM = re.compile(r"[$£€]|\d[.,]\d\d")
 SHORTEST_LEADER = 2  # of the letters' size
 SHORTEST_STROKE = 0.7  # of the letters' size; journal/rendered-pages.md has the rates of each
 
@@ -55,13 +57,16 @@ def shown(grey: Any, words: list[Placed]) -> list[bool]:
 
 
 def _unlabelled(words: list[Placed], found: set[Placed]) -> Iterator[Placed]:
-    """The figures that have lost every word between them and the figure or margin before."""
+    """The sums and forms' values that have lost every word since the figure or margin before."""
     label: list[Placed] = []
     for before, word in pairwise([*words[:1], *words]):
         if abs(word.baseline - before.baseline) > word.size / 2:
             label = []
         if any(map(str.isdigit, word.text)):
-            if label and found.isdisjoint(label):
+            is_value = (
+                SUM.search(word.text) or word.left - before.right > SHORTEST_LEADER * word.size
+            )
+            if is_value and label and found.isdisjoint(label):
                 yield word
             label = []
         elif letters(word.text):
