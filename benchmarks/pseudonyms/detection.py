@@ -158,7 +158,7 @@ def measure_all(files: dict[str, Path], detector: Detector, tuning: bool) -> Ite
         for lower in (False, True):
             name = "notes" + ", lower case" * lower + ", with --names" * listed
             yield from measure(name, read_notes(files["notes"], lower), detector, listed)
-    for name in "hard dates", "hard names":
+    for name in "hard dates", "hard names", "questions":
         yield from measure_lookalikes(name, read_notes(files[name], False), detector)
     if "opinions" in files:
         yield measure_opinions(files["opinions"])
@@ -196,6 +196,7 @@ def main() -> None:
         "notes": HERE / ("notes_tuning.txt" if arguments.tuning else "notes_fresh.txt"),
         "hard dates": HERE / "hard_dates.txt",
         "hard names": HERE / "hard_names.txt",
+        "questions": HERE / ("questions_tuning.txt" if arguments.tuning else "questions_fresh.txt"),
         "labels": HERE / ("labels_tuning.txt" if arguments.tuning else "labels_fresh.txt"),
     }
     if arguments.record and (arguments.tuning or not all(given.values())):
