@@ -29,7 +29,7 @@ GOES, STAYS = re.compile(r"\{(.*?)}"), re.compile("<(.*?)>")
 
 
 def forms() -> list[str]:
-    return Path(__file__).with_suffix(".txt").read_text().strip().split("\n\n")[1:]
+    return Path(__file__).with_suffix(".txt").read_text("utf-8").strip().split("\n\n")[1:]
 
 
 def blocks(form: str) -> Iterator[Block]:

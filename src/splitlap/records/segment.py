@@ -10,7 +10,6 @@
 """
 
 import hashlib
-import os
 import sys
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
@@ -24,7 +23,7 @@ from typing import IO, NamedTuple, Never
 import msgspec
 from tqdm import tqdm
 
-from splitlap import activity
+from splitlap import activity, host
 from splitlap.records.contents import Contents
 from splitlap.records.corrections import Corrections, spellings
 from splitlap.records.documents import (
@@ -372,7 +371,7 @@ class Segment:
 
     def _load(self, stored: Stored) -> bytes:
         self._scratch.flush()
-        return os.pread(self._scratch.fileno(), *reversed(stored))
+        return host.read_at(self._scratch, *reversed(stored))
 
 
 def measured(entry: Entry, document: Document) -> Entry:

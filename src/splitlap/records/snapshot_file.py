@@ -3,7 +3,6 @@
 training | held out | later segments | manifest (JSON) | its length | SHA-256 of all before
 """
 
-import errno
 import hashlib
 import mmap
 import os
@@ -22,9 +21,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from splitlap import host
 from splitlap.errors import UserError
 from splitlap.job import Taught
-from splitlap.protocol.ledger import Account, Parts, is_new
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
@@ -40,8 +40,6 @@ NAMES_KEPT = "kept"
 LENGTH = struct.Struct("<Q")
 CHECKSUM_BYTES = hashlib.sha256().digest_size
 READS = 3
-# File systems that keep checksums report a bad one with the last two.
-DISK_FAULTS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 T = TypeVar("T")
 
@@ -162,6 +160,16 @@ class Manifest(msgspec.Struct, frozen=True):
         """Returns the first rows of an epoch's sequences, in its own order."""
         return _order(part, self.recipe.seed, epoch, self.recipe.chat_epochs)
 
+    @property
+    def chats(self) -> Ranges:
+        """The indices of a round's micro-batches: each part's first few, which hold its chats."""
+        chats, first = Ranges(), 0
+        for part in (self.training, *self.later):
+            if part.chats:
+                chats |= Ranges((first, first - -part.chats // self.recipe.micro_batch))
+            first += self.micro_batches(part)
+        return chats
+
     def rows_of(self, epoch: int, index: int) -> Indices:
         size, rest = self.recipe.micro_batch, index
         for part in (self.training, *self.later):
@@ -196,8 +204,10 @@ class Manifest(msgspec.Struct, frozen=True):
 
 @lru_cache(maxsize=8)
 def _order(part: Part, seed: int, epoch: int, passes: int) -> Indices:
-    """Each of the passes has all the chats, mixed with its share of the prose."""
+    """Each of the passes has all the chats, mixed with its share of the prose. A round has none."""
     order = shuffled(0, len(firsts := part.firsts), seed, epoch)
+    if epoch > ROUND_EPOCHS:
+        return firsts[order[order >= len(order) - part.chats]]
     if passes == 1:
         return firsts[order]
     is_chat, mixed = order >= len(order) - part.chats, []
@@ -287,7 +297,7 @@ def insisting(read: Callable[[], T]) -> T:
         try:
             return read()
         except OSError as error:
-            if error.errno not in DISK_FAULTS:
+            if error.errno not in host.DISK_FAULTS:
                 raise
     raise Damaged
 
@@ -309,7 +319,7 @@ def open_verified(path: Path) -> tuple[Manifest, mmap.mmap]:
             checksum.update(file.read(min(2**20, checked - start)))
         if checksum.digest() != file.read():
             raise Damaged
-        content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        content = host.contents(file)
     end = checked - LENGTH.size
     (length,) = LENGTH.unpack(content[end:checked])
     try:

@@ -1,6 +1,7 @@
 """Looks at an office's folder from another thread, since a share that hangs blocks its caller."""
 
 import os
+import shutil
 import threading
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
@@ -41,7 +42,7 @@ class Lookout:
 
 def _touch(folder: Path) -> None:
     """No cache answers the first call, and the second is the one that looks make."""
-    os.statvfs(folder)
+    shutil.disk_usage(folder)
     os.stat(folder)
 
 
