@@ -7,7 +7,7 @@ import pytest
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
-from splitlap.learning.step_size import share_for_lag, share_for_padding
+from splitlap.learning.step_size import share_for_padding
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
 
@@ -266,16 +266,9 @@ def sixteen_offices(per_epoch, last, *settings):
     return resolve(make_job("train.sequence_length=512", *settings), facts)
 
 
-@pytest.mark.parametrize("per_epoch", [60, 95, 1000, 100_000])
-def test_no_derived_lag_shortens_the_steps_of_an_office_that_teaches_answers(per_epoch):
-    job = sixteen_offices(per_epoch, OfficeProfile(72, tokens=3400))
-    assert share_for_lag(job, job.train.lag_bound) == 1
-
-
-def test_a_lag_stays_beside_a_scrap_of_prose_or_where_the_job_sets_it():
-    for scrap in OfficeProfile(1, tokens=1), OfficeProfile(2, tokens=513), OfficeProfile(72):
-        assert sixteen_offices(1000, scrap).train.max_lag == 1
-    assert sixteen_offices(100, OfficeProfile(72, tokens=400), "train.max_lag=2").train.max_lag == 2
+def test_an_office_of_chats_costs_the_others_no_lag():
+    for last in OfficeProfile(72, tokens=3400), OfficeProfile(72):
+        assert sixteen_offices(1000, last).train.max_lag == 1
 
 
 def test_a_short_time_limit_gets_no_lag_though_the_servers_were_not_timed():

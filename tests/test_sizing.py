@@ -37,23 +37,6 @@ def test_the_batch_and_rate_suit_the_offices_that_come_late():
     assert resized(job, sizing, ALL | {"another": 5000}) is None
 
 
-def test_a_job_that_teaches_answers_gets_no_lag_as_it_grows():
-    sizes = {f"office-{at}": 100 for at in range(100)}
-    offices = [OfficeProfile(size, name=name) for name, size in sizes.items()]
-    offices[1] = replace(offices[1], tokens=500)
-    facts, asked = Facts(2048, 24, 1000, tuple(offices), (Speed(),) * 16), Job(Model("unused"))
-    job = resolve(asked, facts)
-    grown, _ = resized(job, sizing_of(asked, job, facts), sizes | {"late": 100_000})
-    assert grown.train.max_lag == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a latecomer's size is known")
-def test_a_lag_ends_when_an_office_comes_late_with_a_few_chats():
-    job, sizing = begun({"prose": 10_000})
-    job, _ = resized(job, sizing, {"prose": 10_000, "chats": 72}) or (job, sizing)
-    assert job.train.max_lag == 0
-
-
 def test_a_key_that_the_operator_has_set_at_any_time_stays():
     pilot, sizing = begun({"pilot": 50}, "train.learning_rate=1e-3")
     job, sizing = resized(with_settings(pilot, ["train.batch=3"]), sizing, ALL)

@@ -29,3 +29,5 @@ So one office of chats can halve the pace of the largest job. A `train.max_lag` 
 - A job that an earlier release began with a lag.
 
 **Tests.** `test_no_derived_lag_shortens_the_steps_of_an_office_that_teaches_answers`, `test_a_job_that_teaches_answers_gets_no_lag_as_it_grows`.
+
+**Later.** [Rounds](../rounds.md) replaced this rule and its three tests. A job with chats has its lag again.

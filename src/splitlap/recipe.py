@@ -246,10 +246,8 @@ def _max_lag(job: Job, facts: Facts) -> int:
 
     A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
     A lone server waits for no other. A lag may halve every step. That costs prose a few percent of
-    its gain, but an answer that is half learnt is wrong.
+    its gain. Answers that it leaves half learnt get rounds, which have no lag.
     """
-    if any(teaches_answers(job, office) for office in facts.offices):
-        return 0
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
     borne = LAG_HEADROOM * (1 + _depth(job, facts)) * harmless_lag(job)
     versions = _versions(job, facts)
@@ -257,11 +255,6 @@ def _max_lag(job: Job, facts: Facts) -> int:
         versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
     lag = int(min(STALENESS, borne, versions / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
-
-
-def teaches_answers(job: Job, office: OfficeProfile) -> bool:
-    """Tells whether its micro-batches are mostly prompts and padding. Prose pads only its last."""
-    return 0 < 2 * office.tokens < (office.per_epoch - 1) * trip_tokens(job)
 
 
 def harmless_lag(job: Job) -> float:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from splitlap.job import Job, with_rank
 from splitlap.profiles import Facts, OfficeProfile
-from splitlap.recipe import learnt_an_epoch, resolve, teaches_answers
+from splitlap.recipe import learnt_an_epoch, resolve
 
 PACE = ("batch", "learning_rate", "max_lag", "merge_every", "window")  # of `train`
 RANK = "lora_rank"  # of `model`
@@ -38,8 +38,6 @@ def sizing_of(asked: Job, resolved: Job, facts: Facts) -> Sizing:
     may_widen = resolved.model.adapter == "lora" and resolved.train.optimizer != "sgd"
     keys = (*PACE, RANK) if may_widen and facts.upgraded else PACE
     sample = facts.offices[:: ceil(len(facts.offices) / SAMPLED)]
-    teaching = [each for each in facts.offices if teaches_answers(resolved, each)]
-    sample += tuple(each for each in teaching[:1] if each not in sample)  # it rules out a lag
     per_epoch = sum(each.per_epoch for each in facts.offices)
     derived = {key: value_of(resolved, key) for key in keys if value_of(asked, key) is None}
     return Sizing(replace(facts, offices=sample), per_epoch, derived)
