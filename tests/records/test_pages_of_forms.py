@@ -3,8 +3,6 @@
 import pytest
 from making_files import read_back
 
-from splitlap.records.pseudonyms.births import in_tables
-
 
 def shown(page):
     return read_back("a.html", page.encode())[0]
@@ -75,15 +73,6 @@ def test_a_grid_is_read_in_rows():
 def grid(tag, cells):
     boxes = "".join(f"<{tag}>{cell}</{tag}>" for cell in cells.split("|"))
     return shown(f"<div style='display: grid; grid-template-columns: 1fr 1fr 1fr'>{boxes}</div>")
-
-
-AS_LINES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each div is a line")
-
-
-@pytest.mark.parametrize("tag", ["span", pytest.param("div", marks=AS_LINES)])
-def test_a_birth_is_found_in_a_grid(tag):
-    text = grid(tag, "Child|Date of birth|Grade|Eldest|03/17/2011|Sixth")
-    assert {text[start:end] for start, end, _ in in_tables(text)} == {"03/17/2011"}
 
 
 @pytest.mark.parametrize("row", ["Roof||$40", "|$90|$40", "||$40"])

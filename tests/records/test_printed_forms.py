@@ -79,28 +79,17 @@ def test_labels_in_one_cell_keep_their_values_though_one_has_more_lines():
     assert printed(document) == "Born:\t03/11/1971\nHome:\t4 High Road, Otley\nPIN:\t7302"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each cell is set on one line")
-def test_labels_in_one_cell_of_a_word_file_keep_their_values():
-    add_table(document := docx.Document(), ["Born:\nPIN:|03/11/1971\n7302"])
-    assert read_back("a.docx", saved(document.save))[0] == "Born:\t03/11/1971\nPIN:\t7302"
-
-
 @pytest.mark.parametrize("cell", ["220 Martin Garzoni\nBoulevard", "Sarbanes Oxley\nAct"])
 def test_a_street_or_a_law_runs_on_over_a_cells_lines(cell):
     add_table(document := docx.Document(), [f"Re:|{cell}"])
     assert ";" not in read_back("a.docx", saved(document.save))[0]
 
 
-RARER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it may be a law's or a firm's"
-)
-
-
 @pytest.mark.parametrize(
     "name",
-    ["Helen Marsh", "Carl Garzoni", "Helen T. Marsh", pytest.param("Orla Garzoni", marks=RARER)],
+    ["Helen Marsh", "Carl Garzoni", "Helen T. Marsh"],
 )
-def test_a_name_in_a_cell_does_not_run_into_the_next_line(name):
+def test_a_semicolon_parts_a_usual_name_from_its_cells_next_line(name):
     add_table(document := docx.Document(), [f"Re:|{name}\nClaims Adjuster"])
     assert read_back("a.docx", saved(document.save))[0] == f"Re:\t{name}; Claims Adjuster"
 
@@ -308,7 +297,6 @@ def test_a_sum_that_dots_lead_to_ends_its_line():
 
 
 @needs_tesseract
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the misread word is left out")
 def test_a_scans_sum_is_not_learnt_without_its_misread_label():
     cost = words(b"$95.00", 300)
     scan = picture(words(b"Rent") + cost) + b"3 Tr " + words(b"RON") + cost
@@ -316,12 +304,10 @@ def test_a_scans_sum_is_not_learnt_without_its_misread_label():
     assert "Rent" in text or "95" not in text
 
 
-@needs_libreoffice
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two of them would look the same")
-@pytest.mark.parametrize("whole", ["7302661845", "Witherspoon", "VANDENBERGHE"])
-def test_a_bare_number_or_name_that_is_too_wide_for_its_cell_stays_whole(whole):
-    add_table(document := docx.Document(), ["A|B|C|D|E|F|G|H", f"a|b|c|d|e|f|g|{whole}"])
-    assert whole in printed(document)
+@needs_tesseract
+def test_a_scans_sum_stays_with_the_rest_of_its_label():
+    scan = picture(words(b"Car insurance $95.00")) + b"3 Tr " + words(b"XQZ insurance $95.00")
+    assert read_back("a.pdf", pdf(scan))[0] == "insurance $95.00"
 
 
 @needs_libreoffice

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.shapes import claims_on
 
 
@@ -51,6 +52,8 @@ def test_a_number_in_groups_goes_though_a_word_follows(replace, number):
 )
 def test_just_the_marked_identifiers_are_found(text):
     plain = re.sub("[{}]", "", text)
-    found = " ".join(plain[start:end] for start, end, _ in sorted(claims_on(plain, "").spans))
+    found = " ".join(
+        plain[start:end] for start, end, _ in sorted(claims_on(Layout(plain), "").spans)
+    )
     meant = " ".join(re.findall("{(.*?)}", text))
     assert re.findall(r"[^\W_]+", found) == re.findall(r"[^\W_]+", meant)

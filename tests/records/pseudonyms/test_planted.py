@@ -6,6 +6,7 @@ import textwrap
 
 import pytest
 
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.shapes import TAKEN, claims_on
 
 # Each # is a random digit. What is in braces must go.
@@ -113,7 +114,7 @@ def still(text):
         "Child\tBorn\nIda\t{06/06/2011}\nIvo\tNo date\nTom\t{02/05/2013}",
         "Parent\tBorn\nIda\t{06/06/1971}\nChild\tDate\nTom Venn\t{02/05/2013}",
         "Sex\tBorn\n/s/ Ida\t06/06/2023\nSignature\tDate\nFemale\t{02/05/1973}\nSex\tBorn",
-        still("Ida Venn\t{06/06/1971}\nName of applicant\tDate of birth"),
+        "Ida Venn\t{06/06/1971}\nName of applicant\tDate of birth",
         "Birth\nDate\tTime\n{06/06/2011}\tNoon",
         "Q. For our file, may we have his date of birth?\nA. {June 6, 1971}.",
         "Q. So, Mr. Venn, when is her birthday?\nA. {June 6, 1971}.",
@@ -199,5 +200,5 @@ def states_of(marked):
     for at, piece in enumerate(re.split("[{}]", marked)):
         planted += [(len(text), piece)] * (at % 2)
         text += piece
-    states = claims_on(text, "").states
+    states = claims_on(Layout(text), "").states
     return [(x, set(states[at : at + len(x)])) for at, x in planted]

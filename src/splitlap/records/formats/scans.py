@@ -1,5 +1,6 @@
 """Compares the text that a scan was once recognised to have with what its picture shows now."""
 
+import re
 import unicodedata
 from collections.abc import Iterator
 from difflib import SequenceMatcher
@@ -14,6 +15,7 @@ SURE = 90  # of 100; with less confidence, Tesseract may have misread a letter
 LIKENESS = 0.75
 SHEET = 16_000, 1_500  # pixels, for the words that are tried again
 LOOKALIKES = str.maketrans("l1|!0", "iiiio")
+SUM = re.compile(r"[$£€]|\d[.,]\d\d")
 SHORTEST_LEADER = 2  # of the letters' size
 SHORTEST_STROKE = 0.7  # of the letters' size; journal/rendered-pages.md has the rates of each
 
@@ -50,7 +52,25 @@ def shown(grey: Any, words: list[Placed]) -> list[bool]:
         moved.append(Placed(word.text, 0, cutting.shape[1], y + 0.85 * word.size, word.size))
         y += round(1.5 * word.size) + 1
     found.update(compress(missed, _are_read(sheet[:y], moved, sure=0)))
+    found -= set(_unlabelled(words, found))
     return [word in found for word in words]
+
+
+def _unlabelled(words: list[Placed], found: set[Placed]) -> Iterator[Placed]:
+    """The sums and forms' values that have lost every word since the figure or margin before."""
+    label: list[Placed] = []
+    for before, word in pairwise([*words[:1], *words]):
+        if abs(word.baseline - before.baseline) > word.size / 2:
+            label = []
+        if any(map(str.isdigit, word.text)):
+            is_value = (
+                SUM.search(word.text) or word.left - before.right > SHORTEST_LEADER * word.size
+            )
+            if is_value and label and found.isdisjoint(label):
+                yield word
+            label = []
+        elif letters(word.text):
+            label.append(word)
 
 
 def _without_leaders(grey: Any, words: list[Placed]) -> Any:

@@ -12,8 +12,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
+from splitlap.records.documents import Table
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.births import has_bound
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import MOSTLY_WORDS, Known, find, is_distinctive
 from splitlap.records.pseudonyms.labels import Chats, find_labels, is_label
@@ -65,25 +67,34 @@ class Pseudonymiser:
         self._known = replace(self._known, words=dict.fromkeys(names, Kind.PERSON) | self._listed)
 
     def spans(self, texts: list[str]) -> list[list[Span]]:
-        tags = [self._detector.tags(text) for text in texts]
-        return agreeing(texts, find(texts, tags, self._known))
+        return self.spans_in([Layout(text) for text in texts])
+
+    def spans_in(self, layouts: list[Layout]) -> list[list[Span]]:
+        """It is their `punctuated` text that must have been studied."""
+        tags = [self._detector.tags(layout.punctuated) for layout in layouts]
+        return agreeing([layout.text for layout in layouts], find(layouts, tags, self._known))
 
     def replace(
-        self, texts: list[str], shown: list[Sequence[tuple[int, int]]], document: bytes
+        self,
+        texts: list[str],
+        shown: list[Sequence[tuple[int, int]]],
+        document: bytes,
+        tables: Sequence[Table] = (),
     ) -> list[str]:
         """`texts` are all the strings of one document, and `document` is its digest.
 
         Of each, only the stretches that are `shown` are returned. The rest is context.
         """
         labels = self._labels.get(document, set())
+        layouts = [Layout(text, tables) for text in texts]
         spans = [
             [span for span in found if not is_label(text, span, labels)]
-            for text, found in zip(texts, self.spans(texts), strict=True)
+            for text, found in zip(texts, self.spans_in(layouts), strict=True)
         ]
         surrogates = Surrogates(hmac.digest(self._key, document, "sha256"), texts, spans)
         has_figure = any(
-            {span[:2] for span in found}.intersection(may_be_sums(text))
-            for text, found in zip(texts, spans, strict=True)
+            {span[:2] for span in found}.intersection(may_be_sums(layout))
+            for layout, found in zip(layouts, spans, strict=True)
         )
         self.doubts = [BOUND] * has_bound(texts, spans) + [FIGURE] * has_figure
 
