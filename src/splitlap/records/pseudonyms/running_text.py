@@ -4,7 +4,8 @@ import re
 from collections.abc import Iterator
 from itertools import pairwise
 
-from splitlap.records.pseudonyms.tables import BORDER, LINE
+from splitlap.records.pseudonyms.cells import BORDER, LINE
+from splitlap.records.pseudonyms.tables import Lead
 
 LINE_NUMBER = re.compile(r"[ >]*(?:(\d{1,2})(?:[ \t]+|$))?", re.MULTILINE)
 # Words with single spaces, up to a blank or a row of dots.
@@ -22,7 +23,7 @@ ITEM_AND_FIGURE = re.compile(
 SHORTEST_WRAPPED = 30  # characters, with the word that did not fit
 
 
-def running(text: str) -> Iterator[tuple[str, re.Match[str]]]:
+def running(text: str) -> Iterator[Lead]:
     """Each stretch of words, after what parts it from the one before."""
     lines = list(LINE.finditer(text))
     margins = [LINE_NUMBER.match(text, *line.span()) for line in lines]
@@ -37,7 +38,7 @@ def running(text: str) -> Iterator[tuple[str, re.Match[str]]]:
         for stretch in STRETCH.finditer(text, start, line.end()):
             is_joined = last in JOINS or stretch[0][0] in JOINS
             goes_on = not breaks or (breaks == "\n" and _wraps(above, said))
-            yield " " * (not is_joined) if goes_on else breaks, stretch
+            yield " " * (not is_joined) if goes_on else breaks, stretch.span()
             last, breaks = stretch[0][-1], ";" if is_item else ""
         if line[0].strip() or not counted:  # a transcript may be double-spaced
             above, breaks = said, breaks + "\n"
