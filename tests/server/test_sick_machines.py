@@ -8,6 +8,7 @@ import time
 from contextlib import nullcontext
 from unittest.mock import AsyncMock, MagicMock, Mock
 
+import msgspec
 import pytest
 from tier_helpers import credentials_of
 
@@ -209,3 +210,5 @@ def test_a_checkpoint_whose_commit_waits_is_not_called_unlisted(monkeypatch, sai
     told = {"s": peers.TellCopies(frozenset([copy_name(kept)]), (opened,))}
     monkeypatch.setattr(peers, "holdings", AsyncMock(return_value=told))
     assert ("does not list" in holdings.shortage(cluster, {"s": "s"}, {"s"}, said)) == (not said)
+    cluster.commits.return_value = [msgspec.structs.replace(commit, running=True)]
+    assert "does not list" not in holdings.shortage(cluster, {"s": "s"}, {"s"}, said)

@@ -1,14 +1,22 @@
 """A poll of the registry costs what has changed, however many offices there are."""
 
+import json
+import threading
 import time
 from random import Random
 
 import msgspec
 import pytest
 
+from splitlap.cli.main import main
+from splitlap.job import Job, Model
+from splitlap.operator.cluster import init_cluster
 from splitlap.protocol.rollout import Rollout
-from splitlap.storage import sightings
+from splitlap.protocol.status import Status
+from splitlap.storage import etcd_reads, sightings
 from splitlap.storage.commit import ALIVE_LEASES, Commit, CommitReader, swap_commit
+from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.etcd_reads import Ahead, read_afresh, read_ahead
 from splitlap.storage.registry import Entry, RegistrySettings, open_registry
 from splitlap.storage.rollout import read_progress, write_rollout
 from splitlap.storage.roster import Member, Roster, RosterView
@@ -160,3 +168,66 @@ def test_a_lone_server_whose_clock_is_weeks_ahead_gives_no_office_up(tmp_path, m
     registry.hold(ALIVE_LEASES + "fast", "it", 600)
     roster = RosterView({"a": Member("client", "a", "1", key="key")})
     assert not sightings.Expiries(registry).read(roster)
+
+
+@pytest.fixture
+def calls(monkeypatch):
+    """The methods of etcd that this thread calls, and so waits for one after another."""
+    made, call, thread = [], Gateway.call, threading.current_thread()
+
+    def counted(gateway, method, *more, **options):
+        if threading.current_thread() is thread:
+            made.append(method)
+        return call(gateway, method, *more, **options)
+
+    monkeypatch.setattr(Gateway, "call", counted)
+    return made
+
+
+def test_a_poll_that_repeats_itself_is_one_call_and_never_reads_back_in_time(etcd_settings, calls):
+    registry, other, poll = open_registry(etcd_settings), open_registry(etcd_settings), Ahead()
+
+    def look():
+        held = registry.hold("alive/a", "a", 60)
+        return held, registry.get("first").value, [*registry.scan("list/")], registry.holders("")
+
+    for value in b"1", b"2", b"3":
+        other.put("first", value)
+        other.put(f"list/{value.decode()}", value)
+        calls.clear()
+        with read_ahead(poll):
+            seen = look()
+        made = list(calls)
+        assert seen == look()
+    assert made == ["kv/txn"]
+    with read_ahead(poll):
+        registry.hold("alive/a", "a", 60)
+        with read_afresh():
+            other.put("first", b"4")
+        assert registry.get("unforeseen") is None
+        assert registry.get("first").value == b"4"
+        registry.put("list/own", b"")
+        assert "list/own" in registry.scan("list/")
+
+
+def test_a_lease_that_another_has_freed_or_taken_is_not_held_by_its_renewal(etcd_settings):
+    registry, other = open_registry(etcd_settings), open_registry(etcd_settings)
+    assert registry.hold("leader", "a", 60) == "a"
+    other.release("leader", "a")
+    assert other.hold("leader", "b", 60) == registry.hold("leader", "a", 60) == "b"
+
+
+def test_a_status_waits_for_one_call_and_then_for_its_pages_together(
+    etcd_settings, tmp_path, calls, monkeypatch, capsys
+):
+    monkeypatch.setattr(etcd_reads, "PAGE_KEYS", 8)
+    large = Job(Model("any", revision=Random(0).randbytes(2**14).hex()))  # stored in parts
+    cluster = init_cluster(tmp_path, large, etcd_settings)
+    cluster.roster.add(Member("client", f"office-{n}", "1") for n in range(30))
+    cluster.shared.put(
+        "head", msgspec.json.encode(Commit(final=Status(mode="async", ending="stopped")))
+    )
+    calls.clear()
+    assert main(["status", str(tmp_path), "--json"]) == 0
+    assert len(json.loads(capsys.readouterr().out)["clients"]) == 30
+    assert calls == ["kv/range"]
