@@ -88,7 +88,7 @@ def _too_few(
     @cache
     def still_kept() -> dict[Reference, str]:
         with read_afresh():  # one may have been pruned meanwhile
-            return _kept(cluster.commits())
+            return _kept([*commits[:-1], read_commit(cluster.shared)[0]])
 
     if short := [each for each in kept if len(having[each]) < needed and each in still_kept()]:
         worst = min(short, key=lambda each: len(having[each]))

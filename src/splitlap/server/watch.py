@@ -283,7 +283,7 @@ class Watch:
             self._take_view()
 
     def _take_view(self) -> None:
-        began = time.monotonic()
+        began = self._witness.asked_at = time.monotonic()
         try:
             commit = self._witness.read_commit()[0]  # first, lest it write to another's registry
             name = self.server.name

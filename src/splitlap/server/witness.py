@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.protocol.lifecycle.witness import have_changed, must_restart, report_of
+from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.terms import Decline
 from splitlap.server.enrol import ServerIdentity
@@ -88,6 +89,7 @@ class Witness:
         self.record: RegistryCopy | None = None  # the latest with its strays, written or not
         self.newest = Commit()
         self._kept_at = self._recorded_at = -math.inf  # of `_latest`, and of `record`
+        self.asked_at = math.inf  # when the latest look began
         self._revision, self._noted_at = 0, -math.inf
         self._endpoints: tuple[str, ...] = ()
         if copy:
@@ -228,7 +230,9 @@ class Witness:
         old, new = self.record or self._written, self._latest
         assert new is not None
         kept_at = self._kept_at
-        was_away = kept_at > self._recorded_at + AWAY_SECONDS
+        # The time that a slow registry takes over one look is no absence, but a long pause is.
+        was_away = self.asked_at > self._recorded_at + AWAY_SECONDS
+        was_away |= kept_at > self._recorded_at + REGISTRY_SILENCE_SECONDS
         with suppress(OSError):
             if (declines := self._declines) != self._kept_declines:
                 self._declines_stamp = keep_declines(self._folder, declines)

@@ -21,8 +21,8 @@ from msgspec.structs import replace
 
 from splitlap.storage import etcd_reads
 from splitlap.storage.commit import CLUSTER_KEYS
-from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
-from splitlap.storage.etcd_reads import PAGE_KEYS, PAGE_PARTS, Answer, Pair, Read, together
+from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.etcd_reads import PAGE_KEYS, PAGE_PARTS, Answer, EtcdMember, Pair, Read, together
 from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
 from splitlap.storage.migration import PACKED, from_etcd
 
@@ -38,14 +38,6 @@ IN_PARTS = b"\0parts:"
 
 class Renewal(Struct):
     result: Answer
-
-
-class EtcdMember(Struct, rename={"urls": "clientURLs"}):
-    urls: list[str] = []
-
-
-class MemberList(Struct):
-    members: list[EtcdMember]
 
 
 class EtcdRegistry:
@@ -135,7 +127,8 @@ class EtcdRegistry:
             self._remove(pair)
 
     def now(self) -> float:
-        self.members()
+        with etcd_reads.read_afresh():
+            self.members()
         return parsedate_to_datetime(self._gateway.last_date).timestamp()
 
     def learn_endpoints(self, known: Sequence[str] = ()) -> tuple[str, ...]:
@@ -155,7 +148,7 @@ class EtcdRegistry:
         return tuple(sorted(self._gateway.barred))
 
     def members(self) -> list[EtcdMember]:
-        return self._gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members
+        return etcd_reads.members(self._gateway)
 
     def _read(self, name: bytes) -> Pair | None:
         answer = etcd_reads.read(self._gateway, self._prefix, Read(name))

@@ -8,13 +8,14 @@ before the block began, none is older than an earlier one, and a write forgets t
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
+from functools import partial
 from typing import Protocol, TypeVar
 
 import msgspec
 from msgspec import Struct
 
-from splitlap.storage.etcd_gateway import Gateway
+from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
 from splitlap.storage.interface import Entry, RegistryFull
 
 PAGE_KEYS, PAGE_PARTS = 400, 8
@@ -49,6 +50,14 @@ class Answer(Struct, rename={"ttl": "TTL", "lease": "ID"}):
     more: bool = False
     lease: int = 0
     ttl: int = 0
+
+
+class EtcdMember(Struct, rename={"urls": "clientURLs"}):
+    urls: list[str] = []
+
+
+class MemberList(Struct):
+    members: list[EtcdMember]
 
 
 class Read(Struct, frozen=True, omit_defaults=True):
@@ -88,15 +97,21 @@ def read(gateway: Gateway, prefix: bytes, request: Read) -> Answer:
     return reader.read(gateway, prefix, request) if reader else _alone(gateway, request)
 
 
+def members(gateway: Gateway) -> list[EtcdMember]:
+    reader = _reader.get()
+    known = reader.members.get(gateway) if isinstance(reader, _Once) else None
+    return known or gateway.call(MEMBER_LIST, {}, MemberList, check_quorum=True).members
+
+
 def note_write() -> None:
     if reader := _reader.get():
         reader.forget()
 
 
 def together(first: Callable[[], A], second: Callable[[], B]) -> tuple[A, B]:
-    """Makes both calls at once. Only `first` reads within the caller's block."""
+    """Makes both calls at once. Within `read_ahead`, only one of them may read a key."""
     with ThreadPoolExecutor(1) as thread:
-        running = thread.submit(second)
+        running = thread.submit(copy_context().run, second)
         return first(), running.result()
 
 
@@ -131,6 +146,7 @@ class _Once:
 
     def __init__(self) -> None:
         self._wholes: dict[Gateway, Answer] = {}
+        self.members: dict[Gateway, list[EtcdMember]] = {}
         self._has_written = False
 
     def forget(self) -> None:
@@ -140,7 +156,8 @@ class _Once:
         if self._has_written:
             return _alone(gateway, request)
         if gateway not in self._wholes:
-            self._wholes[gateway] = _whole(gateway, prefix)
+            both = together(partial(_whole, gateway, prefix), partial(members, gateway))
+            self._wholes[gateway], self.members[gateway] = both
         whole = self._wholes[gateway]
         return Answer(whole.header, list(filter(request.covers, whole.kvs)))
 
