@@ -126,11 +126,11 @@ def test_a_round_ends_without_a_pupil_that_has_gone_and_the_ending_waits_for_it(
     assert states(result) == ["learnt", "learnt"]
 
 
-def test_one_that_vanishes_unlearnt_is_named_and_its_model_withheld():
+def test_one_that_vanishes_unlearnt_is_named_and_leaves_the_job_incomplete():
     world = World(scenario("slow"))
     at_first_round(world, lambda: world._hit_office(Fault("vanish", 0, 0, 1)), 0.1)
     status = run_with_rounds(world).status
-    assert status.is_doubted
+    assert (status.ending, status.is_doubted) == ("incomplete", True)
     assert "client-1 (8 of 40 right)" in status.notice
 
 

@@ -244,7 +244,10 @@ class Referee:
             counts = (status.saved + retired, status.micro_batches)
             require(counts[0] == counts[1], "complete", "{} of {} were saved", *counts)
         else:
-            require(lost, "complete", "the job is {} with everything saved", status.ending)
+            away = self.gone.keys() | paused
+            unlearnt = [x for x in status.clients if x.answers and x.answers.is_mostly_wrong]
+            lacks = lost or any(each.name in away for each in unlearnt)
+            require(lacks, "complete", "the job is {} with everything saved", status.ending)
         if status.loss_after is not None:
             scored = status.losses[-1].checkpoint
             require(scored == status.checkpoint, "saved", "loss_after is of checkpoint {}", scored)

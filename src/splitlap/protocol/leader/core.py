@@ -737,6 +737,8 @@ class Leader(Core):
                 if self.evaluator.scoring or not self._request:
                     return
                 ending = self._request
+        if ending == "complete" and self.rounds.lacks_a_pupil:
+            ending = "incomplete"
         if self.handover.is_ruin and ending not in ("regroup", "stopped"):
             self.evaluator.loss_rose, ending = True, "diverged"
         self._finish(ending)

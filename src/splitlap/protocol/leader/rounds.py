@@ -8,6 +8,7 @@
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
 4. A round is over when each pupil has saved its part, or has gone. What is left of it is not owed.
 5. The ending waits, for up to half a grace, for an absent office that wants a round.
+   If most of its answers are wrong, the job is incomplete without it.
 
 See journal/rounds.md.
 """
@@ -42,6 +43,7 @@ class Rounds:
         self.wants_rest = False  # so that this round can end, or one can begin
         self._away_seconds = dict.fromkeys(self.pupils, 0.0)
         self._idle_seconds = 0.0
+        self._has_checked_near_limit = False
         self._called: set[str] = set()
 
     @property
@@ -71,8 +73,12 @@ class Rounds:
     def _review_main_pass(self) -> None:
         """Applies rule 3."""
         measures, is_waiting = self._measures, self._idle_seconds >= IDLE_SECONDS
-        if is_waiting and self._evaluator.check(measures.record, measures.now):
+        if self._evaluator.scoring:
             return
+        if is_waiting or self._is_near_limit() != self._has_checked_near_limit:
+            self._has_checked_near_limit = self._is_near_limit()
+            if self._evaluator.check(measures.record, measures.now):
+                return
         ready = self._ready()
         if is_waiting or self._is_near_limit():
             self.wants_rest |= bool(ready)
@@ -93,6 +99,12 @@ class Rounds:
         away = self._wanting() - self._directory.owners.keys() if is_ending else set()
         measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, away))
         return Next.WAIT if measures.owing_rounds else Next.NOTHING
+
+    @property
+    def lacks_a_pupil(self) -> bool:
+        """Whether an office with most of its answers wrong wants a round."""
+        standings = self._evaluator.standings()
+        return any(standings[office].is_mostly_wrong for office in self._wanting())
 
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
