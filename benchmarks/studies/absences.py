@@ -46,7 +46,7 @@ DAY, IDLE_SECONDS = 60, 5
 FOR_ZONES = "train.batch=8", "train.sequence_length=128"
 SETTINGS = [
     *("local.servers=2", "local.shaper=none", "local.pseudonymise=false"),
-    *("train.sequence_length=256", "checkpoint.every_seconds=4"),
+    *("train.sequence_length=256", "checkpoint.every_seconds=4", "checkpoint.keep=500"),
 ]
 
 
@@ -78,6 +78,11 @@ class Pattern:
     resumes: bool = True  # if the job ends as incomplete
 
 
+def _gone(trips: int) -> Pattern:
+    fault = Fault(kind="vanish", target="fees", on="apply", nth=trips)
+    return Pattern((fault,), settings=("clients.grace_seconds=15",), resumes=False)
+
+
 EARLY = [(office, 18) for office in (*PROSE, "rival")] + [("fees", 12)]
 PATTERNS = {
     "late": Pattern(returns=({"fees"},)),
@@ -101,11 +106,8 @@ PATTERNS = {
         ),
         chats=102,
     ),
-    "gone": Pattern(
-        (Fault(kind="vanish", target="fees", on="apply", nth=1250),),
-        settings=("clients.grace_seconds=15",),
-        resumes=False,
-    ),
+    "gone": _gone(1250),
+    "gone-at-half": _gone(700),
     "zones": Pattern(_half_days(lambda at: DAY * (at + 1) / 6), 0, settings=FOR_ZONES),
     "groups": Pattern(_half_days(lambda at: DAY / (1 + at // 4)), 0, settings=FOR_ZONES),
 }
@@ -178,7 +180,7 @@ def _write(job: Job, corpus: Path, folder: Path, pattern: Pattern) -> None:
 
 
 def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[str, object]:
-    pattern, run, model = PATTERNS[name.removesuffix(":present")], folder / "run", folder / "export"
+    pattern, run = PATTERNS[name.removesuffix(":present")], folder / "run"
     job = Job(model=Model(name="EleutherAI/pythia-14m"))
     given = f"local.data={folder / 'offices'}", *SETTINGS, *pattern.settings, *settings
     job = with_settings(job, given)
@@ -189,17 +191,30 @@ def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[
         summary = run_job(job, run, faults=faults, progress=False)
     if summary.ending == "incomplete" and pattern.resumes:
         summary = run_job(job, run, progress=False)
-    export_checkpoint(run, model, summary.checkpoint)
+    found, (rounds, before) = _learnt(job, folder, summary.checkpoint), _rounds(run)
+    if before:
+        found["before the last rounds"] = _learnt(job, folder, before)
+    return found | {"rounds": rounds, "handed over": summary.succeeded, "notice": summary.notice}
+
+
+def _learnt(job: Job, folder: Path, checkpoint: int) -> dict[str, object]:
+    export_checkpoint(folder / "run", model := folder / f"export-{checkpoint}", checkpoint)
     shares = exact_shares(resolve_model(job.model.name), model, folder / "test.json")
     found: dict[str, object] = {x: round(100 * each) for x, each in shares.items() if x != "all"}
-    if pattern.tables:
+    if (folder / "test").exists():
         found["prose"] = round(gains(job, folder / "test", model, ["prose"])["prose"], 4)
-    logs = [read_events(each) for each in run.glob("nodes/server-*")]
-    events = sorted(
-        (x for log in logs for x in log if x["event"] == "round"), key=itemgetter("time")
-    )
-    found["rounds"] = {each["client"]: each["round"] for each in events}
-    return found | {"handed over": summary.succeeded, "notice": summary.notice}
+    return found
+
+
+def _rounds(run: Path) -> tuple[dict[str, int], int]:
+    """Returns each office's rounds, and the checkpoint after which the job had only rounds."""
+    logs = (read_events(each) for each in run.glob("nodes/server-*"))
+    events = sorted((each for log in logs for each in log), key=itemgetter("time"))
+    calls = [each for each in events if each["event"] == "round"]
+    in_rounds, before = {each["generation"] for each in calls}, 0
+    for each in (each for each in events if each["event"] == "resume"):
+        before = (before or each["checkpoint"]) if each["generation"] in in_rounds else 0
+    return {each["client"]: each["round"] for each in calls}, before
 
 
 if __name__ == "__main__":
