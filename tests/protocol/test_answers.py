@@ -35,7 +35,7 @@ def after(*rights, losses=None):
         ([40], "learnt"),
         ([11], "learning"),
         ([11, 30, 39], "learning"),
-        ([11, 40, 20], "slipping"),
+        ([40, 5, 15, 25, 35], "learning"),  # it wins back what it had
         ([30, 30, 29], "learnt"),  # noisy labels
         ([11, 11, 10], "stuck"),  # it is contradicted
     ],
@@ -45,20 +45,27 @@ def test_an_office_is_compared_with_its_own_best(rights, state):
     assert (own.state, own.wants_round) == (state, state in ("learning", "slipping"))
 
 
+@pytest.mark.parametrize(("passes", "state"), [(4, "slipping"), (MOST_PASSES, "stuck")])
+def test_an_office_that_had_stopped_gaining_teaches_again_if_others_undo_its_answers(passes, state):
+    checks = tuple(Check(at, at, Count(40, 30, 10)) for at in range(1, passes + 1))
+    assert standing(checks, 20).wants_round is False
+    assert standing((*checks, Check(20, passes, Count(40, 9, 31))), 20).state == state
+
+
 def test_a_falling_loss_is_a_gain_before_any_answer_is_right():
     assert after(0, 0, 0, 0, losses=[2, 1.5, 1, 0.7]).state == "learning"
 
 
 @pytest.mark.parametrize("near", [0, 3])
 def test_free_form_answers_need_no_round(near):
-    own = standing([Check(1, 1, Count(40, 0, near, 3))], 1)
+    own = standing((Check(1, 1, Count(40, 0, near, 3)),), 1)
     assert own.state == "learnt" and not own.is_mostly_wrong
 
 
 @pytest.mark.parametrize(("right", "wants_round"), [(0, False), (5, True)])
 def test_unseen_chats_ask_for_a_round_only_if_they_can_be_right(right, wants_round):
     check = Check(1, 1, Count(40, 40), Count(10, right, 10 - right))
-    assert standing([check], 1).wants_round == wants_round
+    assert standing((check,), 1).wants_round == wants_round
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -164,11 +171,11 @@ def test_an_office_is_asked_when_it_comes_back_but_not_when_it_changes_servers()
 def test_an_office_is_asked_once_before_its_hours_end():
     leader, asked = chatting(), {}
     leader.directory.stays = {"a": (0, 3600), "b": (0, None)}
-    for now in 3000, 3550, 3560:
+    for now in 1000, 3550, 3560:
         leader.evaluator.advance(now)
         asked[now] = [each.done for each in orders(leader)]
         leader.from_shard("server", Scored(), now)
-    assert asked == {3000: [], 3550: [{"b", "c"}], 3560: []}
+    assert asked == {1000: [], 3550: [{"b", "c"}], 3560: []}
 
 
 def test_an_office_that_never_answers_is_not_asked_for_ever():

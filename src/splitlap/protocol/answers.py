@@ -7,6 +7,7 @@ See journal/verdict-by-office.md.
 """
 
 from collections.abc import Container, Sequence
+from functools import lru_cache
 from math import sqrt
 from typing import Literal
 
@@ -23,7 +24,7 @@ CLEAR_FALL = 0.9  # of a loss, in one pass
 AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
     "learning",  # some are wrong, and teaching may mend that
-    "slipping",  # clearly fewer are right than at its best, and teaching may mend that
+    "slipping",  # clearly fewer are right than after its last pass, and another may mend that
     "learnt",  # none is wrong, or most are right and teaching gains no more
     "stuck",  # most are wrong and teaching gains no more, as when another office contradicts it
 ]
@@ -92,9 +93,10 @@ class Standing(Struct, frozen=True):
         return f"{self.right:,} of {self.right + self.wrong:,} right"
 
 
-def standing(checks: Sequence[Check], weights_from: int) -> Standing:
+@lru_cache(maxsize=2**14)  # each status asks for every office's, and few have changed
+def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
     """Judges an office on the weights of that checkpoint, by its checks, oldest first."""
-    checks = [each for each in checks if each.checkpoint <= weights_from]
+    checks = tuple(each for each in checks if each.checkpoint <= weights_from)
     if not checks:
         return Standing()
     now = checks[-1]
@@ -112,23 +114,30 @@ def standing(checks: Sequence[Check], weights_from: int) -> Standing:
 
 
 def _can_gain(checks: Sequence[Check]) -> bool:
+    if checks[-1].passes >= MOST_PASSES:
+        return False
     gains = [each.passes for at, each in enumerate(checks) if _is_gain(each, checks[:at])]
-    return checks[-1].passes < min(MOST_PASSES, max(1, *gains) + PATIENCE)
+    return checks[-1].passes < max(1, *gains) + PATIENCE or _has_slipped(checks)
 
 
 def _is_gain(check: Check, earlier: Sequence[Check]) -> bool:
-    """The loss falls before any answer comes right, so it counts while most are wrong."""
+    """Tells whether it beats the office's best, or has clearly won back some of a loss."""
     if not (earlier and check.has_wrong):
         return True
     if check.right > max(each.right for each in earlier):
         return True
-    lowest = min(each.taught.loss for each in earlier)
-    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * lowest
+    before = earlier[-1].taught
+    if check.taught.right - before.right > sqrt(check.taught.right):
+        return True
+    # The loss falls before any answer comes right.
+    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * before.loss
 
 
 def _has_slipped(checks: Sequence[Check]) -> bool:
-    best = max(each.taught.right for each in checks)
-    return best - checks[-1].taught.right > sqrt(best)
+    """Tells whether the others' teaching has cost it answers since its own last pass."""
+    now = checks[-1]
+    best = max(each.taught.right for each in checks if each.passes == now.passes)
+    return best - now.taught.right > sqrt(best)
 
 
 def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
@@ -146,11 +155,13 @@ def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
 
 
 def with_check(checks: Sequence[Check], new: Check, pinned: Container[int]) -> tuple[Check, ...]:
-    """Adds a check, and keeps each pass's best and those of `pinned` checkpoints.
+    """Adds a check, and keeps each pass's best and last, and those of `pinned` checkpoints.
 
     Those of another number of answers were of other text.
     """
     alike = (each for each in checks if each.taught.answers == new.taught.answers)
     earlier = [each for each in alike if each.checkpoint < new.checkpoint]
     best = {each.passes: each for each in sorted(earlier, key=lambda each: each.right)}
-    return (*(x for x in earlier if x is best[x.passes] or x.checkpoint in pinned), new)
+    last = {each.passes: each for each in (*earlier, new)}
+    kept = {*best.values(), *last.values()}
+    return (*(each for each in earlier if each in kept or each.checkpoint in pinned), new)

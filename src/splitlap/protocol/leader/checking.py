@@ -11,7 +11,6 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.ledger import Record
 
 MOST_TRIES = 3  # for one office and checkpoint
-LEAVING_SHARE, LEAVING_SECONDS = 1 / 3, 60  # the end of its hours, whichever is shorter
 
 
 class Checking:
@@ -33,16 +32,10 @@ class Checking:
     def on_the_move(self, newest: Record, now: float) -> set[str]:
         """Names those who have just come, or are about to go with steps that are unchecked."""
         steps = newest.candidate.steps
-        leaving = (x for x in self._directory.owners if self._is_leaving(x, now))
+        leaving = (x for x in self._directory.owners if self._directory.is_closing(x, now))
         arrived, self.arrived = self.arrived, set()
         return arrived | {x for x in leaving if self._asked_at.get(x) != steps.get(x)}
 
     def note_asked(self, offices: set[str], newest: Record) -> None:
         self._tries.update(offices)
         self._asked_at |= {x: newest.candidate.steps[x] for x in offices}
-
-    def _is_leaving(self, office: str, now: float) -> bool:
-        came_at, seconds = self._directory.stays.get(office, (0, None))
-        if seconds is None:
-            return False
-        return 0 <= came_at + seconds - now <= min(LEAVING_SHARE * seconds, LEAVING_SECONDS)

@@ -67,16 +67,12 @@ class Evaluator:
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
         self._scorecards: dict[int, Scorecards] = {}
         self._checking, self._looked_at = Checking(directory), measures.now
-        self._standings: tuple[object, int, dict[str, Standing]] = None, 0, {}
         self._passes: tuple[Record | None, dict[str, int]] = None, {}
         self._prune_marks()
 
     def standings(self) -> dict[str, Standing]:
         """Tells how far the newest checkpoint has learnt the answers of each teacher of chats."""
-        checks, weights = self.history.checks, self.measures.record.weights_from
-        if self._standings[0] is not checks or self._standings[1] != weights:
-            self._standings = checks, weights, self.history.standings(weights)
-        return self._standings[2]
+        return self.history.standings(self.measures.record.weights_from)
 
     def check(self, newest: Record, now: float, only: set[str] | None = None) -> bool:
         """Has those who are here count their right answers. Tells whether counts are to come."""
@@ -94,7 +90,8 @@ class Evaluator:
     def _check_those_on_the_move(self, now: float) -> None:
         if self.history.checks and now - self._looked_at >= self.measures.sweep_seconds:
             newest, self._looked_at = self.measures.record, now
-            self.check(newest, now, self._checking.on_the_move(newest, now))
+            if moving := self._checking.on_the_move(newest, now):
+                self.check(newest, now, moving)
 
     def scorecards(self, checkpoint: int) -> Scorecards:
         """Pools the marks, once for each evaluation: a status is made far more often."""

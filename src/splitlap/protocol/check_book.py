@@ -1,0 +1,84 @@
+"""What each office has said of the checkpoints by its own counts, and which have said nothing."""
+
+from collections.abc import Mapping
+from typing import Self
+
+from msgspec import field
+from msgspec.structs import replace
+
+from splitlap.protocol.answers import Check, Count, Standing, has_gained, standing, with_check
+from splitlap.protocol.marks import MarkBook, OfficeMarks
+from splitlap.protocol.ranking import Ranking
+from splitlap.protocol.scores import Candidate
+
+
+class CheckBook(Ranking, frozen=True):
+    batches: int | None = None  # in each office's score
+    marks: MarkBook = field(default_factory=dict)  # of the base, the best and the latest
+    non_scorers: tuple[str, ...] = ()  # they hold nothing out
+    checkers: tuple[str, ...] = ()  # they score taught text, for want of held-out scores
+    departed: tuple[str, ...] = ()  # they have left the job, so cannot score
+    checks: dict[str, tuple[Check, ...]] = field(default_factory=dict)  # by each teacher of chats
+    without_rounds: tuple[str, ...] = ()  # those of them that cannot teach their chats again
+
+    def standings(self, weights_from: int) -> dict[str, Standing]:
+        """Tells how far those weights have learnt the answers of each office that teaches chats."""
+        return {x: standing(own, weights_from) for x, own in self.checks.items()}
+
+    def mendable(self, weights_from: int) -> tuple[str, ...]:
+        """Names those with most of their fixed answers wrong, if more teaching may mend that."""
+        barred, standings = {*self.without_rounds, *self.departed}, self.standings(weights_from)
+        wanting = (x for x, own in standings.items() if own.is_mostly_wrong and own.wants_round)
+        return tuple(sorted(x for x in wanting if x not in barred))
+
+    def gaining_answers(self, weights_from: int) -> set[str]:
+        """Names those for which these weights have clearly more right answers than the best."""
+        best = self._best.same_as or self.best_checkpoint
+        return {x for x, own in self.checks.items() if has_gained(own, best, weights_from)}
+
+    def judged_by_answers(self, checkpoint: int) -> set[str]:
+        """Names those whose held-out text is mostly chats with fixed answers.
+
+        Their loss misleads. It rises as the model grows sure of what they taught, if they hold out
+        other facts, and as it learns the answers of other offices to questions like theirs.
+        """
+        standings, marks = self.standings(checkpoint), self.marks.get(checkpoint, {})
+        fixed = (x for x, own in standings.items() if own.right or own.wrong)
+        held_out = {x: marks[x].held_out for x in fixed if x in marks}
+        return {x for x, own in held_out.items() if own and own.is_mostly_chats}
+
+    def counted(self, checkpoint: int) -> set[str]:
+        """Names those who have counted their fixed answers on that checkpoint."""
+        standings = self.standings(self.row(checkpoint).same_as or checkpoint).items()
+        return {x for x, own in standings if own.state != "unchecked" and own.right + own.wrong}
+
+    def unchecked(self, model: Candidate) -> set[str]:
+        """Names each office that taught those weights and has not checked them, though it can."""
+        same = {model.number, model.same_as or model.number}
+        standings = self.standings(model.same_as or model.number)
+        heard = {x for n in same for x in (*self.row(n).scores, *self.marks.get(n, {}))}
+        heard = {x for x in heard if x not in standings}
+        heard |= {x for x, own in standings.items() if own.state != "unchecked"}
+        taught = {x for x, steps in model.steps.items() if steps}
+        able = {*self.checkers, *standings}
+        if self.batches:
+            able |= taught.difference(self.non_scorers)
+        return (taught & able) - heard
+
+    def with_checks(
+        self, weights_from: int, passes: Mapping[str, int], marks: Mapping[str, OfficeMarks]
+    ) -> Self:
+        pinned, checks = {self.row(x).same_as or x for x in self.to_keep}, dict(self.checks)
+        for name, own in marks.items():
+            if (taught := Count.of(own.answers)).answers:
+                tested = Count.of(own.test)
+                unseen = tested if tested.answers else Count.of(own.held_out)
+                check = Check(weights_from, passes.get(name, 0), taught, unseen)
+                checks[name] = with_check(checks.get(name, ()), check, pinned)
+        return replace(self, checks=checks)
+
+    def _excusing_gains(self, scored: Candidate) -> Candidate:
+        """An office that is judged by its answers, and has gained some, finds it no worse."""
+        excused = self.gaining_answers(scored.same_as or scored.number)
+        excused &= self.judged_by_answers(scored.number) & scored.worse_for(self._best, 0)
+        return scored.joined_by({name: self._best.scores[name] for name in excused})
