@@ -96,14 +96,17 @@ def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
 
 def choose_cut(job: Job, facts: Facts) -> Job:
     """Fills in the cut. A deep one also sets the keys that cost memory for each layer."""
-    # Under another shift's anchors, the offices' layers hardly learn.
+    if _can_freeze(job, facts):
+        job = filled(job, {"model.freezes_first": True})
+    fewest = 2 if job.model.freezes_first is True else 1
     if facts.in_shifts or not has_choice(job, facts.width, facts.layers):
-        return filled(job, {"model.client_layers": 1})
+        return filled(job, {"model.client_layers": fewest})
     job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
     pace = Pace(job, facts)
     (rate, cuts), common = pace.best()
-    if max(cuts) == 1 or not (job.model.client_layers or _is_scored(job, facts, pace)):
-        return filled(job, {"model.client_layers": 1})
+    if max(cuts) <= fewest or not (job.model.client_layers or _is_scored(job, facts, pace)):
+        return filled(job, {"model.client_layers": fewest})
+    cuts, common = [max(fewest, each) for each in cuts], max(fewest, common)
     own = pace.own_cuts(Choice(rate, cuts), unlisted=common)
     chosen = {
         "model.client_layers": max(cuts),
@@ -113,6 +116,12 @@ def choose_cut(job: Job, facts: Facts) -> Job:
         "model.learns_a": pace.learns_a,
     }
     return filled(job, chosen)
+
+
+def _can_freeze(job: Job, facts: Facts) -> bool:
+    """Tells whether the job has anchors, and both sides would still have a layer that learns."""
+    asked = job.model.client_layers, *(each.layers for each in job.model.cuts or ())
+    return facts.upgraded and job.train.has_anchors and facts.layers > 2 and 1 not in asked
 
 
 class Office(NamedTuple):

@@ -35,6 +35,7 @@ DERIVED = (
     "model.start_rank",
     "model.client_layers",
     "model.cuts",
+    "model.freezes_first",
     "model.lora_rank",
     "model.learns_a",
     "model.rehearsal",
@@ -102,6 +103,7 @@ class Model(Section, frozen=True, dict=True):
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
     cuts: tuple[OwnCut, ...] | None = None
+    freezes_first: bool | msgspec.UnsetType = msgspec.UNSET  # layer, so that anchors never age
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     learns_a: bool | None = None  # at the offices, above the first layer
@@ -128,14 +130,25 @@ class Model(Section, frozen=True, dict=True):
         return self.client_layers if isinstance(self.client_layers, int) else 1
 
     @property
+    def frozen_layers(self) -> int:
+        """Those at the bottom that never learn. Anchors are their output, if there are any."""
+        return 1 if self.freezes_first is True and self.cut > 1 else 0
+
+    @property
+    def learning_layers(self) -> int:
+        """Those of the shared block."""
+        return self.cut - self.frozen_layers
+
+    @property
     def lowest_served(self) -> int:
         """The first layer that servers ever run. Below the cut, they use the shared block."""
-        cuts = [own.layers for own in self.cuts or ()]
-        return 0 if self.rehearsal else min(cuts, default=self.cut)
+        if self.rehearsal:
+            return 0
+        return self.frozen_layers or min((x.layers for x in self.cuts or ()), default=self.cut)
 
     @property
     def serves_shared_block(self) -> bool:
-        return bool(self.cuts or self.rehearsal)
+        return bool(self.cuts or self.rehearsal or self.frozen_layers)
 
     @property
     def rank(self) -> int:
@@ -430,7 +443,7 @@ def filled(job: Job, values: Mapping[str, object]) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets", "model.cuts", "model.learns_a"]
+    fixed += ["model.lora_targets", "model.cuts", "model.learns_a", "model.freezes_first"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
@@ -447,7 +460,8 @@ def require_resumable(saved: Job, new: Job) -> None:
 
 def _is_unset(job: Job, key: str) -> bool:
     value = attrgetter(key)(job)
-    return key in DERIVED and (value is None or (key, value) == ("model.client_layers", "auto"))
+    is_open = value in (None, msgspec.UNSET) or (key, value) == ("model.client_layers", "auto")
+    return key in DERIVED and is_open
 
 
 def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job:
@@ -464,6 +478,14 @@ def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job
     model = job.model
     if any(each.layers > model.cut or model.adapter != "lora" for each in model.cuts or ()):
         raise UserError(f"{source}: model.cuts needs LoRA, and model.client_layers as its deepest.")
+    if model.freezes_first is True and 1 in (
+        model.client_layers,
+        *(each.layers for each in model.cuts or ()),
+    ):
+        raise UserError(
+            f"{source}: model.freezes_first would leave an office of one layer nothing to learn. "
+            "Give each at least two, or remove that key."
+        )
     return job
 
 

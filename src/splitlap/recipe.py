@@ -160,7 +160,7 @@ def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:
 
 def _window(job: Job, facts: Facts) -> int:
     largest = _largest(facts)
-    graph_bytes = _layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
+    graph_bytes = _learning_layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
     fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
     if not job.train.bound:
         share = (job.train.batch or _batch(job, facts)) / _active_offices(job, facts)
@@ -211,7 +211,7 @@ def _rank(job: Job, facts: Facts) -> int:
 
 
 def _learns_a(job: Job, facts: Facts) -> bool:
-    return job.model.cut > 1 and suits_a(job, facts, _tokens(job, facts) / trip_tokens(job))
+    return job.model.learning_layers > 1 and suits_a(job, facts, _tokens(job, facts) / trip_tokens(job))
 
 
 def suits_a(job: Job, facts: Facts, trips: float) -> bool:
@@ -310,11 +310,11 @@ def _merge_every(job: Job, facts: Facts) -> int:
     largest, batch = _largest(facts), job.train.batch or 1
     layer_bytes = _learnt_a_layer(job, facts) * _value_bytes(job, 4)
     factors = 2 if job.model.learns_a else 1
-    seconds = _layers(job, largest) * factors * layer_bytes / _bytes_a_second(largest)
+    seconds = _learning_layers(job, largest) * factors * layer_bytes / _bytes_a_second(largest)
     if not job.train.bound:
         seconds += _rtt(largest)
     share = MERGE_SHARE + min(1, 2 * _depth(job, facts)) * (DEEP_MERGE_SHARE - MERGE_SHARE)
-    news_bytes = layer_bytes * sum(_layers(job, office) for office in facts.offices)
+    news_bytes = layer_bytes * sum(_learning_layers(job, office) for office in facts.offices)
     period = max(seconds / share, news_bytes / len(facts.servers) / NEWS_BYTES_A_SECOND)
     every = ceil(period * _trips_a_second(job, facts) / batch)
     if job.model.learns_a and job.train.bound:  # merges are then most of every link's bytes
@@ -341,8 +341,8 @@ def learnt_an_epoch(job: Job, facts: Facts) -> float:
 
 def _depth(job: Job, facts: Facts) -> float:
     """How much the job depends on the shared block: 0 at one layer, and 1 at all but one."""
-    is_all = job.train.server_learning_rate == 0
-    return 1 if is_all else (job.model.cut - 1) / max(1, facts.layers - 2)
+    is_all, most = job.train.server_learning_rate == 0, facts.layers - 1 - job.model.frozen_layers
+    return 1 if is_all else (job.model.learning_layers - 1) / max(1, most - 1)
 
 
 def _learnt_a_layer(job: Job, facts: Facts) -> int:
@@ -433,6 +433,10 @@ def _mean_cut(job: Job, facts: Facts) -> float:
 
 def _layers(job: Job, office: OfficeProfile) -> int:
     return job.cut_of(office.name).layers
+
+
+def _learning_layers(job: Job, office: OfficeProfile) -> int:
+    return _layers(job, office) - job.model.frozen_layers
 
 
 def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:

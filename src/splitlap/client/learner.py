@@ -1,7 +1,7 @@
 """Carries out the client's decisions on its tensors. Nothing else makes a payload to send.
 
-That enforces *private*: the only things coded here are the block's output, the gradient at the
-server's output, and the block's summed gradient. Token ids and labels stay in this object.
+That enforces *private*: the only things coded here are the block's or its first layer's output, the
+gradient at the server's output, and the block's summed gradient. Token ids and labels stay here.
 Where chats begin and which places have a loss go with the first two.
 """
 
@@ -86,8 +86,9 @@ class Learner:
         self._kept: dict[BlockId, Tensor] = {}
         self._learnt = Learnt(block.layout, job)
         self._only_b = Learnt(block.layout, job, with_a=False)
+        self._layers = job.model.learning_layers
         nothing = self._only_b.take(self.shared)
-        self._bytes_of_b = len(encode_news(self.codec, nothing, nothing, job.model.cut)[0])
+        self._bytes_of_b = len(encode_news(self.codec, nothing, nothing, self._layers)[0])
         self._b_of_gradient = Learnt(self._learnt.layout, job, with_a=False).take
         self._optimizer = OwnSteps(job, len(nothing))
         self._own_steps: dict[int, Tensor] = {}  # by contribution
@@ -135,8 +136,7 @@ class Learner:
             case c.Forward(seq):
                 return self._forward(seq)
             case c.Recall(seq):
-                payload = self._forward(seq).payload
-                return m.Recalled(seq, self._held.pop(seq).mask, payload)
+                return self._recall(seq)
             case c.Loss(seq, payload, draft):
                 return self._loss(seq, payload, draft)
             case c.Backward(seq, payload):
@@ -181,6 +181,14 @@ class Learner:
         self._held[seq] = Held(tape, retrace, labels, mask, tokens, bool(opens.any()))
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
 
+    def _recall(self, seq: int) -> m.Recalled:
+        """Makes an anchor: the frozen layer's output, or with no such layer tensor 1."""
+        at = place(self.snapshot.per_epoch, seq)
+        input_ids, labels, opens = self._trimmed(self.snapshot.batch(*at), self.snapshot.opens(*at))
+        output = self.block.run(self.shared, input_ids, opens, self.job.model.frozen_layers or None)
+        mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
+        return m.Recalled(seq, mask, self.codec.encode(1, output, opens)[0])
+
     def _trimmed(self, batch: Batch, *others: NDArray[Any]) -> list[Tensor]:
         """Returns inputs, labels and `others` at the shortest trip length that has every label."""
         used = int(np.flatnonzero((batch[1] != NO_LOSS).any(0)).max(initial=0)) + 1
@@ -200,7 +208,7 @@ class Learner:
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
-        if self._is_long(held.labels) and self.job.model.cut > 1:  # whose window fills the memory
+        if self._is_long(held.labels) and self._layers > 1:  # whose window fills the memory
             for other in self._held.values():
                 other.tape = None
         tape = held.tape or held.retrace()
@@ -239,9 +247,7 @@ class Learner:
             self.shared = self.codec.decode_whole(block.payload, self.block.layout)
         else:
             told = self._only_b if len(block.payload) == self._bytes_of_b else self._learnt
-            part = decode_news(
-                self.codec, told.take(self.shared), block.payload, self.job.model.cut
-            )
+            part = decode_news(self.codec, told.take(self.shared), block.payload, self._layers)
             self.shared = told.put(self.shared, part)
         self._kept[block.id], self._weights = self.shared, None
         self._kept = {each: self._kept[each] for each in kept}

@@ -1,9 +1,8 @@
 """How a block's trainable tensors lie in the one flat vector that travels and is optimised."""
 
-import re
 from collections.abc import Mapping
 from itertools import accumulate, pairwise
-from math import prod
+from math import inf, prod
 from typing import Self
 
 import msgspec
@@ -61,17 +60,29 @@ def widest_input(layout: Layout) -> int:
 
 def first_layers_a(layout: Layout) -> list[str]:
     """Names the matrices that never learn: their gradient is a sum of embedding rows."""
-    return [name for name in layout.names if is_a(name) and re.search(r"(^|\.)0\.", name)]
+    return [name for name in layout.names if is_a(name) and _layer_of(name) == 0]
+
+
+def frozen_names(layout: Layout, job: Job) -> set[str]:
+    """Names the client block's tensors that are in a frozen layer."""
+    return {name for name in layout.names if _layer_of(name) < job.model.frozen_layers}
+
+
+def _layer_of(name: str) -> float:
+    return next((int(part) for part in name.split(".") if part.isdigit()), inf)
 
 
 class Learnt:
     """The part of the client block that learns, which is all that travels.
 
-    Under LoRA that is B, and with `model.learns_a` A too. See `rare_steps.py`.
+    Under LoRA that is B, and with `model.learns_a` A too. See `rare_steps.py`. A frozen layer has
+    no part in it.
     """
 
     def __init__(self, layout: Layout, job: Job, with_a: bool = True) -> None:
-        self._whole = layout
+        self._whole, frozen = layout, len(frozen_names(layout, job))
+        layout = Layout(layout.names[frozen:], layout.shapes[frozen:])
+        self._unfrozen = slice(-layout.size, None)
         is_lora, with_a = job.model.adapter == "lora", with_a and bool(job.model.learns_a)
         shapes = zip(layout.names, layout.shapes, strict=True)
         kept = {name: shape for name, shape in shapes if with_a or not (is_lora and is_a(name))}
@@ -82,7 +93,7 @@ class Learnt:
         evened = {x for x, shape in kept.items() if evens and shape[is_a(x)] >= fewest}
         # Like layers go through each call together, since each call queues for the interpreter.
         kinds = [(layout.shapes[at], is_a(x)) for at, x in enumerate(layout.names)]
-        cut = job.model.cut
+        cut = job.model.learning_layers
         rows = cut if kinds == kinds[: len(kinds) // cut] * cut else 1
         self._row_sizes = layout.size // rows, self.layout.size // rows
         self._size = self.layout.size
@@ -94,7 +105,7 @@ class Learnt:
 
     def take(self, flat: Tensor) -> Tensor:
         """Returns what learns of the block, or of its last layers."""
-        rows = flat.reshape(-1, self._row_sizes[0])
+        rows = flat[self._unfrozen].reshape(-1, self._row_sizes[0])
         return torch.cat([rows[:, at] for at in self._taken], 1).flatten()
 
     def evened(self, gradient: Tensor) -> Tensor:
@@ -114,7 +125,7 @@ class Learnt:
 
     def even_in_place(self, gradient: Tensor) -> None:
         """Changes one micro-batch's gradient so that `take` returns it `evened`."""
-        rows = gradient.view(-1, self._row_sizes[0])
+        rows = gradient[self._unfrozen].view(-1, self._row_sizes[0])
         evened = self.evened(gradient).view(len(rows), -1)
         parts = evened.split([at.stop - at.start for at in self._taken], 1)
         for at, part in zip(self._taken, parts, strict=True):

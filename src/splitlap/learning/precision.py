@@ -68,8 +68,8 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
         if asks_bf16:
             _log.warning("bf16 would ruin this model's gradients, so its layers stay in fp32.")
         return torch.float32
-    # An office with one layer would not win back the time that it takes to run all the others.
-    int8 = depth > 1 and allows_integers(base, device, torch.int8)
+    # With one layer that learns, an office would not win back the time to run all the others.
+    int8 = depth > 1 + base.job.model.frozen_layers and allows_integers(base, device, torch.int8)
     # Without VNNI, an office's known answer would be near the error at which it is refused.
     int8 = int8 and (depth == len(base.layers) or wide.has_vnni())
     told = kept_catalogue(base.folder, depth)  # if it lacks the layers above its own
@@ -87,7 +87,8 @@ def int8_spares_office(
 
     With `fewest`, it must pass at every cut from that one up.
     """
-    if layers == 1 or base.width < NARROWEST_FOR_16_BITS or not _has_kernel(base, torch.int8):
+    is_shallow = layers <= 1 + base.job.model.frozen_layers
+    if is_shallow or base.width < NARROWEST_FOR_16_BITS or not _has_kernel(base, torch.int8):
         return False
     probe = _Probe(base, Stem(base), range(layers), torch.device("cpu"), interrupt)
     return probe.spares_predictions(torch.int8, fewest)

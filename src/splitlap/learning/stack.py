@@ -22,7 +22,7 @@ from splitlap.learning.apart import apart
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
-from splitlap.learning.layout import Layout
+from splitlap.learning.layout import Layout, frozen_names
 from splitlap.learning.projection import Projection
 from splitlap.learning.rounding import rounded
 from splitlap.learning.sharing import between_layers
@@ -127,6 +127,7 @@ class Stack:
         self.dtype, self._device = dtype, device
         self._skipped = "" if learns_a or dtype.is_floating_point else "down"
         self._stem, self._span, self._layout = stem, span, layout
+        self._frozen = frozen_names(layout, base.job)
         self._slots: dict[str, tuple[nn.Module, str]] = {}
         self._resident: set[int] = set()
         self._narrow = narrow.suits(base.width, dtype, device)
@@ -155,9 +156,12 @@ class Stack:
         return twin
 
     @torch.no_grad()
-    def run(self, weights: Tensor, inputs: Tensor, opens: Tensor | None = None) -> Tensor:
+    def run(
+        self, weights: Tensor, inputs: Tensor, opens: Tensor | None = None, most: int | None = None
+    ) -> Tensor:
+        """Stops after the `most` first layers."""
         self._bind(weights)
-        return apart(self._forward, inputs, opens)
+        return apart(partial(self._forward, most=most), inputs, opens)
 
     @torch.enable_grad()
     def trace(
@@ -185,7 +189,7 @@ class Stack:
         outputs = apart(partial(self._forward, by_layer=len(self._layers) > 1), inputs, opens)
         return Graph(inputs, outputs, self._leaves, len(self._layers) * inputs.nbytes)
 
-    def _forward(self, hidden: Tensor, by_layer: bool = False) -> Tensor:
+    def _forward(self, hidden: Tensor, by_layer: bool = False, most: int | None = None) -> Tensor:
         calls = self._stem.calls(hidden.shape[1], self._device)[self._span.start : self._span.stop]
         # Only the matrix products are bf16: the residual stream and the norms stay fp32.
         mixed = hidden.is_cuda and self.dtype == torch.bfloat16
@@ -194,7 +198,7 @@ class Stack:
             checkpoint, use_reentrant=False, context_fn=lambda: (nullcontext(), plain())
         )
         with torch.autocast("cuda", torch.bfloat16) if mixed else plain():
-            for layer, (args, kwargs) in zip(self._layers, calls, strict=True):
+            for layer, (args, kwargs) in zip(self._layers[:most], calls[:most], strict=True):
                 hidden = (partial(again, layer) if by_layer else layer)(hidden, *args, **kwargs)
                 between_layers(hidden)
         outputs: Tensor = self._norm(hidden)
@@ -208,7 +212,7 @@ class Stack:
         for key, view in self._layout.views(weights.detach().contiguous().to(self._device)).items():
             module, name = self._slots[key]
             leaf = rounded(view, self._dtype_for(module)).detach()
-            leaf.requires_grad_(name != self._skipped)
+            leaf.requires_grad_(name != self._skipped and key not in self._frozen)
             _set(module, name, leaf)
             self._leaves.append(leaf)
         self._bound = weights

@@ -16,7 +16,9 @@ from splitlap.protocol.turns import Turns
 from splitlap.protocol.waits import Waits
 
 Sketch = tuple[float, ...]  # a few channels of a trip's mean output, if the job has a limit
-Retired = Any  # a field that only keeps its place, for servers of release 0.3.0 in the same tier
+Retired = Any  # a field that only keeps its place, for older servers in the same tier
+# Anchors' weight goes where the model has drifted, but for this share. The drift has a floor.
+EXPLORING, LEAST_DRIFT = 0.1, 1e-3
 
 # From a server.
 
@@ -55,7 +57,7 @@ class Tally(Message, frozen=True):
     stepping: bool = False  # the last version's step is not over
     slots_wanted: int = 0
     merging: bool = False  # nor is the last merge. Told only in lockstep, or with a lag
-    expiring: int = 0  # accepted micro-batches that closing this version would make stale
+    expiring: int = 0  # micro-batches and anchors that closing this version would make stale
     insisting: int = 0  # of those, the ones to wait for even at a slow server
     open_trips: int = 0
     waiting_clients: int = 0  # those that will get credit when the plan or the budget allows
@@ -81,6 +83,7 @@ class Tally(Message, frozen=True):
     outlasting: int = 0  # trips on poor links, which only a checkpoint may make any older
     unheard: tuple[str, ...] = ()  # at the limit, offices still getting their first step through
     few_contributors: frozenset[str] = frozenset()  # by name, while under `FEWEST_CONTRIBUTORS`
+    drift: float = 0  # the mean squared gradient of its idle offices' anchors
 
 
 class Closed(Message, frozen=True):
@@ -229,13 +232,16 @@ class Close(Message, frozen=True):
     beside_merge: bool = False  # some server has yet to finish the last merge
     # Whether the merge may have to wait for more. None: some server could not follow that.
     holding: Holding | None = None
-    anchored: dict[str, float] = field(default_factory=dict)  # this server's part of the crew's
-    anchors: int = 0  # that this server may run
-    probes: bool = False  # the crew is small, so the drift of every idle office is looked at
+    anchored: Retired = field(default_factory=dict)
+    anchors: int = 0  # that this server is to run in the next version
+    probes: Retired = False
     merge_pace: Pace | None = None  # while anchors stand for much of the text
-    pools_anchors: bool = False  # the servers share the anchors' weight by their drift
-    guards_offices: bool = False  # their layers hold what no office could teach again
-    calls_roll: bool = False  # some server runs anchors, and all can wait for it: see `RollCall`
+    # Only a leader of release 0.4.0 sets these three: see `server/older_leader.py`.
+    pools_anchors: bool = False
+    guards_offices: bool = False
+    calls_roll: bool = False
+    held: dict[str, float] = field(default_factory=dict)  # idle offices, each with its stake
+    pull: float = 0  # the weight of this server's anchors together, in trips
 
 
 class Merged(Message, frozen=True):

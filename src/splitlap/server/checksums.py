@@ -25,6 +25,7 @@ LEAST_TOLERANCE = 1e-20  # the length of a shorter gradient underflows
 class Term(NamedTuple):
     checksum: Tensor
     micro_batches: int = 0  # that the log gives to this step
+    anchors: int = 0  # likewise
 
 
 class Summed(NamedTuple):
@@ -66,5 +67,12 @@ def step_event(
         tolerance = max(TOLERANCE * float(rows[:, -1].sum()), LEAST_TOLERANCE)
     if math.isfinite(tolerance):  # no secret hides it, so it is coarse
         tolerance = float(f"{2.0 ** math.ceil(math.log2(tolerance)):.2g}")
-    count = sum(each.micro_batches for each in terms)
-    return dict(side=side, number=number, count=count, terms=parts, sum=total, tolerance=tolerance)
+    return {
+        "side": side,
+        "number": number,
+        "count": sum(each.micro_batches for each in terms),
+        "anchors": sum(each.anchors for each in terms),
+        "terms": parts,
+        "sum": total,
+        "tolerance": tolerance,
+    }

@@ -276,7 +276,7 @@ def gathered_facts(
     """
     by_size, missing = sorted(offices, key=lambda each: each.per_epoch), invited - len(offices)
     likes = (by_size[(2 * each + 1) * len(offices) // (2 * missing)] for each in range(missing))
-    learnt = Learnt(base.layouts()[0], job).layout.size // job.model.cut
+    learnt = Learnt(base.layouts()[0], job).layout.size // job.model.learning_layers
     return Facts(
         base.width,
         len(base.layers),

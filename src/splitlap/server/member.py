@@ -39,14 +39,13 @@ from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
 from splitlap.server.log_heads import LogHeads
-from splitlap.server.opposition import Opposition
+from splitlap.server.older_leader import exchange_as_they_do
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
 from splitlap.server.shared_block import PartialMerge, SharedBlock
-from splitlap.server.stand_ins import StandIns
 from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import EventLog
@@ -127,14 +126,6 @@ class Member:
         self._releases: dict[Channel, Release] = {}
         self._ends: dict[int, asyncio.Timeout] = {}
         self._links = itertools.count()
-        self._stand_ins = StandIns(
-            lanes,
-            self._item,
-            start.record.version,
-            replica.sum_over_tier,
-            lambda: self.shard.desk.plan.draining,
-        )
-        self._opposition = Opposition(replica.sum_over_tier)
         # Apart from compute, so that a slow pass does not hold up the other servers.
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
@@ -334,10 +325,9 @@ class Member:
         def decode(epoch: int | None) -> tuple[Tensor | None, str]:
             if len(offer.seqs.edges) > MOST_EDGES:
                 return None, ""
+            size = self._learnt_size * self._learning_at(name) // self.job.model.learning_layers
             try:
-                gradient = self.sizes.codec.decode_change(
-                    offer.payload, self._learnt_size * cut // self.job.model.cut
-                )
+                gradient = self.sizes.codec.decode_change(offer.payload, size)
             except CodecError:
                 return None, ""
             if offer.known_answer and not self.lanes.known_answer.accepts(offer.known_answer, cut):
@@ -372,8 +362,7 @@ class Member:
             case Log(event, fields):
                 self.log.write(event, self.generation, **fields)
             case s.ToClient(link, m.Block() | m.Evaluate() as order) if link in self._channels:
-                whole, layers = memoryview(order.payload), self._layers_at(link)
-                payload = first_layers(whole, layers, self.job.model.cut)
+                payload = self._own_layers(order, self._channels[link].peer.name)
                 self._channels[link].send(Spliced(order, payload) if payload else order)
             case s.ToClient(link, message, report_flush) if link in self._channels:
                 if isinstance(message, m.Welcome):
@@ -402,11 +391,15 @@ class Member:
                 self._version_terms.append(Term(done.checksum, effect.count))
                 if not effect.is_lent:
                     self._run(self._tier, None, self._accumulate, done, effect)
-                if self.job.model.serves_shared_block:
+                if self.job.model.cuts or self.job.model.rehearsal:
                     self._merge.ages.append(self._served_ages[effect.lag])
                 if not effect.is_lent and self._has_shared_part(done):
                     merge = self._merge, self._merge_terms
                     self._run(self._folder, None, self._fold_own, *merge, done, effect)
+            case s.TargetPass() | s.AnchorPass():
+                self._start_anchor(effect)
+            case s.JoinAnchor():
+                self._join_anchor(effect)
             case s.Step():
                 self._step(effect)
             case s.HeldOutPass(requests, of_base):
@@ -431,6 +424,39 @@ class Member:
         own = done.gradient[len(done.gradient) - len(self.replica.weights) :]
         lags = joined.count * joined.lag
         self.replica.accumulate(own, joined.tokens, joined.count, lags, padding=joined.padding)
+
+    def _start_anchor(self, work: s.TargetPass | s.AnchorPass) -> None:
+        anchor, item = work.anchor, self._item(work.office, work.anchor.activation)
+        cut = self.job.model.frozen_layers or item.cut
+        item = replace(item, mask=anchor.mask, output=anchor.target, weight=1, cut=cut)
+        task = Task("anchor" if isinstance(work, s.AnchorPass) else "target", [item])
+        running = self.lanes.run(task, self._weights[work.version])
+        self.poller.watch(running, partial(self._anchor_finished, work))
+
+    def _anchor_finished(self, work: s.TargetPass | s.AnchorPass, done: Done) -> None:
+        if isinstance(work, s.TargetPass):
+            self.shard.target_finished(work, done.outcomes[0].payload)
+        else:
+            self._done = done
+            self.shard.anchor_finished(work, None if done.gradient is None else done.length)
+        self.poller.now()  # a JoinAnchor refers to this gradient
+
+    def _join_anchor(self, joined: s.JoinAnchor) -> None:
+        done, self._done = self._done, None
+        assert done is not None
+        self._version_terms.append(Term(joined.weight * done.checksum, anchors=1))
+        above = len(self.replica.weights)
+
+        def add_above() -> None:
+            self.replica.accumulate(joined.weight * done.gradient[-above:], 0, 0)
+
+        def add_below(merge: PartialMerge, terms: list[Term]) -> None:
+            self._fold_served(merge, terms, joined.weight * done.gradient[:-above], [])
+
+        self._run(self._tier, None, add_above)
+        if self._has_shared_part(done):
+            self._merge.ages.append(self._served_ages[joined.lag])
+            self._run(self._folder, None, add_below, self._merge, self._merge_terms)
 
     def _has_shared_part(self, done: Done) -> bool:
         return len(done.gradient) > len(self.replica.weights) or done.rehearsed is not None
@@ -458,12 +484,12 @@ class Member:
         if close.merge:
             self._start_merge(step)
         terms, self._version_terms = self._version_terms, []
-        given = terms, step.idle, self._served, close
-        before = self._tier.submit(self._or_leave, self._step_server, *given)
+        before = self._tier.submit(self._or_leave, self._step_server, terms, close)
         # Passes may trail by one merge where K leaves room for that beyond their lag. Exact ones
-        # wait for a merge that they may run on, or one so large that it would stall them.
+        # wait for a merge that trips may run on, or one so large that it would stall them.
         if model.serves_shared_block or model.cut > 1:
-            if not 0 < train.lag_bound < train.bound:
+            is_light = model.learning_layers == 1 and not (model.cuts or model.rehearsal)
+            if train.lag_bound == train.bound or not (train.lag_bound or is_light):
                 self._served = self._newest_shared
             self._tier.submit(self._served.result)
         earlier = (age + close.merge for age in self._served_ages[:-1])
@@ -483,29 +509,16 @@ class Member:
         adding = [self._folder, self._tier] if step.settlements else [self._folder]
         for thread in adding:  # the merge waits for all that they have been given so far
             self._merger.submit(thread.submit(lambda: None).result)
-        is_opposed = step.close.pools_anchors
-        share = self._tier.submit(lambda: self._opposition.share) if is_opposed else None
-        self._run(self._merger, self._merged, self._merge_shared, part, terms, step, share)
+        self._run(self._merger, self._merged, self._merge_shared, part, terms, step)
         self._newest_shared = self._merger.submit(self._held)
 
     def _held(self) -> Tensor:
         return self._shared.result().held
 
-    def _step_server(
-        self, terms: list[Term], idle: list[s.StandIn], shared: Future[Tensor], close: t.Close
-    ) -> Tensor:
+    def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
-        before, trips = self.replica.weights, len(terms)
-        if idle or close.pools_anchors or close.calls_roll:
-            weights = self._for_passes(shared.result(), before)
-            for gradient in self._stand_ins.gradients(idle, weights, close):
-                own = gradient[len(gradient) - len(before) :]
-                self.replica.accumulate(own, 0, 0)
-                terms.append(Term(checksum(own)))
-        if close.pools_anchors:
-            self._opposition.note(terms[:trips], terms[trips:], idle)
-        else:
-            self._opposition.forget()
+        before = self.replica.weights
+        exchange_as_they_do(close, self.replica.sum_over_tier)
         self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
         return before
@@ -528,8 +541,16 @@ class Member:
         has_both = self.job.model.serves_shared_block
         return torch.cat([client.to(server.device), server]) if has_both else server
 
-    def _layers_at(self, link: int) -> int:
-        return self._cut_of(self._channels[link].peer.name).layers
+    def _learning_at(self, client: str) -> int:
+        """Counts that office's layers that learn."""
+        return self._cut_of(client).layers - self.job.model.frozen_layers
+
+    def _own_layers(self, order: m.Block | m.Evaluate, client: str) -> memoryview:
+        """Returns that office's part of a block. News has no frozen layer."""
+        payload, model = memoryview(order.payload), self.job.model
+        if isinstance(order, m.Block) and not order.whole:
+            return first_layers(payload, self._learning_at(client), model.learning_layers)
+        return first_layers(payload, self._cut_of(client).layers, model.cut)
 
     def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
         own, weights = self._cut_of(client), self.shard.weights
@@ -633,7 +654,7 @@ class Member:
         epoch: int | None,
     ) -> bool:
         """Returns whether it had to be shortened."""
-        seqs, cut = fold.contribution.seqs, self._cut_of(fold.client).layers
+        seqs, cut = fold.contribution.seqs, self._learning_at(fold.client)
         sizes = cut * len(seqs), cut * fold.tokens
         share = self._screen.take(fold.client, gradient, epoch, *sizes, seqs)
         gradient = gradient if share == 1 else share * gradient
@@ -647,22 +668,27 @@ class Member:
         self, merge: PartialMerge, terms: list[Term], done: Done, joined: s.Accumulate
     ) -> None:
         """For the layers of the shared block that this server ran."""
-        cuts = [(self._cut_of(client).layers, tokens) for client, tokens in joined.trips]
-        evened = self._learnt.take(done.gradient[: -len(self.replica.weights)])
-        terms.append(Term(checksum(evened, self._learnt_size - len(evened))))
-        merge.add_served(evened, cuts)
+        trips = [(self._learning_at(client), tokens) for client, tokens in joined.trips]
+        self._fold_served(merge, terms, done.gradient[: -len(self.replica.weights)], trips)
         if done.rehearsed is not None:
             merge.rehearsed += self._learnt.evened(done.rehearsed)
+
+    def _fold_served(
+        self, merge: PartialMerge, terms: list[Term], gradient: Tensor, trips: list[tuple[int, int]]
+    ) -> None:
+        evened = self._learnt.take(gradient)
+        terms.append(Term(checksum(evened, self._learnt_size - len(evened))))
+        merge.add_served(evened, trips)
 
     def _folded(self, client: str, shortened: bool) -> None:
         if shortened:
             self.log.write("shorten", self.generation, client=client)
 
     def _merge_shared(
-        self, part: PartialMerge, terms: list[Term], step: s.Step, share: Future[float] | None
+        self, part: PartialMerge, terms: list[Term], step: s.Step
     ) -> tuple[bytes, bytes]:
         shared = self._shared.result()
-        coded = shared.merge(part, step.ages, step.close, share.result() if share else 1)
+        coded = shared.merge(part, step.ages, step.close)
         self._log_step("client", terms, shared.replica)
         return coded
 

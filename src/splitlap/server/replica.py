@@ -47,7 +47,7 @@ def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
 
 def no_layer_counts(job: Job) -> Tensor:
     """Makes zero counts of tokens and micro-batches: a row a layer, or one with one cut."""
-    return torch.zeros(job.model.cut if job.model.cuts else 1, 2)
+    return torch.zeros(job.model.learning_layers if job.model.cuts else 1, 2)
 
 
 class Total(NamedTuple):

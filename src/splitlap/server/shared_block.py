@@ -9,7 +9,7 @@ from splitlap.job import Job
 from splitlap.learning.layout import Learnt, is_a
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
-from splitlap.server.opposition import LEAST_SHARE
+from splitlap.server.older_leader import share_of_merge
 from splitlap.server.replica import (
     WAITING,
     WAITING_LAYERS,
@@ -62,13 +62,13 @@ class PartialMerge:
         self.padding += padding
 
     def add_served(self, gradient: Tensor, trips: list[tuple[int, int]]) -> None:
-        """Adds the gradient of layers that the server ran, with each trip's cut and tokens.
+        """Adds the gradient of layers that the server ran, with each trip's place and tokens.
 
-        Those trips' contributions may join a later merge.
+        A place counts the layers that learn below its cut. Its contribution may join a later merge.
         """
         self.gradient[len(self.gradient) - len(gradient) :].add_(gradient.cpu())
-        for cut, tokens in trips:
-            self.layers[cut:] += torch.tensor([tokens, 1])
+        for below, tokens in trips:
+            self.layers[below:] += torch.tensor([tokens, 1])
 
 
 class SharedBlock:
@@ -83,14 +83,12 @@ class SharedBlock:
         weights, state = learnt.take(start.client), start.client_optimizer
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
-        self.held, self._layers = start.client, job.model.cut
+        self.held, self._layers = start.client, job.model.learning_layers
         self.has_blown_up = False
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
-    def merge(
-        self, part: PartialMerge, ages: int, close: Close, share: float = 1
-    ) -> tuple[bytes, bytes]:
+    def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
@@ -104,11 +102,10 @@ class SharedBlock:
             part.padding,
             part.prose_padding,
         )
-        share = LEAST_SHARE if close.guards_offices else share
         kind, pace = close.holding, close.merge_pace or close
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         given = merging if close.holding else None
-        weights = self.replica.step(pace.batch, pace.progress, share, given).cpu()
+        weights = self.replica.step(pace.batch, pace.progress, share_of_merge(close), given).cpu()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)

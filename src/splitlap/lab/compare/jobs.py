@@ -29,6 +29,7 @@ SHARED = (
 CHOSEN_ONCE = (
     "model.revision",
     "model.client_layers",
+    "model.freezes_first",
     "model.lora_rank",
     "model.learns_a",
     "train.merge_every",

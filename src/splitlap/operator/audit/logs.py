@@ -76,6 +76,7 @@ class Evidence:
         str
     ] = ()  # those of them that may lack any line, with no `lost` in its place
     restores: Sequence[Restore] = ()
+    has_frozen_layer: bool = False
     holed: set[str] = field(default_factory=set)  # those that lack more than their oldest lines
     clients: set[str] = field(default_factory=set)  # that the servers' logs name
     generations: dict[int, Generation] = field(default_factory=lambda: defaultdict(Generation))
@@ -170,6 +171,8 @@ class LogReader:
                 self._note_age(event)
             case "drop" if event["side"] == "server":
                 self._end_trip(event, event["reason"])
+            case "anchor":
+                self._note_anchor(event)
             case "contribute":
                 self._contribute(event)
             case "fold":
@@ -241,6 +244,17 @@ class LogReader:
         if "base_checkpoint" in event:
             numbers["base"] = [int(event[f"base_{x}"]) for x in ("checkpoint", "version", "merges")]
         evidence.generations[generation].commits.append(numbers | {"merges": event.get("merges")})
+
+    def _note_anchor(self, event: Event) -> None:
+        """One with no `base` claims to have come through no layer that learns."""
+        what, version = f"applied an anchor of {event['client']}", event["applied_at"]
+        self._note_oldest(event, version - event["computed_at"], what)
+        if event["base"] is not None:
+            self._note_oldest(event, event["merge"] - 1 - event["base"], what)
+        elif not self.evidence.has_frozen_layer:
+            self.report.violate("fresh", f"{self.node} {what} of unknown age.")
+        self._steps.expect_anchor(event["generation"], version)
+        self.report.counts["anchor"] += 1
 
     def _note_cut(self, generation: int, checkpoint: int) -> None:
         spans = self.evidence.generations[generation].spans.setdefault(self.node, [])

@@ -68,10 +68,11 @@ class Report:
         endings = ("apply", "replay", "stale", "abandoned", "invalid", "rolled_back", "died")
         words = {"apply": "applied", "replay": "replayed", "died": "lost with their server"}
         ended = [f"{counts[e]:,} {words.get(e, e.replace('_', ' '))}" for e in endings if counts[e]]
+        anchors = f", with {counted(counts['anchor'], 'anchor')}" if counts["anchor"] else ""
         evidence = {
             "once": f"{counts['apply']:,} server and {counts['client apply']:,} client gradients"
             + f", and {counted(counts['sums'], 'sum')} added up" * bool(counts["sums"]),
-            "fresh": f"the oldest applied gradient was {counts['oldest']} versions old",
+            "fresh": f"the oldest applied gradient was {counts['oldest']} versions old{anchors}",
             "saved": "each saved step has both halves, and each resume is from a commit",
             "private": "the logs hold only names, counts and reasons",
             "accepted": f"{counts['accept']:,} accepted = {' + '.join(ended) or 0}",

@@ -19,18 +19,20 @@ MOST_AWAITED = 1000  # steps. Releases up to 0.2.0 logged none, so theirs are ne
 
 
 class StepReader:
-    """Matches one server's `step` lines with its `apply` and `fold` lines."""
+    """Matches one server's `step` lines with its `apply`, `anchor` and `fold` lines."""
 
     def __init__(self, server: str, spool: Spool, report: Report) -> None:
         self._server, self._spool, self._report = server, spool, report
         self._generation = 0
         self._awaited: dict[str, Counter[int]] = defaultdict(Counter)  # micro-batches, by step
+        self._anchors: Counter[int] = Counter()  # by version
         self._first: dict[str, tuple[int, int]] = {}  # the first step that the log names
 
     def begin(self, generation: int) -> None:
         """Forgets the gradients that the last generation never stepped with."""
         self._generation = generation
         self._awaited.clear()
+        self._anchors.clear()
 
     def expect(self, generation: int, side: str, number: int, count: int) -> None:
         awaited = self._awaited_in(generation, side)
@@ -39,6 +41,10 @@ class StepReader:
         if len(awaited) > MOST_AWAITED:
             del awaited[next(iter(awaited))]
 
+    def expect_anchor(self, generation: int, version: int) -> None:
+        self.expect(generation, "server", version, 0)
+        self._anchors[version] += 1
+
     def take(self, event: dict[str, Any], lacks_oldest: bool, has_holes: bool) -> None:
         generation, side, number = event["generation"], event["side"], event["number"]
         if generation < self._generation:
@@ -46,11 +52,17 @@ class StepReader:
         awaited = self._awaited_in(generation, side)
         logged = sum(awaited.pop(each) for each in list(awaited) if each <= number)
         is_early = side not in self._first or (generation, number) <= self._first[side]
-        if logged != event["count"] and not (has_holes or (lacks_oldest and is_early)):
+        is_whole = not (has_holes or (lacks_oldest and is_early))
+        where = f"{STEPS[side]} {number} of generation {generation}"
+        if logged != event["count"] and is_whole:
             summed = counted(event["count"], "gradient")
-            where = f"{STEPS[side]} {number} of generation {generation}"
             message = f"{self._server} gave {summed} to {where}, and logged {logged:,}."
             self._report.violate("once", message)
+        anchors = self._anchors.pop(number, 0) if side == "server" else 0
+        if anchors != event.get("anchors", 0) and is_whole:  # so the age of some is unknown
+            summed = counted(event.get("anchors", 0), "anchor")
+            message = f"{self._server} gave {summed} to {where}, and logged {anchors:,}."
+            self._report.violate("fresh", message)
         self._check_weight(event)
         if None not in (numbers := [event["tolerance"], event["sum"], *event["terms"]]):  # overflow
             excess = event["sum"] - fsum(event["terms"])

@@ -7,6 +7,7 @@
 4. A cut is a Close with a merge, so a checkpoint has exactly what the ledgers show at that moment.
 5. A tensor that fails a check is declined, and an office that keeps failing is paused (conduct.py).
 6. A pass may run on another server's lane (borrowing.py, lending.py).
+7. Anchors stand in for idle offices, in passes of their own (anchors.py, stand_ins.py).
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
@@ -30,9 +31,11 @@ from splitlap.protocol.shard.collection import Collection
 from splitlap.protocol.shard.conduct import Conduct
 from splitlap.protocol.shard.credit import CreditDesk
 from splitlap.protocol.shard.effects import (
+    AnchorPass,
     HangUp,
     HeldOutPass,
     Step,
+    TargetPass,
     ToClient,
 )
 from splitlap.protocol.shard.feed import Feed
@@ -43,6 +46,7 @@ from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.shard.scoring import Scoring
 from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session, Trip
+from splitlap.protocol.shard.stand_ins import StandIns
 from splitlap.protocol.shard.tallying import Tallying
 from splitlap.protocol.shard.trips import Trips
 from splitlap.protocol.status import ServerLoad
@@ -54,6 +58,8 @@ SWEEP_SECONDS = 0.1
 RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
 FEWEST_PROVIDED_FOR = 32  # offices, whose windows no graph may take the room of
 RESERVED_SHARE = 1 / 3  # of its slots, at one time
+
+AnyPass = Pass | HeldOutPass | GuestPass | AnchorPass | TargetPass
 
 
 class Shard(Core):
@@ -83,7 +89,8 @@ class Shard(Core):
         kept = Kept() if anchors is None else anchors
         kept.follow(record.accounts)
         kept.begin_at(record.version)
-        self.anchors = Anchors(self, budget, costs, job, kept)
+        self.anchors = Anchors(self, budget, costs, job, self.feed, kept)
+        self.stand_ins = StandIns(self, self.anchors, self.pipeline, self.collection)
         self.trips = Trips(
             self, self.pipeline, budget, costs, self.desk, self.collection, self.anchors
         )
@@ -97,12 +104,12 @@ class Shard(Core):
         self._sketches: defaultdict[str, list[t.Sketch]] = defaultdict(list)
         self.now = 0.0
         self.wake_at: float | None = None  # poll again by then, even with no event
-        self.running: list[Pass | HeldOutPass | GuestPass] = []
+        self.running: list[AnyPass] = []
         self._merging: deque[tuple[int, bool]] = deque()  # each one's version, and whether a cut
         self._claims: dict[int, m.Hello] = {}
         self._free_slots = 0
         self._lane_clock = LaneClock()
-        self._has_just_scored = False
+        self._has_just_scored = self._has_just_held = False
         self._swept_at = 0.0
         self._trained = 0, 0.0  # the results so far, and when the last was seen
 
@@ -222,7 +229,6 @@ class Shard(Core):
                     self.desk.review(session)
             case t.Recall(client):
                 for session in self._sessions_of(client):
-                    self.feed.catch_up(session)
                     self.anchors.recall(session)
             case t.Committed():
                 self._announce_saved(message)
@@ -280,9 +286,9 @@ class Shard(Core):
             self.log("cut", checkpoint=close.cut)
         is_unmixed = close.holding == "unmixed"
         ages = self.collection.close_version(close.merge, close.cut is not None, is_unmixed)
-        stand_ins = self.anchors.close_version(close, self.pipeline.version)
-        self.emit(step := Step(close, ages, stand_ins, {}))
+        self.emit(step := Step(close, ages, {}))
         self.pipeline.version += 1
+        self.stand_ins.follow(close, self.sessions.values())
         self.trips.close_version(self.now)
         if close.settles:
             step.settlements = {name: self.borrowing.settle(name) for name in self.addresses}
@@ -317,6 +323,7 @@ class Shard(Core):
             used = {trip.weights_at for trip in pipeline.forwarded if trip.weights_at is not None}
         else:  # a pass is corrected at its end, even if its office has gone
             used = {each.version for each in self.running if isinstance(each, Pass)}
+        used |= self.stand_ins.versions_in_use()
         return used.union([pipeline.weights_version], pipeline.old_weights(), self.lending.versions)
 
     def merged(self, whole: bytes, news: bytes) -> None:
@@ -338,6 +345,15 @@ class Shard(Core):
             if outcome.sketch:
                 self._sketches[trip.session.client].append(outcome.sketch)
             self._pause_if_faulty(trip.session)
+
+    def target_finished(self, task: TargetPass, target: bytes) -> None:
+        self.running = [each for each in self.running if each is not task]
+        self.stand_ins.finish_target(task, target)
+
+    def anchor_finished(self, task: AnchorPass, length: float | None) -> None:
+        """`length` is that of its gradient, or None if that has overflowed."""
+        self.running = [each for each in self.running if each is not task]
+        self.stand_ins.finish(task, length)
 
     def guest_finished(
         self, guest: GuestPass, outcomes: list[Outcome], gradient: object, receipt: bytes = b""
@@ -460,7 +476,9 @@ class Shard(Core):
             self._borrow(bool(graphs))
         while len(self.running) < self.costs.lanes and (task := self._next_pass(bool(graphs))):
             self.running.append(task)
-            self._has_just_scored = isinstance(task, HeldOutPass)
+            self._has_just_held = isinstance(task, AnchorPass | TargetPass)
+            if not self._has_just_held:
+                self._has_just_scored = isinstance(task, HeldOutPass)
             self.emit(task)
         self._borrow(bool(graphs))
         is_stepping = outdated or pipeline.version > pipeline.weights_version
@@ -468,10 +486,11 @@ class Shard(Core):
         lacks_slots = bool(slots_wanted or (outdated and waiting))
         waits = lane_waits(self.trips, self.running, spare, lacks_slots, exchanges)
         self._lane_clock.note(waits, now)
-        tally_at = self.tallying.next_at(len(expiring), bool(self.running))
+        awaited = len(expiring) + self.stand_ins.due()
+        tally_at = self.tallying.next_at(awaited, bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
-            self.tallying.send(slots_wanted, len(expiring), waiting, now)
+            self.tallying.send(slots_wanted, awaited, waiting, self.stand_ins.drift, now)
 
     def _borrow(self, relies_on_graphs: bool) -> None:
         """Sends lenders the passes that need no graph of this server's."""
@@ -486,10 +505,17 @@ class Shard(Core):
                 return
             self.borrowing.send(lender, work, now)
 
-    def _next_pass(self, relies_on_graphs: bool) -> Pass | HeldOutPass | GuestPass | None:
-        """Picks a pass to run. Held-out passes and training's take turns, so neither starves."""
+    def _next_pass(self, relies_on_graphs: bool) -> AnyPass | None:
+        """Picks a pass to run. Anchors' passes and offices' take turns, so neither starves."""
         if guest := self.lending.next_pass():
             return guest
+        stand_ins, is_training = self.stand_ins, self.desk.plan.admitting
+        if self._has_just_held:
+            return self._next_for_offices(relies_on_graphs) or stand_ins.next_pass(is_training)
+        return stand_ins.next_pass(is_training) or self._next_for_offices(relies_on_graphs)
+
+    def _next_for_offices(self, relies_on_graphs: bool) -> Pass | HeldOutPass | None:
+        """Held-out passes and training's take turns too."""
         scoring, free_lanes = self.scoring, self.costs.lanes - len(self.running)
         if self._has_just_scored:
             return self._next_training_pass(relies_on_graphs) or scoring.next_pass(free_lanes)

@@ -1,11 +1,11 @@
 """What a shard asks of its server, besides the passes of its pipeline."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect
+from splitlap.protocol.ledger import BlockId
 from splitlap.protocol.loans import Settlement
 from splitlap.protocol.outcomes import Accumulate as Accumulate
 from splitlap.protocol.shard.session import Session
@@ -27,18 +27,44 @@ class HangUp(Effect):
 
 @dataclass(slots=True)
 class Anchor:
-    """Tensor 1 of an earlier trip, and which of its places had a loss."""
+    """The first layer's output for a learnt micro-batch, and which of its places had a loss.
+
+    In a job whose first layer learns, it is tensor 1.
+    """
 
     activation: bytes
     mask: bytes
-    target: bytes = b""  # its tensor 2 when the office fell idle. The shell fills that in
-    seq: int | None = None  # if it was recalled, and its office has not taught since
+    target: bytes = b""  # its tensor 2 when the office fell idle
+    seq: int | None = None  # servers of release 0.4.0 may pass on some without
+    is_chat: bool = False
+    base: BlockId | None = None  # the generation and merges when it was made, if it can age
 
 
-class StandIn(NamedTuple):
+@dataclass(slots=True)
+class TargetPass(Effect):
+    """Run an anchor forward on these weights, and answer with `target_finished`."""
+
     office: str
+    anchor: Anchor
+    version: int
+
+
+@dataclass(slots=True)
+class AnchorPass(Effect):
+    """Compute the gradient towards an anchor's target, and answer with `anchor_finished`."""
+
+    office: str
+    anchor: Anchor
+    version: int
     weight: float  # in trips
-    anchors: tuple[Anchor, ...]
+
+
+@dataclass(slots=True)
+class JoinAnchor(Effect):
+    """Add the gradient of the anchor that has just finished to the open version and merge."""
+
+    weight: float
+    lag: int
 
 
 @dataclass(slots=True)
@@ -50,7 +76,6 @@ class Step(Effect):
 
     close: t.Close
     ages: int  # in versions, summed over the micro-batches in this server's part of the merge
-    idle: list[StandIn]  # some of whose anchors join the step
     settlements: dict[str, Settlement]  # for each server, if the close settles loans
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from splitlap.job import Wire
 from splitlap.protocol.ledger import Account
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.effects import Anchor
 
 Stamp = tuple[int, int, bool]
@@ -20,9 +21,28 @@ class Sample:
     text: tuple[str, int]
     anchors: list[Anchor] = field(default_factory=list)
     offered: int = 0
-    was_used: bool = False  # so the shell gives its anchors their targets
+    was_used: bool = False  # so some of its anchors have targets
     steps: int = 0  # that the office had made
     version: int = 0  # of the newest weights that gave it targets
+    asked: Ranges = field(default_factory=Ranges)  # so that none that gave way is sent again
+
+    def forget_targets(self, only_of_chats: bool = False) -> None:
+        """An office that teaches again is next held to what it then leaves."""
+        if self.was_used:
+            self.anchors = [
+                replace(each, target=b"") if each.is_chat or not only_of_chats else each
+                for each in self.anchors
+            ]
+            self.was_used = only_of_chats
+
+    def take_out(self, seq: int) -> Anchor | None:
+        at = next((at for at, each in enumerate(self.anchors) if each.seq == seq), None)
+        return None if at is None else self.anchors.pop(at)
+
+    def evict(self) -> Anchor:
+        """Takes the oldest of the kind that it has most of."""
+        kinds = [each.is_chat for each in self.anchors]
+        return self.anchors.pop(kinds.index(kinds.count(True) > kinds.count(False)))
 
     def step_back(self, version: int) -> bool:
         """Forgets targets from later weights, which may be ruined. Tells whether it had any."""
@@ -78,22 +98,27 @@ class Kept:
             self.offices -= gone
             self.inherited -= gone
 
+    def withdraw(self, offices: Collection[str]) -> None:
+        self.drop(offices)
+        for office in offices:
+            self.texts.pop(office, None)
+
     def code_by(self, wire: Wire) -> None:
         if wire != self.wire:
             self.keep_only(())
         self.wire = wire
 
     def evict(self) -> Anchor:
-        """Takes the oldest anchor of the office that has most."""
+        """Takes an anchor of the office that has most."""
         samples = self.samples
         fullest = max(samples, key=lambda x: (len(samples[x].anchors), not samples[x].was_used))
         if len(samples[fullest].anchors) == 1:
             self.offices -= {fullest}
-        return samples[fullest].anchors.pop(0)
+        return samples[fullest].evict()
 
     def inherit(self, office: str, sample: Sample, most_bytes: int) -> None:
         if office not in self.offices:
-            self._adopt(office, sample)
+            self.adopt(office, sample)
             self._fit(most_bytes)
 
     def offer(self, at_work: Container[str]) -> dict[str, Stamp]:
@@ -114,20 +139,21 @@ class Kept:
     def call_up(self, offices: Collection[str]) -> None:
         """Makes these offices' spares this server's own anchors, if it has none of theirs."""
         for office in self.standing_by.intersection(offices) - self.offices:
-            self._adopt(office, self.spares[office].sample)
+            self.adopt(office, self.spares[office].sample)
             self._drop_spares([office])
 
     def evict_spare(self) -> Anchor | None:
-        """Takes the oldest anchor of the spare that has most."""
+        """Takes an anchor of the spare that has most."""
         left = {x: each.sample.anchors for x, each in self.spares.items() if each.sample.anchors}
         if not left:
             return None
         fullest = max(left, key=lambda office: len(left[office]))
         if len(left[fullest]) == 1:
             self.standing_by -= {fullest}
-        return left[fullest].pop(0)
+        return self.spares[fullest].sample.evict()
 
-    def _adopt(self, office: str, sample: Sample) -> None:
+    def adopt(self, office: str, sample: Sample) -> None:
+        """Lets these stand for the office, unless another server has any of its own."""
         self.samples = self.samples | {office: sample}
         self.offices |= {office}
         self.inherited |= {office}

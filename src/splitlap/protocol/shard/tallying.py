@@ -48,7 +48,7 @@ class Tallying:
             return float("-inf")
         return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
 
-    def send(self, slots_wanted: int, expiring: int, waiting: int, now: float) -> None:
+    def send(self, slots_wanted: int, expiring: int, waiting: int, drift: float, now: float) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = 0
         unheard = []
@@ -106,6 +106,7 @@ class Tallying:
             work=changes,
             unheard=tuple(unheard),
             outlasting=pipeline.outlasting(now),
+            drift=drift,
             **trips.collection.tally(now),
         )
         if self.closed is not None:
