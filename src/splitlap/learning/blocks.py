@@ -74,10 +74,16 @@ class ClientBlock:
         """For a backward pass that follows at once, in the memory of one layer's graph."""
         return self._stack.trace_by_layer(weights, self._stem.embed(input_ids, opens), opens)
 
-    def run(self, weights: Tensor, input_ids: Tensor, opens: Tensor | None = None) -> Tensor:
-        """Keeps no graph, for which a full window would leave no room."""
+    def run(
+        self,
+        weights: Tensor,
+        input_ids: Tensor,
+        opens: Tensor | None = None,
+        layers: int | None = None,
+    ) -> Tensor:
+        """Runs all layers, or the first few. It keeps no graph: a full window leaves no room."""
         inputs = self._stem.embed(torch.as_tensor(input_ids), opens)
-        outputs = self._stack.run(weights, inputs, opens)
+        outputs = self._stack.run(weights, inputs, opens, layers)
         self._files.require()
         return outputs
 
@@ -103,7 +109,7 @@ class ClientBlock:
 class ServerBlock:
     """The other layers, the final norm, and the frozen head for refreshing gradients.
 
-    To rehearse, or for an office with a lower cut, it also runs layers of the client block. Its
+    For anchors, to rehearse, or for an office with a lower cut, it also runs shared layers. Its
     weights are then the client block's followed by its own. A gradient has only the layers that
     its pass ran, so it lines up with the end of the weights.
     """

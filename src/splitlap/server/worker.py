@@ -180,7 +180,7 @@ class Worker(Sizes):
             case "backward":
                 return self._learn_or_refuse(task, weights)
             case "anchor":
-                return [Outcome() for _ in task.items], self._distil(task, weights)
+                return self._distil(task, weights)
             case "held out" | "target":
                 return self._evaluate(task, weights), None
 
@@ -213,13 +213,14 @@ class Worker(Sizes):
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
         return [Outcome(each) for each in self.held_out_codec.encode(2, finite)]
 
-    def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
+    def _distil(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
         batch = self._decode(task)
         targets = self.held_out_codec.decode(2, [item.output for item in task.items], self.device)
         objective = Divergence(self.block.head, targets, batch.mask)
-        emphasis = self._answer_weights(batch)
-        return self._differentiate(batch, objective, weights, emphasis, len(targets)).gradient
+        backward, outcomes = self._backward(batch, objective, weights), [Outcome()] * batch.trips
+        self._checksums += [(outcomes[0], each) for each in backward.checksums]
+        return outcomes, backward.gradient
 
     def _learn_or_refuse(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         """The gradient is the sum for those that are not refused.

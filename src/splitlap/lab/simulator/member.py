@@ -155,6 +155,7 @@ class Member:
         self._output_in: dict[Key, int] = {}
         self._at_office: dict[Key, int] = {}  # versions from the last Output to its Gradient
         self.last_pass: tuple[list[Term], int] = [], 0  # its gradient, and the version it is on
+        self._last_anchor: s.AnchorPass | None = None
         self.loans, replicas.members[name] = Loans(self), self
         self._open_merge, self._newest_merge = start.merges + 1, start.merges
         self._accepted: set[tuple[str, int, int]] = set()
@@ -231,6 +232,8 @@ class Member:
             if isinstance(task, GuestPass):
                 shard.guest_finished(task, [], None)
                 continue
+            if isinstance(task, s.AnchorPass | s.TargetPass):
+                continue
             work = task.trips if isinstance(task, Pass) else task.requests
             shard.pass_finished(task, [Outcome() for _ in work], self.clock.now)
         unfreed = shard.budget.held - shard.anchors.held_bytes
@@ -284,6 +287,15 @@ class Member:
                 require(within, "fresh", "{} joined with a lag of {}", gradient, lag)
                 if not effect.is_lent:
                     self.replicas.accumulate(gradient, self._open_version)
+            case s.TargetPass(_, _, version):
+                is_kept = version in self.shard.versions_in_use()
+                require(is_kept, "fresh", "a target wants weights {} that are gone", version)
+                self.occupy(1, self._target_finished, effect)
+            case s.AnchorPass(_, _, version):
+                require(version <= self._newest_weights, "fresh", "an anchor ran before a step")
+                self.occupy(2, self._anchor_finished, effect)
+            case s.JoinAnchor():
+                self._check_anchor()
             case s.Step(close):
                 self._open_version += 1
                 self._open_merge += close.merge
@@ -374,6 +386,26 @@ class Member:
         self.note_pace()
         self.shard.pass_finished(task, outcomes, self.clock.now)
         self.poller.now()
+
+    def _target_finished(self, task: s.TargetPass) -> None:
+        self.shard.target_finished(task, Symbol.of())
+        self.poller.now()
+
+    def _anchor_finished(self, task: s.AnchorPass) -> None:
+        self._last_anchor = task
+        self.shard.anchor_finished(task, 1)
+        self.poller.now()
+
+    def _check_anchor(self) -> None:
+        """Goes by the weights that it came through, and not by what the shard says of them."""
+        task, self._last_anchor, job = self._last_anchor, None, self.scenario.job
+        assert task is not None
+        lag = self._open_version - task.version
+        require(lag <= job.train.lag_bound, "fresh", "an anchor joined with a lag of {}", lag)
+        age = self._open_merge - 1 - read(task.anchor.activation).shared.merges
+        is_fresh = job.model.frozen_layers or 0 <= age <= job.train.bound
+        require(is_fresh, "fresh", "an anchor joined at an age of {} merges", age)
+        self.referee.counts["anchor joined"] += 1
 
     def _stepped(self, close: t.Close) -> None:
         self._newest_weights += 1

@@ -68,7 +68,7 @@ class Scenario:
 
 def make_job(train: Train, budget_trips: int = AMPLE_TRIPS, **checkpoint: int) -> Job:
     return Job(
-        model=Model(name="symbolic"),
+        model=Model(name="symbolic", client_layers=2, freezes_first=True),
         train=train,
         server=Server(budget_trips * TRIP_BYTES / 2**20),
         clients=Clients(gather_seconds=5, grace_seconds=200),
