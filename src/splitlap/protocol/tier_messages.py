@@ -11,6 +11,7 @@ from splitlap.protocol.evaluation import Scores
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.messages import Hello, Message
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import ClientLoad, ServerLoad
 from splitlap.protocol.turns import Turns
 from splitlap.protocol.waits import Waits
@@ -136,6 +137,7 @@ class Admit(Message, frozen=True):
     incarnation: int
     account: Account
     lead: float = 0  # from its last Release
+    round: Ranges | None = None  # as in a Welcome
 
 
 class Deny(Message, frozen=True):
@@ -170,6 +172,7 @@ class Plan(Message, frozen=True):
     draining: bool = False  # training has stopped, so scoring may have the whole budget
     waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
     is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
+    is_round: bool = False  # so no gradient may lag
 
 
 class Weigh(Message, frozen=True):
@@ -242,6 +245,7 @@ class Close(Message, frozen=True):
     calls_roll: bool = False
     held: dict[str, float] = field(default_factory=dict)  # idle offices, each with its stake
     pull: float = 0  # the weight of this server's anchors together, in trips
+    pupils: frozenset[str] = frozenset()  # of a round, so anchors hold only their prose
 
 
 class Merged(Message, frozen=True):

@@ -54,7 +54,7 @@ class Anchors:
         self, core: Core, budget: Budget, costs: Costs, job: Job, feed: Feed, kept: Kept
     ) -> None:
         self.core, self.budget, self.feed, self.kept = core, budget, feed, kept
-        self._is_used, self._bound = job.train.has_anchors, job.train.bound
+        self.is_used, self._bound = job.train.has_anchors, job.train.bound
         self._never_age = bool(job.model.frozen_layers)
         self._usual, self._input_bytes = costs.anchor_bytes or costs.trip_bytes, costs.input_bytes
         self._largest = self._usual  # so far
@@ -70,7 +70,7 @@ class Anchors:
     def note(self, trip: Trip) -> None:
         """Hears of a trip whose gradient has been accepted."""
         session, is_round = trip.session, ledger.is_round(trip.seq)
-        if not self._is_used:
+        if not self.is_used:
             return
         if not is_round:
             self.have_taught.add(session.client)
@@ -182,7 +182,7 @@ class Anchors:
         kinds = [*(each.is_chat for each in sample.anchors), *asking.kinds.values()]
         has_chats, has_prose = kinds.count(True), kinds.count(False)
         wants_chats = bool(session.chats.edges) and (self._never_age or has_chats < MOST)
-        if not ((wants_chats or has_prose < MOST) and self._has_room(len(kinds))):
+        if not (self.is_used and (wants_chats or has_prose < MOST) and self._has_room(len(kinds))):
             return None
         lacking = (session.server_set & account.due(1)) - sample.asked - Ranges.of(asking.kinds)
         chats = lacking & _in_first_epoch(session.chats, account.per_epoch)
