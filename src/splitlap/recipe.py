@@ -211,7 +211,9 @@ def _rank(job: Job, facts: Facts) -> int:
 
 
 def _learns_a(job: Job, facts: Facts) -> bool:
-    return job.model.learning_layers > 1 and suits_a(job, facts, _tokens(job, facts) / trip_tokens(job))
+    return job.model.learning_layers > 1 and suits_a(
+        job, facts, _tokens(job, facts) / trip_tokens(job)
+    )
 
 
 def suits_a(job: Job, facts: Facts, trips: float) -> bool:

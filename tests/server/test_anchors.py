@@ -10,6 +10,7 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 import torch
+from splitlap.server.stand_ins import StandIns
 
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ServerBlock
@@ -25,7 +26,6 @@ from splitlap.protocol.shard.kept import Kept, Sample
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.bequests import Bequest, inherit
-from splitlap.server.stand_ins import StandIns
 from splitlap.server.worker import Done, Item, Task, Worker
 from splitlap.wire.channel import ChannelClosed
 

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from splitlap.server.stand_ins import StandIns
 from tokenizers import Tokenizer
 
 from splitlap.job import Job, Model, Train, Wire
@@ -20,7 +21,6 @@ from splitlap.protocol.leader.crew import MOST_ANCHORED
 from splitlap.protocol.shard.anchors import MOST
 from splitlap.protocol.shard.effects import Anchor, StandIn
 from splitlap.protocol.tier_messages import Close
-from splitlap.server.stand_ins import StandIns
 from splitlap.server.worker import Item, Worker
 
 LENGTH, STEPS = 32, 36

@@ -48,7 +48,9 @@ class Tallying:
             return float("-inf")
         return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
 
-    def send(self, slots_wanted: int, expiring: int, waiting: int, drift: float, now: float) -> None:
+    def send(
+        self, slots_wanted: int, expiring: int, waiting: int, drift: float, now: float
+    ) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = 0
         unheard = []
