@@ -31,6 +31,7 @@ from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import MOST, Anchors
 from splitlap.protocol.shard.kept import Kept
+from splitlap.protocol.shard.stand_ins import StandIns
 from splitlap.protocol.tier_messages import Anchored, Close, Closed, StartEvaluation, Tally
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
@@ -39,25 +40,25 @@ WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
 
 @pytest.fixture
 def versions(monkeypatch):
-    """Lists each closed version's `Close`, who trained in it, and whose anchors it drew from."""
+    """Lists each closed version's `Close`, who trained in it, and whose anchors it called on."""
     seen = defaultdict(lambda: SimpleNamespace(close=None, trained=set(), held=set(), weights={}))
-    note, close_version = Anchors.note, Anchors.close_version
-
-    def version(anchors):
-        return seen[anchors.core.generation, anchors.core.pipeline.version]
+    note, follow = Anchors.note, StandIns.follow
 
     def noting(anchors, trip):
-        version(anchors).trained |= set() if trip.replay else {trip.session.client}
+        version = seen[anchors.core.generation, anchors.core.pipeline.version]
+        version.trained |= set() if trip.replay else {trip.session.client}
         note(anchors, trip)
 
-    def closing(anchors, close, at):
-        idle, version(anchors).close = close_version(anchors, close, at), close
-        version(anchors).held |= {each.office for each in idle}
-        version(anchors).weights |= {each.office: each.weight for each in idle}
-        return idle
+    def following(stand_ins, close, here):
+        follow(stand_ins, close, here)
+        version = seen[stand_ins.core.generation, stand_ins.pipeline.version - 1]
+        held = {x: stake for x, stake in close.held.items() if stand_ins._usable(x, False)}
+        version.close = close
+        version.held |= held.keys()
+        version.weights |= held
 
     monkeypatch.setattr(Anchors, "note", noting)
-    monkeypatch.setattr(Anchors, "close_version", closing)
+    monkeypatch.setattr(StandIns, "follow", following)
     return lambda: [each for each in seen.values() if each.close and each.trained]
 
 
@@ -168,7 +169,7 @@ def test_small_laggards_get_a_whole_schedule_while_all_others_are_held(
     last = max(at for at, each in enumerate(versions()) if each.trained - named(*late))
     own = versions()[last + 1 :]
     assert len(own) >= 15 and own[0].close.progress < 0.3 and own[-1].close.progress > 0.8
-    assert all(each.held >= named(0, 1, 2, 3) and each.close.probes for each in own)
+    assert all(each.held >= named(0, 1, 2, 3) for each in own)
 
 
 def test_a_small_office_that_opens_first_waits_for_the_others():
@@ -203,8 +204,7 @@ def test_the_offices_layers_learn_while_a_few_are_away(versions):
 def test_anchors_weigh_what_the_absent_would_have_sent(versions):
     run([400, 200, 100], Fault("crash", 5, 60, 1), Fault("crash", 5, 60, 2))
     first = next(each for each in versions() if each.held == named(1, 2))
-    shares = {name: weight / first.close.trips for name, weight in first.weights.items()}
-    assert shares == pytest.approx({"client-1": 1 / 2, "client-2": 1 / 4})
+    assert first.weights == pytest.approx({"client-1": 1 / 2, "client-2": 1 / 4})
 
 
 def test_an_office_with_nothing_to_teach_is_not_waited_for():
@@ -505,7 +505,8 @@ def test_a_recall_at_the_server_with_the_older_anchors_leaves_one_copy():
     leader.set_roster(office := frozenset("a"))
     for server, recalled in ("x", ""), ("y", ""), ("x", "a"):
         leader.anchoring.take(server, Anchored(office, recalled))
-    assert [leader.anchoring.orders_for(server)[1] for server in "xy"] == [(), ("a",)]
+    orders = leader.anchoring.orders(Close(1, 0, False, None), 1, leader.batching.tallies)
+    assert [close.withdrawn for _, close in orders] == [(), ("a",)]
 
 
 def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
@@ -608,7 +609,7 @@ def test_the_others_last_trips_are_not_stepped_by_a_waiting_laggards_batch(versi
 
     nearly_over = 0.8 * events(ended(), "apply")[-1]["time"]
     ended(Fault("crash", 1.5, nearly_over, 2))
-    closes = [each.close for each in versions() if each.close.probes]
+    closes = [each.close for each in versions() if each.held == named(0, 1)]
     assert closes[-1].batch == 1
     assert all(each.trips <= each.batch for each in closes)
     assert all(each.progress > 0.9 for each in closes if each.trips > 2)

@@ -1,5 +1,7 @@
 """A second server's copy holds an office that has gone, once the first server has died."""
 
+from unittest.mock import Mock
+
 import pytest
 import test_crew
 from test_crew import WEEK, versions, widened_pilot  # noqa: F401
@@ -67,7 +69,7 @@ def test_a_spare_goes_with_its_original_but_not_with_its_givers_restart():
 
 
 def test_spares_count_in_the_budget_and_give_way_to_a_servers_own():
-    anchors = Anchors(Core(), Budget(61), Costs(1, 1, 1, 1, 1), JOB, kept := Kept())
+    anchors = Anchors(Core(), Budget(61), Costs(1, 1, 1, 1, 1), JOB, Mock(), kept := Kept())
     kept.take_spare("giver", "a", sample(), 99)
     kept.inherit("b", sample(), 99)
     anchors.advance(0)
