@@ -3,7 +3,6 @@
 import dataclasses
 from collections import defaultdict
 from functools import partial
-from itertools import pairwise
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -14,13 +13,12 @@ from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
 from splitlap.lab.simulator import generation
-from splitlap.lab.simulator.absences import simulate_absences
+from splitlap.lab.simulator.absences import WithSpares, simulate_absences
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
-from splitlap.protocol.client import Client
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
@@ -29,10 +27,11 @@ from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Score
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.shard.anchors import MOST, Anchors
+from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.stand_ins import StandIns
 from splitlap.protocol.tier_messages import Anchored, Close, Closed, StartEvaluation, Tally
+from splitlap.server.older_leader import share_of_merge
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
 WEEK = 14 * TURN_SECONDS  # the default grace, at two turns a day
@@ -260,7 +259,8 @@ def test_a_group_that_has_finished_is_not_waited_for(versions):
     faults = list(taking_turns(4, [0]))
     result = run(sizes, *faults)
     last = max(each["time"] for each in events(result, "apply"))
-    assert events(result, "finish")[-1]["time"] < last + TURN_SECONDS
+    next_turn = (last // TURN_SECONDS + 1) * TURN_SECONDS
+    assert events(result, "finish")[-1]["time"] < next_turn + 2
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
 
 
@@ -357,33 +357,23 @@ def test_a_limit_leaves_no_doubt_only_once_the_first_group_has_taught_again(betw
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_group_never_trains_without_the_others_anchors_whichever_servers_restart(versions, seed):
-    draws = Random(seed)
+def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, seed):
+    draws, restarted = Random(seed), ([0], [1], [0, 1], [0, 1])[seed % 4]
     at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
-    crashes = [Fault("crash_server", at, 1, each) for each in ([0], [1], [0, 1], [0, 1])[seed % 4]]
+    crashes = [Fault("crash_server", at, 1, each) for each in restarted]
     turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
-    result = run([60] * 4, *turns, *crashes, seed=seed, grace_seconds=WEEK)
-    assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
-    assert not result.status.is_doubted
+    job = make_job(train(batch=2))
+    job = replace(job, clients=replace(job.clients, grace_seconds=WEEK))
+    scenario = Scenario(job, offices(*[60] * 4), 2, (*turns, *crashes), seed=seed)
+    status, unheld = WithSpares(scenario).run().status, unheld_turns(versions(), named(0))
+    assert status.ending == "complete" and (unheld or not status.is_doubted)
+    assert len(restarted) == 2 or not unheld
 
 
-def test_each_turn_ends_with_anchors_from_its_last_shared_block():
-    recall, *later = events(run([60] * 4, *taking_turns(4, [0])), "recall")
-    assert (recall["client"], recall["anchors"]) == ("client-0", MOST)
-    assert recall["time"] < AWAKE_SECONDS < later[0]["time"]
-    assert {each["client"] for each in later[:4]} == named(0, 1, 2, 3)
-    for office in named(0, 1, 2, 3):  # and with no more than one
-        times = [each["time"] for each in (recall, *later) if each["client"] == office]
-        assert all(second - first > AWAKE_SECONDS for first, second in pairwise(times))
-
-
-def test_so_does_a_first_turn_that_its_hours_cut_short(monkeypatch):
-    hello = Client.hello
-    monkeypatch.setattr(Client, "hello", lambda x: replace(hello(x), leaves_in_seconds=60))
-    result = by_turns([3000] * 3, [([0], 999), ([1, 2], 40)])
-    (recall,) = events(result, "recall")
-    trips = [each["time"] for each in events(result, "accept") if each["client"] == "client-0"]
-    assert recall["anchors"] == MOST and recall["time"] > max(trips)
+def test_an_office_that_is_switched_off_with_no_warning_needs_no_recall(versions):
+    result = by_turns([3000] * 3, [([0], 40), ([1, 2], 40)])
+    assert not events(result, "recall") and not unheld_turns(versions(), named(0))
+    assert {each["client"] for each in events(result, "anchor")} == named(0)
 
 
 @pytest.mark.parametrize("size", [300, 3000])
@@ -424,10 +414,13 @@ def test_servers_that_restart_every_night_still_let_the_job_complete():
     assert events(result, "finish")[-1]["time"] < 50 * TURN_SECONDS
 
 
-def test_even_a_groups_first_turn_waits_for_the_others_anchors(versions):
+def test_a_turn_does_not_wait_for_lost_anchors_and_their_office_sends_them_again(versions):
     crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
     result = run([60] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=WEEK)
-    assert result.status.ending == "complete" and not unheld_turns(versions(), named(0))
+    second = [x for x in events(result, "accept") if x["client"] != "client-0"]
+    assert result.status.ending == "complete" and second[0]["time"] < TURN_SECONDS + 10
+    later = [each for each in versions() if each.trained and "client-0" not in each.trained]
+    assert "client-0" not in later[0].held and "client-0" in later[-1].held
 
 
 def test_offices_that_wait_for_each_others_anchors_send_their_own():
@@ -516,11 +509,10 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, cut=1, limit=None, **clients):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, limit=None, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
     job = make_job(train(batch=2, max_seconds=limit), budget)
-    job = replace(job, model=replace(job.model, client_layers=cut)) if cut > 1 else job
     job = replace(job, clients=replace(job.clients, **clients))
     world = World(Scenario(job, offices(*sizes), servers, faults))
     real = Measures.work_in_hand
@@ -548,11 +540,9 @@ def test_so_it_is_however_small_the_pilot():
 
 
 @pytest.mark.parametrize("was_over", [False, True])
-def test_a_very_small_pilot_renews_its_lost_anchors_before_anyone_trains(
-    monkeypatch, versions, was_over
-):
+def test_a_very_small_pilot_sends_its_lost_anchors_again(monkeypatch, versions, was_over):
     monkeypatch.setattr(generation, "Leader", partial(Leader, was_over=was_over))
-    faults = Fault("crash", 50, 150), Fault("crash_server", 52, 1)
+    faults = Fault("crash", 50, 5), Fault("crash_server", 52, 1)
     assert not widened_pilot([8, 400, 1], *faults, grace_seconds=WEEK).is_doubted
     assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
 
@@ -569,7 +559,7 @@ def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(ver
 
 
 def test_so_it_is_if_the_server_had_no_room_for_them():
-    status = widened_pilot([60, 60, 1], budget=8)
+    status = widened_pilot([60, 60, 1], budget=5)
     assert status.is_doubted and "forgotten what client-0" in status.notice
 
 
@@ -615,19 +605,11 @@ def test_the_others_last_trips_are_not_stepped_by_a_waiting_laggards_batch(versi
     assert all(each.progress > 0.9 for each in closes if each.trips > 2)
 
 
-@pytest.mark.parametrize(("pilot", "cut"), [(60, 1), (8, 2)])
-def test_the_offices_layers_are_guarded_for_a_pilot_that_cannot_teach_again(versions, pilot, cut):
-    widened_pilot([pilot, 200, 1], Fault("crash", 40, WEEK), cut=cut)
-    later = [x.close for x in versions() if "client-1" in x.trained]
-    assert later and all(each.guards_offices for each in later)
-
-
-def test_they_learn_beside_a_pilot_that_is_there_to_renew_its_anchors(versions):
-    with patch.object(Anchors, "recall", autospec=True, side_effect=Anchors.recall) as recall:
-        widened_pilot([60, 400, 1])
-    later = [x.close for x in versions() if "client-1" in x.trained]
-    assert later and not any(each.guards_offices for each in later)
-    assert 10 < sum(x.args[1].client == "client-0" for x in recall.call_args_list) <= 17
+@pytest.mark.parametrize(("pilot", "is_off"), [(60, True), (8, True), (300, False)])
+def test_the_offices_layers_keep_their_rate_beside_a_pilot(versions, pilot, is_off):
+    widened_pilot([pilot, 200, 1], *[Fault("crash", 40, WEEK)] * is_off)
+    later = [x for x in versions() if "client-1" in x.trained]
+    assert later and all("client-0" in x.held and share_of_merge(x.close) == 1 for x in later)
 
 
 @pytest.mark.parametrize("limit", [None, 36000])
@@ -673,10 +655,3 @@ def test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard(versions):
     simulate(Scenario(job, offices(300, 300, 20), 2, away))
     own = [each.trained for each in versions() if "client-2" in each.trained]
     assert sum(len(each) > 1 for each in own) >= 15
-
-
-def test_they_are_not_guarded_for_an_absent_office_that_can(versions):
-    run([400] * 3, Fault("crash", 5, 60, 0))
-    anchored = [each.close for each in versions() if each.close.merge_pace]
-    assert anchored and not any(each.guards_offices for each in anchored if each.progress < 0.7)
-    assert all(each.calls_roll for each in anchored if each.trips)

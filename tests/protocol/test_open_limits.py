@@ -1,11 +1,9 @@
 """What the protocol does not do yet. Each has its line in the README's known issues."""
 
 import dataclasses
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
-from test_crew import WEEK, versions, widened_pilot  # noqa: F401
 from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
@@ -14,14 +12,13 @@ from test_sick_servers import under_dying_leaders
 
 from splitlap.job import Train
 from splitlap.lab.simulator import tier
-from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario
+from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.retention import left_on_server
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference
 from splitlap.protocol.salvage import Gatherings, Unsaved
 from splitlap.protocol.tier_messages import Close
-from splitlap.server.shared_block import SharedBlock
 
 
 class StillOpen(Exception):
@@ -123,15 +120,3 @@ def test_a_leader_that_dies_while_the_registry_is_full_has_a_successor(monkeypat
     monkeypatch.setattr(tier, "LONGEST_SAVE_SECONDS", 100)
     assert trains_on(is_full=False)
     expect(trains_on(is_full=True))
-
-
-@fails("no anchor holds an office's layers")
-@pytest.mark.parametrize(("pilot", "cut", "is_off"), [(60, 1, True), (8, 2, True), (300, 1, False)])
-def test_the_offices_layers_keep_their_rate_beside_a_pilot(versions, pilot, cut, is_off):  # noqa: F811
-    widened_pilot([pilot, 200, 1], *[Fault("crash", 40, WEEK)] * is_off, cut=cut)
-    later = [x.close for x in versions() if "client-1" in x.trained]
-    block = Mock(**{"replica.step.side_effect": EOFError})
-    with pytest.raises(EOFError):
-        SharedBlock.merge(block, Mock(ages=[0]), 0, later[len(later) // 2])
-    _, _, share, _ = block.replica.step.call_args.args
-    expect(share > 1 / 64)

@@ -2,14 +2,11 @@
 
 import inspect
 import textwrap
-from concurrent.futures import Future
 from random import Random
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
-from splitlap.server.stand_ins import StandIns
 from tokenizers import Tokenizer
 
 from splitlap.job import Job, Model, Train, Wire
@@ -17,11 +14,10 @@ from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import BlockOptimizer, server_step
+from splitlap.protocol.leader.anchoring import FEWEST
 from splitlap.protocol.leader.crew import MOST_ANCHORED
 from splitlap.protocol.shard.anchors import MOST
-from splitlap.protocol.shard.effects import Anchor, StandIn
-from splitlap.protocol.tier_messages import Close
-from splitlap.server.worker import Item, Worker
+from splitlap.server.worker import Item, Task, Worker
 
 LENGTH, STEPS = 32, 36
 
@@ -50,10 +46,6 @@ def test_anchored_text_keeps_its_gain_through_three_laggards():
         loss, answer = client.loss(output, rows[:, 1:])
         return loss, graph.backward(answer, need_weights=True)[0], activation.detach()
 
-    def submit(task, weights):
-        (running := Future()).set_result(worker.run(task, weights))
-        return running
-
     text = rows_of(inspect.getsource(textwrap))
     unseen, taught = text[draws.sample(range(len(text)), len(text))].tensor_split([32])
     before, batches = trip(unseen)[0], taught.split(4)
@@ -64,13 +56,15 @@ def test_anchored_text_keeps_its_gain_through_three_laggards():
     assert gain > 0
 
     mask = np.packbits([True] * LENGTH).tobytes()
-    anchors = tuple(Anchor(x, mask) for x in worker.codec.encode(1, trip(taught[:MOST])[2]))
-    idle, close = [StandIn("a", MOST_ANCHORED, anchors)], Close(1, 0, False, None)
-    stand_ins = StandIns(SimpleNamespace(count=1, submit=submit), lambda _, x: Item(x), 0, list)
+    anchors = [Item(x, mask=mask) for x in worker.codec.encode(1, trip(taught[:MOST])[2])]
+    targets = worker.run(Task("target", anchors), weights).outcomes
+    for anchor, target in zip(anchors, targets, strict=True):
+        anchor.output = target.payload
     for line in "Fee for {}? ${}0.", "Room for {}? Room {}.", "Form for {}? F{}.":
         table = (line.format(x, ord(x)) for x in draws.choices("abcdef", k=200))
         for at, row in enumerate(rows_of(" ".join(table))[:STEPS].split(1)):
-            gradient = trip(row)[1] + sum(stand_ins.gradients(idle, weights, close))
+            held = worker.run(Task("anchor", draws.choices(anchors, k=FEWEST)), weights).gradient
+            gradient = trip(row)[1] + MOST_ANCHORED / FEWEST * held
             weights = weights + optimizer.change(gradient, server_step(job, at / STEPS, LENGTH, 1))
     kept = (before - trip(unseen)[0]) / gain
     assert kept > 0.5

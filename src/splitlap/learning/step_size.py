@@ -39,7 +39,7 @@ class Pace(NamedTuple):
 
     progress: float  # from 0 to 1
     fullest: int = 0  # the most tokens with a loss that a batch has had, if they are counted
-    share: float = 1  # of the rate, that absent offices leave
+    share: float = 1  # of the rate, that a leader of release 0.4.0 may ask for
     number: float = math.inf  # of this step, from 1
 
 

@@ -79,7 +79,7 @@ class Made(NamedTuple):
     """What the last step made of its sum, for the audit."""
 
     weight: float | None = None  # of a micro-batch, over that in one full batch. None: no step
-    share: float = 1  # of the rate, see `opposition.py`
+    share: float = 1  # of the rate, see `older_leader.py`
     age: int | None = None  # of the oldest gradient, if A stepped
     dropped: bool = False  # A's sum, for its age
 

@@ -5,6 +5,7 @@
 
 import math
 import time
+from bisect import bisect_left
 
 import torch
 from msgspec import Struct
@@ -18,16 +19,27 @@ from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.objective import CrossEntropy, Divergence, Objective
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.lengths import trip_scale
-from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.admission import Budget, Costs
+from splitlap.protocol.shard.anchors import most_room
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.server.batch import Batch
 from splitlap.server.checksums import change, checksum
 from splitlap.server.objections import Objections
 from splitlap.server.tasks import Done, Item, Task
+from splitlap.text import counted
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
-__all__ = ["Done", "Item", "Sizes", "Task", "Worker", "added", "require_room"]
+__all__ = [
+    "Done",
+    "Item",
+    "Sizes",
+    "Task",
+    "Worker",
+    "added",
+    "require_room",
+    "require_room_for_anchors",
+]
 
 FRAMING_BYTES = 1024
 SAVED_BYTES, EXACT_SAVED_BYTES = 12, 36  # at most, for a weight with its optimizer's state
@@ -110,6 +122,27 @@ def require_room(job: Job, width: int, client_size: int) -> None:
     if needed > job.server.memory_mib:
         raise UserError(
             f"one message needs {needed:.3g} MiB, more than server.memory_mib. Raise it."
+        )
+
+
+def require_room_for_anchors(
+    job: Job, width: int, client_size: int, server_size: int, offices: int, servers: int
+) -> None:
+    """Refuses a budget in which the servers could not keep one anchor of each office."""
+    if offices < 2 or not job.train.has_anchors:
+        return
+    costs = Sizes(job, width, "cpu").costs(client_size, 1, client_size + server_size)
+    needed, budget = math.ceil(offices / servers) * costs.anchor_bytes, job.server.memory_mib
+
+    def has_room(mib: float) -> bool:
+        return most_room(Budget(int(mib * 2**20), costs), costs) >= needed
+
+    if not has_room(budget):
+        enough = bisect_left(range(2**30), True, lo=int(budget), key=has_room)
+        raise UserError(
+            f"server.memory_mib is {budget:g}, too little for {counted(servers, 'server')} to keep "
+            f"an anchor for each of {offices:,} offices, so the model would forget those that are "
+            f"away. Add servers, or raise it to at least {enough}."
         )
 
 
