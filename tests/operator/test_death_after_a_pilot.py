@@ -4,9 +4,12 @@ import time
 
 from test_deployment import launcher, site  # noqa: F401
 
+from splitlap.learning.builtin import write_builtin_model
+
 
 def test_a_latecomer_neither_waits_for_the_pilot_nor_trains_without_its_anchors(site):  # noqa: F811
-    site.run('init job.toml --out cluster --set clients.only=["pilot"]')
+    write_builtin_model(site.folder / "deep", layers=3, width=32)
+    site.run('init job.toml --out cluster --set model.name=deep --set clients.only=["pilot"]')
     site.invite(["s0", "s1"], ["pilot", "late"])
     site.start("s0", "s1", entry="sparing_server:run")
     site.start("pilot", more=["--keep-names"])
@@ -22,3 +25,4 @@ def test_a_latecomer_neither_waits_for_the_pilot_nor_trains_without_its_anchors(
     site.start("late", more=["--keep-names", "--stay"], entry="eager_office:run")
     last = site.status_once(lambda status: status.ending and status.saved > first.saved)
     assert (last.ending, last.is_doubted) == ("complete", False)
+    assert any(x["client"] == "pilot" for name in ("s0", "s1") for x in site.events(name, "anchor"))

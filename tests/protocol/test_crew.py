@@ -1,7 +1,7 @@
 """Offices that come and go in any pattern, under the simulator's real rules."""
 
 import dataclasses
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import partial
 from random import Random
 from types import SimpleNamespace
@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
+from splitlap.job import Model
 from splitlap.lab.simulator import generation
 from splitlap.lab.simulator.absences import WithSpares, simulate_absences
 from splitlap.lab.simulator.connection import Connection
@@ -20,6 +21,7 @@ from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.leader.anchoring import FEWEST
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -655,3 +657,44 @@ def test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard(versions):
     simulate(Scenario(job, offices(300, 300, 20), 2, away))
     own = [each.trained for each in versions() if "client-2" in each.trained]
     assert sum(len(each) > 1 for each in own) >= 15
+
+
+def with_a_first_layer_that_learns(seed):
+    pick = Random(seed).choice
+    keys = {"mode": pick(["async", "async", "sync"]), "max_staleness": pick([1, 2, 10])}
+    job = make_job(train(batch=2, merge_every=pick([1, 3]), max_lag=pick([0, 2]), **keys))
+    job = replace(job, model=Model("symbolic", client_layers=1))
+    faults = Fault("crash", 1.5, 60, 2), Fault(pick(["crash", "regroup", "crash_server"]), 63, 1)
+    return simulate(Scenario(job, offices(150, 150, 20), 2, faults, seed=seed))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_anchors_keep_k_where_the_first_layer_learns(seed):
+    assert with_a_first_layer_that_learns(seed).status.ending == "complete"
+
+
+@pytest.mark.parametrize(
+    ("rule", "caught"),
+    [((Anchors, "is_fresh"), "anchor joined at an age"), ((StandIns, "_is_in_time"), "a lag of")],
+)
+def test_an_anchor_that_is_too_old_is_caught(monkeypatch, rule, caught):
+    monkeypatch.setattr(*rule, lambda *_: True)
+    with pytest.raises(Violation, match=caught):
+        for seed in range(6):
+            with_a_first_layer_that_learns(seed)
+
+
+def test_anchors_cost_their_share_of_passes_however_offices_come_and_go():
+    naps = [Fault("crash", 2 + 3 * number, 40, number) for number in range(8)]
+    result = simulate(Scenario(make_job(train(batch=48)), offices(*[400] * 12), 2, tuple(naps)))
+    passes = Counter(each["applied_at"] for each in events(result, "anchor"))
+    assert len(passes) > 10 and max(passes.values()) <= 48 / 4 + FEWEST
+
+
+def test_training_goes_on_at_once_after_all_offices_pause_on_a_tight_budget():
+    pauses = tuple(Fault("pause", 10, 50, number) for number in range(16))
+    job = make_job(train(batch=8), budget_trips=24)
+    result = simulate(Scenario(job, offices(*[60] * 16), 1, pauses))
+    times = [60, *(each["time"] for each in events(result, "apply") if each["time"] > 60)]
+    assert result.status.ending == "complete" and len(times) > 100
+    assert max(later - earlier for earlier, later in pairwise(times)) < 15

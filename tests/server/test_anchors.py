@@ -13,7 +13,8 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.model import initial_weights
+from splitlap.learning.layout import Layout
+from splitlap.learning.model import Shape, initial_weights
 from splitlap.protocol.effects import Core, Log
 from splitlap.protocol.ledger import ROUNDS_FROM, Account, Record, Rereads
 from splitlap.protocol.messages import Recalled
@@ -345,7 +346,8 @@ def test_each_of_ten_idle_offices_keeps_an_anchor():
 def test_a_budget_with_under_one_anchor_an_office_is_refused_with_one_that_would_do():
     def require(budget):
         job = with_settings(JOB, [f"server.memory_mib={budget}"])
-        require_room_for_anchors(job, 2048, 10**6, 10**7, offices=400, servers=2)
+        shape = Shape(2048, Layout(("a",), ((10**6,),)), Layout(("b",), ((10**7,),)))
+        require_room_for_anchors(job, shape, offices=400, servers=2)
 
     with pytest.raises(UserError, match="400 offices") as refusal:
         require(1024)

@@ -5,6 +5,7 @@ from pathlib import Path
 from splitlap.cli.main import main
 from splitlap.client.hours import Hours
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.shard.anchors import Anchors
 from splitlap.server.engine import Engine
 
 SHIFTS = {"client-0"}, {"client-1", "client-2"}
@@ -21,6 +22,11 @@ def start_and_forget(words):
 
     Engine.member = forgetful
     return start(words, regroups=True)
+
+
+def start_with_old_anchors(words):
+    Anchors.is_fresh = lambda *_: True
+    return start(words)
 
 
 def start(words, regroups=False):

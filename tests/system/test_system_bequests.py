@@ -8,6 +8,7 @@ import pytest
 from altered_nodes import folder_of
 
 from splitlap.cli.main import main
+from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.control import request_stop
 from splitlap.operator.holdings import _drain
@@ -56,7 +57,7 @@ def with_anchors_that_nobody_renews(words, go):
         if tier.member and tier.anchors.inherited and not (run / "inherited").exists():
             (run / "inherited").write_text(str(len(tier.anchors)))
             request_stop(run)
-        elif tier.anchors.offices and tier.watch.commit.start and not (run / "stopped").exists():
+        elif len(tier.anchors) >= 8 and tier.watch.commit.start and not (run / "stopped").exists():
             (run / "stopped").touch()
             go(tier.name)
 
@@ -67,7 +68,9 @@ def with_anchors_that_nobody_renews(words, go):
 @pytest.mark.parametrize("entry", ["stopping", "retiring", "sitting_out"])
 def test_a_server_that_leaves_the_tier_hands_its_anchors_on(lab, entry):
     lab.write_notes(offices=1, notes=30)
-    job = lab.job("local.servers=2", "train.epochs=20", "checkpoint.every_seconds=1")
+    write_builtin_model(model := lab.folder / "model", layers=3, width=32)
+    settings = "local.servers=2", "train.epochs=20", "checkpoint.every_seconds=1"
+    job = lab.job(f"model.name={model}", *settings)
     summary = lab.run(job, entry=f"test_system_bequests:{entry}")
     assert (summary.ending, lab.failures(summary)) == ("stopped", 0)
     assert int((lab.out / "inherited").read_text()) >= 8

@@ -25,7 +25,7 @@ from splitlap.protocol.lifecycle.commands import (
     Stop,
     ended,
 )
-from splitlap.selection import require_matched
+from splitlap.selection import included, require_matched
 from splitlap.server.model_check import check_job, mark_checked
 from splitlap.sizing import without_pace
 from splitlap.storage import changes, profiles
@@ -38,6 +38,7 @@ from splitlap.storage.jobs import (
     other_jobs,
 )
 from splitlap.storage.registry import Registry
+from splitlap.storage.roster import RosterView
 from splitlap.wire.transfer import FILES_FOLDER
 
 STOP_POLL_SECONDS, STOP_WAIT_SECONDS = 0.2, 120
@@ -102,7 +103,8 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     """Returns its number. `base` has passed `check_job`, and is not the hub's if it was `given`."""
     model = job_fingerprint(job, base)
     with commanding(folder) as cluster:
-        require_matched(job, cluster.roster.read().clients)
+        require_matched(job, (roster := cluster.roster.read()).clients)
+        _require_room_for_anchors(job, base, roster)
         keep_start(cluster.folder, job)
         if given:
             note_given(cluster.folder, model, base)
@@ -115,6 +117,14 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
         mark_checked(registry, model, job)
         _order(cluster, MoveOn(Commit(job=registry.job, model=model), time.time()), last)
         return job_number(registry.job)
+
+
+def _require_room_for_anchors(job: Job, base: Path, roster: RosterView) -> None:
+    from splitlap.learning.model import describe  # torch, which is slow to import
+    from splitlap.server.worker import require_room_for_anchors
+
+    offices, servers = len(included(job, roster.clients)), max(1, len(roster.servers))
+    require_room_for_anchors(job, describe(base, job), offices, servers)
 
 
 def _ended(cluster: Cluster) -> JobRegistry:

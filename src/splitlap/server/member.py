@@ -534,7 +534,7 @@ class Member:
         fields = step_event(
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
-        fields |= replica.made._asdict()
+        fields |= replica.made._asdict() | replica.factors.logged()
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:

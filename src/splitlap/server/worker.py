@@ -16,6 +16,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.model import Shape
 from splitlap.learning.objective import CrossEntropy, Divergence, Objective
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.lengths import trip_scale
@@ -125,13 +126,12 @@ def require_room(job: Job, width: int, client_size: int) -> None:
         )
 
 
-def require_room_for_anchors(
-    job: Job, width: int, client_size: int, server_size: int, offices: int, servers: int
-) -> None:
+def require_room_for_anchors(job: Job, shape: Shape, offices: int, servers: int) -> None:
     """Refuses a budget in which the servers could not keep one anchor of each office."""
     if offices < 2 or not job.train.has_anchors:
         return
-    costs = Sizes(job, width, "cpu").costs(client_size, 1, client_size + server_size)
+    saved = shape.client.size + shape.server.size
+    costs = Sizes(job, shape.width, "cpu").costs(shape.client.size, 1, saved)
     needed, budget = math.ceil(offices / servers) * costs.anchor_bytes, job.server.memory_mib
 
     def has_room(mib: float) -> bool:

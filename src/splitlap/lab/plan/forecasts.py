@@ -24,6 +24,7 @@ from splitlap.lab.plan.model import Depth, Model, Office, Share
 from splitlap.lab.plan.scaling import Cores
 from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
+from splitlap.learning.model import describe
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
 from splitlap.profiles import Facts, OfficeProfile, Speed
@@ -45,6 +46,7 @@ from splitlap.selection import among
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import check_job
+from splitlap.server.worker import require_room_for_anchors
 from splitlap.wire.probe import bytes_carried
 
 MODELLED_TRIPS = 10_000  # a longer job is modelled in miniature
@@ -130,6 +132,7 @@ def plan_job(
     base = Base(model, job)
     holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
     links, holdings = among(job, draw_links(job, list(holdings))), among(job, holdings)
+    require_room_for_anchors(job, describe(model, job), len(holdings), job.local.servers)
     if job.local.shaper == "none":
         links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
     office_cores = office_cores or cores.client_threads(len(holdings))

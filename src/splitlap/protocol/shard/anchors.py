@@ -180,16 +180,18 @@ class Anchors:
             seq = asking.again[0]
             return seq, ledger.place(account.per_epoch, seq)[1] in session.chats
         kinds = [*(each.is_chat for each in sample.anchors), *asking.kinds.values()]
-        has_chats, has_prose = kinds.count(True), kinds.count(False)
-        wants_chats = bool(session.chats.edges) and (self._never_age or has_chats < MOST)
-        if not (self.is_used and (wants_chats or has_prose < MOST) and self._has_room(len(kinds))):
+        chats, prose, has_room = kinds.count(True), kinds.count(False), self._has_room(len(kinds))
+        # With no room, one takes the place of one of the other kind, until they are even.
+        wants_prose = prose < MOST and (has_room or prose + 1 < chats)
+        wants_chats = (self._never_age or chats < MOST) and (has_room or chats + 1 < prose)
+        if not (self.is_used and (wants_prose or (wants_chats and session.chats.edges))):
             return None
         lacking = (session.server_set & account.due(1)) - sample.asked - Ranges.of(asking.kinds)
-        chats = lacking & _in_first_epoch(session.chats, account.per_epoch)
-        prose = lacking - chats if has_prose < MOST else Ranges()
-        if wants_chats and chats.edges and (has_chats <= has_prose or not prose.edges):
-            return chats.edges[0], True
-        return (prose.edges[0], False) if prose.edges else None
+        of_chats = lacking & _in_first_epoch(session.chats, account.per_epoch)
+        of_prose = lacking - of_chats if wants_prose else Ranges()
+        if wants_chats and of_chats.edges and (chats <= prose or not of_prose.edges):
+            return of_chats.edges[0], True
+        return (of_prose.edges[0], False) if of_prose.edges else None
 
     def _has_room(self, count: int) -> bool:
         """Tells whether an office with so many may have one more, if need be in another's place."""
