@@ -3,6 +3,7 @@
 import dataclasses
 from collections import Counter, defaultdict
 from functools import partial
+from itertools import pairwise
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
