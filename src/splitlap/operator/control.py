@@ -38,6 +38,7 @@ from splitlap.storage.jobs import (
     other_jobs,
 )
 from splitlap.storage.registry import Registry
+from splitlap.storage.rollout import read_rollout
 from splitlap.storage.roster import RosterView
 from splitlap.wire.transfer import FILES_FOLDER
 
@@ -105,6 +106,11 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     with commanding(folder) as cluster:
         require_matched(job, (roster := cluster.roster.read()).clients)
         _require_room_for_anchors(job, base, roster)
+        if job.model.start_text and not read_rollout(cluster.shared).is_upgraded:
+            raise UserError(
+                f"{job.model.start_from} has its own chat template or tokens to stop at, which "
+                "earlier releases would drop. Finish the upgrade first, with `splitlap upgrade`."
+            )
         keep_start(cluster.folder, job)
         if given:
             note_given(cluster.folder, model, base)

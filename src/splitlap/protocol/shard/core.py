@@ -499,7 +499,7 @@ class Shard(Core):
         tally_at = self.tallying.next_at(awaited, bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
-            self.tallying.send(slots_wanted, awaited, waiting, self.stand_ins.drift, now)
+            self.tallying.send(slots_wanted, awaited, waiting, now, self.stand_ins.drift)
 
     def _borrow(self, relies_on_graphs: bool) -> None:
         """Sends lenders the passes that need no graph of this server's."""
