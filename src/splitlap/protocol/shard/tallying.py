@@ -49,7 +49,7 @@ class Tallying:
         return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
 
     def send(
-        self, slots_wanted: int, expiring: int, waiting: int, drift: float, now: float
+        self, slots_wanted: int, expiring: int, waiting: int, now: float, drift: float = 0
     ) -> None:
         trips, pipeline = self.trips, self.trips.pipeline
         all_open = open_trips = 0
