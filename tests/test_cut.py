@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from splitlap.client.hours import Hours
 from splitlap.cut import choose_cut
+from splitlap.errors import UserError
 from splitlap.job import Job, Model, OwnCut, Train, with_settings
 from splitlap.profiles import Box, Facts, Layer, OfficeProfile, Speed
 from splitlap.protocol.status import Sighting
@@ -36,9 +37,34 @@ def chosen(*settings, job=AUTO, **machines):
 
 
 @pytest.mark.parametrize("machines", [{"speed": QUICK}, {"mbps": 1}, {"width": 128}])
-def test_offices_keep_one_layer_unless_the_servers_are_the_limit(machines):
+def test_offices_keep_two_layers_unless_the_servers_are_the_limit(machines):
     job = chosen(**machines)
-    assert (job.model.client_layers, job.model.cuts, job.train.window) == (1, None, None)
+    assert (job.model.client_layers, job.model.cuts, job.train.window) == (2, None, None)
+
+
+@pytest.mark.parametrize(
+    ("settings", "facts", "cut", "frozen"),
+    [
+        ([], {}, 2, 1),
+        (["model.client_layers=5"], {}, 5, 1),
+        (["model.client_layers=1"], {}, 1, 0),
+        (["model.freezes_first=false"], {}, 1, 0),
+        (["train.optimizer=sgd"], {}, 1, 0),
+        (["train.server_learning_rate=0"], {}, 1, 0),
+        ([], {"layers": 2}, 1, 0),
+        ([], {"upgraded": False}, 1, 0),
+    ],
+)
+def test_the_first_layer_is_frozen_wherever_anchors_can_use_that(settings, facts, cut, frozen):
+    job = with_settings(Job(Model("any")), settings)
+    model = choose_cut(job, replace(facts_of(speed=QUICK), **facts)).model
+    assert (model.cut, model.frozen_layers) == (cut, frozen)
+    assert frozen or settings or b"freezes_first" not in msgspec.json.encode(model)
+
+
+def test_a_frozen_layer_cannot_be_an_offices_only_one():
+    with pytest.raises(UserError, match="nothing to learn"):
+        with_settings(AUTO, ["model.client_layers=1", "model.freezes_first=true"])
 
 
 def on_one_box(offices, cores, free_gib):
@@ -53,10 +79,10 @@ def on_one_box(offices, cores, free_gib):
 
 
 def test_offices_on_one_box_share_its_cores_and_its_free_memory():
-    assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 1
-    assert on_one_box(20, range(8), 100) == 1
-    assert 1 < on_one_box(20, range(8, 28), 40) < 40 * 1024 / 20 / (96 + 26) * 0.75
-    assert on_one_box(20, range(8, 28), 8) == 1
+    assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 2
+    assert on_one_box(20, range(8), 100) == 2
+    assert 2 < on_one_box(20, range(8, 28), 40) < 40 * 1024 / 20 / (96 + 26) * 0.75
+    assert on_one_box(20, range(8, 28), 8) == 2
 
 
 def test_a_learns_at_the_offices_only_in_a_long_job():
@@ -66,7 +92,7 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
 
 def test_auto_is_the_default_for_a_long_job_of_prose_on_a_wide_model():
     job = chosen(job=Job(Model("any")))
-    assert job == chosen() and job.model.cut > 1
+    assert job == chosen() and job.model.cut > 2
 
 
 def with_offices(**fields):
@@ -89,7 +115,7 @@ def with_offices(**fields):
 def test_any_other_job_must_ask_for_it(settings, facts):
     jobs = (with_settings(job, settings) for job in (Job(Model("any")), AUTO))
     default, asked = (choose_cut(job, replace(facts_of(), **facts)).model for job in jobs)
-    assert (default.client_layers, default.cuts) == (1, None) and asked.cut > 1
+    assert (default.client_layers, default.cuts) == (2, None) and asked.cut > 2
 
 
 def test_offices_work_in_shifts_if_no_hour_in_any_zone_has_nearly_all_of_the_text():
@@ -105,12 +131,12 @@ def test_offices_work_in_shifts_if_no_hour_in_any_zone_has_nearly_all_of_the_tex
     assert with_some_away([0, 1], 12)
     assert not (with_some_away([0, 1], 3) or with_some_away([99], 12))
     assert with_some_away([], 0, awaited=10) and not work_in_shifts(offices, {}, 10)
-    assert choose_cut(AUTO, replace(facts_of(), in_shifts=True)).model.cut == 1
+    assert choose_cut(AUTO, replace(facts_of(), in_shifts=True)).model.cut == 2
 
 
-def test_offices_that_were_not_measured_keep_one_layer():
+def test_offices_that_were_not_measured_keep_two_layers():
     facts = Facts(2048, 24, 18432, (OfficeProfile(1000),) * 7, (PROCESSORS,))
-    assert choose_cut(AUTO, facts).model.cut == 1
+    assert choose_cut(AUTO, facts).model.cut == 2
 
 
 def test_layers_are_sized_in_int8_only_if_the_office_and_every_server_allow_it():
@@ -136,7 +162,7 @@ def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
     assert cuts[0].layers <= cuts[-1].layers == job.model.cut
-    assert (cuts[0].layers > 1) == (memory > 2048)  # a few layers do not pay
+    assert (cuts[0].layers > 2) == (memory > 2048)  # a few layers do not pay
     assert cuts[0].layers < job.model.cut or memory < 4096  # where one cut for all does as well
     assert job.cut_of("a newcomer").layers <= job.model.cut
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
@@ -147,7 +173,7 @@ def test_at_full_size_no_office_is_given_more_than_its_memory_holds(memory):
     job = chosen(f"clients.memory_mib={memory}", speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(400)]
     assert cuts[-1].layers == job.model.cut
-    assert 1 < cuts[0].layers < job.model.cut if memory > 2048 else job.model.cut == 1
+    assert 2 <= cuts[0].layers < job.model.cut if memory > 2048 else job.model.cut == 2
     assert all(900 + x.layers * (96 + 26 * x.window) < memory for x in cuts)
 
 
@@ -155,7 +181,7 @@ def test_an_office_that_can_take_no_layer_does_not_keep_the_others_from_taking_s
     facts = facts_of(speed=Speed(0.05, 0.06, lanes=4))
     offices = replace(facts.offices[0], per_epoch=300_000), *facts.offices[1:]
     job = choose_cut(AUTO, replace(facts, offices=offices))
-    assert job.cut_of("office-0").layers == 1 and job.model.cut > 6
+    assert job.cut_of("office-0").layers == 2 and job.model.cut > 6
 
 
 def test_the_cost_of_a_deep_offices_trip_includes_its_merges():
@@ -192,7 +218,7 @@ def test_slow_links_keep_the_cut_shallow_since_merges_cross_them():
     busy = {"offices": 4, "servers": 1, "speed": Speed(0.3, 0.1)}
     cuts = (chosen("train.max_seconds=600", **busy, mbps=x).model.cut for x in (35, 1, 0.3))
     quick, slow, slowest = cuts
-    assert quick > 16 and slow <= 12 and slowest == 1
+    assert quick > 16 and slow <= 12 and slowest == 2
 
 
 def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry(monkeypatch):
@@ -243,7 +269,7 @@ def test_no_layer_moves_to_offices_whose_links_would_have_to_be_always_full():
     profiles = tuple(OfficeProfile(size, speed, upload, 0.1) for size, upload in offices)
     facts = Facts(576, 30, 5184, profiles, (Speed(0.0043, 0.008),))
     job = with_settings(AUTO, ["train.max_seconds=150", "train.sequence_length=128"])
-    assert choose_cut(job, facts).model.cut == 1
+    assert choose_cut(job, facts).model.cut == 2
 
 
 def test_an_office_stays_within_its_memory_if_it_takes_as_much_as_the_worst_one_measured():
@@ -264,7 +290,7 @@ def test_lockstep_cuts_deep_only_if_a_version_far_outlasts_an_offices_trip(
     offices, servers, is_deep
 ):
     job = chosen("train.mode=sync", offices=offices, servers=servers, speed=Speed(0.04, 0.06))
-    assert (job.model.cut > 1) == is_deep
+    assert (job.model.cut > 2) == is_deep
 
 
 @pytest.mark.parametrize(("window", "own"), [(3, [2, 3]), (4, [2, 4]), (8, [8, 8])])
@@ -278,7 +304,7 @@ def test_a_cut_leaves_room_for_the_longest_chat_that_may_yet_come():
     facts = facts_of(offices=4, servers=1, speed=Speed(0.3, 0.1))
     job = with_settings(AUTO, ["train.max_seconds=600"])
     short, long = (choose_cut(job, replace(facts, longest_input=n)) for n in (2048, 4096))
-    assert long.train.longest == 4096 and 1 < long.model.cut < short.model.cut
+    assert long.train.longest == 4096 and 2 < long.model.cut < short.model.cut
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="cuts are chosen once")

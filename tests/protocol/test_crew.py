@@ -373,6 +373,7 @@ def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, se
     assert len(restarted) == 2 or not unheld
 
 
+@pytest.mark.usefixtures("absences_seen_at_once")
 def test_an_office_that_is_switched_off_with_no_warning_needs_no_recall(versions):
     result = by_turns([3000] * 3, [([0], 40), ([1, 2], 40)])
     assert not events(result, "recall") and not unheld_turns(versions(), named(0))

@@ -167,7 +167,7 @@ def test_servers_that_are_cut_from_etcd_and_from_the_others_give_up_their_office
     for server, other in product(cut_off, others):
         world.tier.lose_registry(server, 1000)
         world.tier.cut_link(server, other, 1000)
-    assert members(run(world, 100)) == others
+    assert sorted(members(run(world, 100))) == sorted(others)
     assert times(world, "apply", generation=world.tier.generation.number)
 
 

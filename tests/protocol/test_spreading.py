@@ -3,8 +3,9 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
-from splitlap.job import Train
+from splitlap.job import Model, Train
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.leader import spreading
@@ -19,6 +20,7 @@ def stop(*faults):
     sizes = [2400, *[100] * SMALL]
     offices = tuple(OfficeSpec(f"client-{n}", size, 8, rtt=0.2) for n, size in enumerate(sizes))
     job = make_job(Train(sequence_length=TOKENS, batch=8), budget_trips=1000)
+    job = replace(job, model=Model("symbolic"))  # with which no scoring is under way at the stop
     world = World(Scenario(job, offices, faults=faults, server_compute=0.12))
     world.tier.process.after(STOP_AT, world.tier.stop_for_good)
     while world.tier.final is None:

@@ -431,7 +431,7 @@ class Shard(Core):
             is_silent = session.silence(now) > patience or now - session.heard_at > longest
             if is_silent and (session.owes or self._should_want_more(session)):
                 self.expel(session.link, "it made no progress on the work that it had begun")
-            elif session.moving_to and not (session.owes or self._has_work_for(session)):
+            elif session.moving_to and not (session.owes_work or self._has_work_for(session)):
                 self._hang_up(session, "moved to another server", m.Redirect(session.moving_to))
         for session in self.scoring.leave_out_stragglers(self.sessions.values(), allowed, now):
             self.desk.review(session)
@@ -485,9 +485,7 @@ class Shard(Core):
             self._borrow(bool(graphs))
         while len(self.running) < self.costs.lanes and (task := self._next_pass(bool(graphs))):
             self.running.append(task)
-            self._has_just_held = isinstance(task, AnchorPass | TargetPass)
-            if not self._has_just_held:
-                self._has_just_scored = isinstance(task, HeldOutPass)
+            self._note_turn(task)
             self.emit(task)
         self._borrow(bool(graphs))
         is_stepping = outdated or pipeline.version > pipeline.weights_version
@@ -522,6 +520,15 @@ class Shard(Core):
         if self._has_just_held:
             return self._next_for_offices(relies_on_graphs) or stand_ins.next_pass(is_training)
         return stand_ins.next_pass(is_training) or self._next_for_offices(relies_on_graphs)
+
+    def _note_turn(self, task: AnyPass) -> None:
+        """The offices' turn lasts until it has finished some work, which no forward pass does."""
+        if isinstance(task, AnchorPass | TargetPass):
+            self._has_just_held = True
+            return
+        self._has_just_scored = isinstance(task, HeldOutPass)
+        if not (isinstance(task, Pass) and task.kind == "forward"):
+            self._has_just_held = False
 
     def _next_for_offices(self, relies_on_graphs: bool) -> Pass | HeldOutPass | None:
         """Held-out passes and training's take turns too."""

@@ -157,13 +157,17 @@ class Session:
 
     @property
     def owes(self) -> bool:
+        return self.owes_work or bool(self.recalls)
+
+    @property
+    def owes_work(self) -> bool:
+        """Leaves out anchors, which can be made again."""
         return bool(
             self.granted > self.used
             or self.awaited_gradients
             or self.unflushed
             or self.asked
             or self.owes_held_out
-            or self.recalls
             or not self.confirmed
         )
 
