@@ -8,8 +8,8 @@ from splitlap.learning.builtin import write_builtin_model
 
 
 def test_a_latecomer_neither_waits_for_the_pilot_nor_trains_without_its_anchors(site):  # noqa: F811
-    write_builtin_model(site.folder / "deep", layers=3, width=32)
-    site.run('init job.toml --out cluster --set model.name=deep --set clients.only=["pilot"]')
+    write_builtin_model(site.folder / "model", layers=3, width=32)
+    site.run('init job.toml --out cluster --set clients.only=["pilot"]')
     site.invite(["s0", "s1"], ["pilot", "late"])
     site.start("s0", "s1", entry="sparing_server:run")
     site.start("pilot", more=["--keep-names"])

@@ -2,17 +2,19 @@
 
 import pytest
 
-from splitlap.records.pseudonyms import births
-from splitlap.records.pseudonyms.patterns import Kind, Span
+from splitlap.records.pseudonyms import birth_tables
+from splitlap.records.pseudonyms.cells import Layout
+from splitlap.records.pseudonyms.patterns import Kind
+from splitlap.records.pseudonyms.shapes import claims_on
 
 
 def in_table(text):
-    return [text[start:end] for start, end, _ in births.spaced_birth_columns(text)]
+    return [text[start:end] for start, end, _ in birth_tables.spaced_columns(text)]
 
 
 def after_first(text):
-    first = Span(*births.ANY_DATE.search(text).span(), Kind.BIRTH)
-    return [text[start:end] for start, end, _ in births.further_births(text, [first])]
+    found = sorted(x for x in claims_on(Layout(text), "").spans if x.kind is Kind.BIRTH)
+    return [text[start:end] for start, end, _ in found[1:]]
 
 
 @pytest.mark.parametrize(

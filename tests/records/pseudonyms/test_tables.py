@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.pseudonymiser import FIGURE
 from splitlap.records.pseudonyms.shapes import claims_on
 
@@ -31,7 +32,7 @@ BIRTH_HEADINGS = ["DOB", "Born", "Date of birth", "Date of Birth of Child", "D.O
 
 def left_of(text):
     """Its words and figures that no pattern takes."""
-    for start, end, _ in claims_on(text, "").spans:
+    for start, end, _ in claims_on(Layout(text), "").spans:
         text = text[:start] + " " * (end - start) + text[end:]
     return re.findall(r"\w+", text)
 

@@ -1,12 +1,13 @@
 """Lays the patterns over one text in order of rank, and notes what claims each character."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from splitlap.records.pseudonyms import authorities, births, patterns
+from splitlap.records.pseudonyms import authorities, birth_tables, births, patterns
+from splitlap.records.pseudonyms.cells import CONTENT, Layout
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.running_text import running
-from splitlap.records.pseudonyms.tables import BORDER, CONTENT, Reading, after_labels, along_rows
+from splitlap.records.pseudonyms.tables import Reading, after_labels, along_rows, uncut
 
 FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
 DIGIT = re.compile(r"\d")
@@ -49,15 +50,11 @@ class Claims:
             self.states[start:end] = self.states[start:end].replace(b"\0", bytes([state]))
 
 
-def claims_on(text: str, previous: str) -> Claims:
+def claims_on(layout: Layout, previous: str) -> Claims:
     """Finds the identifiers that need no detector. `previous` is the message before."""
-    plain = text.translate(patterns.DASHES)
-    claims = _numbers(text, previous, births.in_tables(plain))
-    for order in (after_labels, along_rows, running) if BORDER.search(text) else (running,):
-        read = Reading(order(text))
-        if read.text == text or not DIGIT.search(read.text):
-            continue
-        question = "" if order is after_labels else previous
+    text = layout.text
+    claims = _numbers(text, previous, birth_tables.in_tables(layout))
+    for read, question in _other_readings(layout, previous):
         for start, end, kind in read.restored(_numbers(read.text, question, ()).spans):
             left = (
                 "\t"
@@ -76,6 +73,20 @@ def claims_on(text: str, previous: str) -> Claims:
         claims.protect((mark.span(1) for mark in SPEAKER.finditer(text)), INNOCENT)
     claims.protect(authorities.institutions(text), INSTITUTION)
     return claims
+
+
+def _other_readings(layout: Layout, previous: str) -> Iterator[tuple[Reading, str]]:
+    """Each with the message that it may answer. What any of them finds is replaced."""
+    text = layout.text
+    if layout.cuts or layout.in_lines != text:
+        yield Reading(layout.in_lines, uncut(layout)), previous
+    if not DIGIT.search(text):
+        return
+    if layout.has_cells:
+        yield Reading(text, after_labels(layout)), ""
+        yield Reading(text.replace("\n", " "), along_rows(layout)), previous
+    if (unwrapped := Reading(text, running(text))).text != text:
+        yield unwrapped, previous
 
 
 def _numbers(text: str, previous: str, in_tables: Iterable[Span]) -> Claims:
