@@ -567,8 +567,14 @@ def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(ver
 
 
 def test_so_it_is_if_the_server_had_no_room_for_them():
-    status = widened_pilot([60, 60, 1], budget=5)
+    status = widened_pilot([60, 60, 1], Fault("crash", 50, WEEK), budget=5)
     assert status.is_doubted and "forgotten what client-0" in status.notice
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_an_office_that_scores_the_model_shows_what_its_lost_anchors_cost(monkeypatch, forgets):
+    Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
+    assert widened_pilot([60, 60, 1], budget=5).is_doubted == forgets
 
 
 def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():

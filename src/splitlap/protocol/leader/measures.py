@@ -222,7 +222,7 @@ class Measures:
         history = history.with_forgotten(scored, steps)
         turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
         checked = history.counted(scored)
-        if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
+        if is_complete:  # a score shows what a turn without its anchors cost it
             checked.update(history.row(scored).scores)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
