@@ -465,6 +465,7 @@ def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
     monkeypatch.setattr(Leader, "from_shard", hear)
     result = run([200] * 4, *(Fault("crash_server", 9, 1, x) for x in (0, 1)))
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    Bowls(monkeypatch, named(0), anchors_hold=False)
     assert run([40] * 4, *taking_turns(4, [0])).status.is_doubted  # as nothing held the absent
 
 
@@ -574,7 +575,8 @@ def test_so_it_is_if_the_server_had_no_room_for_them():
 @pytest.mark.parametrize("forgets", [False, True])
 def test_an_office_that_scores_the_model_shows_what_its_lost_anchors_cost(monkeypatch, forgets):
     Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
-    assert widened_pilot([60, 60, 1], budget=5).is_doubted == forgets
+    status = widened_pilot([60, 60, 1], Fault("crash", 50, 50), budget=5)
+    assert status.is_doubted == forgets
 
 
 def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():

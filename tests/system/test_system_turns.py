@@ -7,6 +7,7 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.checkpoints import load_checkpoint
 
+QUICK = "train.batch=1", "train.held_out_batches=0"  # no ending waits for the other shift's scores
 ONE_LAYER = "model.client_layers=1", "train.max_staleness=2", "train.merge_every=1"
 
 
@@ -25,7 +26,7 @@ def test_an_idle_office_is_anchored_while_the_others_train(lab):
 
 @pytest.mark.parametrize("setting", ["train.max_lag=0", "train.max_lag=2", "train.mode=sync"])
 def test_anchors_hold_every_layer_that_learns_and_none_is_slowed(lab, setting):
-    lab.complete(job_of_turns(lab, "train.batch=1", setting), entry="taking_turns:start")
+    lab.complete(job_of_turns(lab, *QUICK, setting), entry="taking_turns:start")
     steps = lab.events("server-*", "step")
     assert {each["share"] for each in steps} == {1}
     assert sum(each["anchors"] for each in steps) > 20 < audit_folder(lab.out).counts["anchor"]
@@ -36,13 +37,13 @@ def test_anchors_hold_every_layer_that_learns_and_none_is_slowed(lab, setting):
 
 
 def test_where_the_first_layer_learns_anchors_that_pass_k_are_dropped(lab):
-    lab.complete(job_of_turns(lab, "train.batch=1", *ONE_LAYER), entry="taking_turns:start")
+    lab.complete(job_of_turns(lab, *QUICK, *ONE_LAYER), entry="taking_turns:start")
     ages = {each["merge"] - 1 - each["base"] for each in lab.events("server-*", "anchor")}
     assert ages and ages <= {0, 1, 2} and lab.events("server-*", "drop_anchors")
 
 
 def test_the_audit_fails_if_an_old_anchors_gradient_is_put_back(lab):
-    job = job_of_turns(lab, "train.batch=1", *ONE_LAYER)
+    job = job_of_turns(lab, *QUICK, *ONE_LAYER)
     lab.run(job, entry="taking_turns:start_with_old_anchors")
     report = audit_folder(lab.out)
     assert report.broken == {"fresh"} and "applied an anchor" in report.describe()
