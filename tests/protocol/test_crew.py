@@ -568,15 +568,21 @@ def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(ver
 
 
 def test_so_it_is_if_the_server_had_no_room_for_them():
-    status = widened_pilot([60, 60, 1], Fault("crash", 50, WEEK), budget=5)
+    status = widened_pilot([60, 60, 1], budget=5)
     assert status.is_doubted and "forgotten what client-0" in status.notice
 
 
 @pytest.mark.parametrize("forgets", [False, True])
-def test_an_office_that_scores_the_model_shows_what_its_lost_anchors_cost(monkeypatch, forgets):
+def test_scores_show_what_lost_anchors_cost_a_group_that_taught_again(monkeypatch, forgets):
     Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
-    status = widened_pilot([60, 60, 1], Fault("crash", 50, 50), budget=5)
-    assert status.is_doubted == forgets
+    crashes = [Fault("crash_server", 2.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
+    status = run([40] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=WEEK).status
+    assert (status.ending, status.is_doubted) == ("complete", forgets)
+
+
+def test_a_pilot_that_is_a_moment_late_after_a_restart_puts_no_model_in_doubt():
+    faults = Fault("crash_server", 65, 1), Fault("crash", 65, 9)
+    assert not widened_pilot([20, 2000, 1], *faults).is_doubted
 
 
 def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():

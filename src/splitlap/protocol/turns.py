@@ -50,6 +50,9 @@ class Turns(Struct, frozen=True, array_like=True):
         needed = due if is_needed and not is_held else self.needed_mended_at
         return Turns(self.alone, first, self.unheld_mended_at if is_held else due, due, needed)
 
+    def has_taught_since_unheld(self, steps: int) -> bool:
+        return ceil(MENDING * steps) > self.unheld_mended_at
+
     def mended_at(self, reach: Reach) -> int:
         due = {"complete": 0, "limit": self.first_mended_at, "cut off": self.last_mended_at}
         return max(self.unheld_mended_at, due[reach])

@@ -64,6 +64,7 @@ class Crew:
         self._members: Collection[str] = ()
         self._was_anchored = False
         self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
+        self._lacking_since: dict[str, int] = {}  # all offices' steps, when each one's lack began
         self._overtaken: set[str] = set()  # they had finished before the crew came
         self._forgone: set[str] = set()  # finished, and the crew trains without their anchors
 
@@ -175,12 +176,13 @@ class Crew:
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
         roomless = (in_turn & lacking).intersection(recalled)
         missing = missing | roomless
-        self._missing_turn = {office: office not in lacking for office in sorted(missing)}
+        unheld = self._unheld(lacking & missing, text)
+        self._missing_turn = {office: office not in unheld for office in sorted(missing)}
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
         self.resting &= self.anchored.keys()
         self.is_held = False
         # One that finished early cannot teach again, so it matters however small it is.
-        unheld = missing & lacking & finished
+        unheld &= finished
         has_early = any(to_come * sizes[office] > PLAN_SLACK for office in unheld)
         matters = has_early or sum(stakes[office] for office in unheld) > LITTLE * text
         self._forgone = unheld if matters else set()
@@ -211,6 +213,12 @@ class Crew:
             crew = set()
         self.waiting = frozenset(behind - crew)
         return crew
+
+    def _unheld(self, lacking: set[str], text: int) -> set[str]:
+        """Leaves out those that the crew has hardly trained without, as when all reconnect."""
+        steps = sum(self._steps.values())
+        self._lacking_since = {x: self._lacking_since.get(x, steps) for x in lacking}
+        return {x for x, since in self._lacking_since.items() if steps - since > LITTLE * text}
 
     def _count_alone(self, is_minority: bool, sizes: Mapping[str, int]) -> None:
         """Counts back, since a box that is switched off seems to stay a moment longer."""

@@ -221,9 +221,11 @@ class Measures:
         reach: Reach = "complete" if is_complete else early
         history = history.with_forgotten(scored, steps)
         turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
-        checked = history.counted(scored)
-        if is_complete:  # a score shows what a turn without its anchors cost it
-            checked.update(history.row(scored).scores)
+        checked, has_no_anchors = history.counted(scored), not self.job.train.has_anchors
+        for office in history.row(scored).scores.keys() & turns.keys() if is_complete else ():
+            # One that never taught again may have no score from its best to compare with.
+            if turns[office].has_taught_since_unheld(steps.get(office, 0)) or has_no_anchors:
+                checked.add(office)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
         awaited = set(filter(self.attendance.grace_left, filter(self.may_repeat, history.checks)))
