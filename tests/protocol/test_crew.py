@@ -581,8 +581,8 @@ def test_scores_show_what_lost_anchors_cost_a_group_that_taught_again(monkeypatc
 
 
 def test_a_pilot_that_is_a_moment_late_after_a_restart_puts_no_model_in_doubt():
-    faults = Fault("crash_server", 65, 1), Fault("crash", 65, 9)
-    assert not widened_pilot([20, 2000, 1], *faults).is_doubted
+    faults = Fault("crash_server", 65, 1), Fault("crash", 65, 2)
+    assert not widened_pilot([20, 1000, 1], *faults).is_doubted
 
 
 def test_so_it_is_however_small_the_office_whose_anchors_were_awaited():
