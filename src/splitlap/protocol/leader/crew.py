@@ -5,14 +5,13 @@
    that share of the batch, and as many steps as the whole job. An office that joins others late has
    fewer steps left, so its answers weigh more.
 3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
-   They cannot hold the offices' layers. So while the idle have taught much, those keep the job's
-   batch and decay. They hardly move if that could harm an office that can neither teach again nor
-   renew its anchors. See also `server/opposition.py`.
+   A merge is too rare a step for them to check in time. So while the idle have taught much, the
+   offices' layers keep the job's batch and decay. Nobody waits for anchors that are lost.
 4. An office that is too far behind to be mixed in goes last, and a small one does sooner. So does
    a crew that is too small for a reserve of its own, while one is kept for others. An office that
    is far ahead waits until the job has caught up.
-5. A crew that takes a turn (see `protocol/turns.py`) first waits for the anchors that it lacks.
-   For an office that had finished before the crew came, any crew takes one.
+5. A crew with at most half of the text takes a turn (see `protocol/turns.py`). For an office that
+   had finished before the crew came, any crew does.
 """
 
 from collections import Counter
@@ -36,7 +35,7 @@ FEW = 256  # micro-batches, as loosely packed chats have: each step that they mi
 
 class Crew:
     def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
-        train, self._is_deep = job.train, job.model.cut > 1
+        train = job.train
         self._attendance, self._has_limit = attendance, train.has_limit
         self._is_sum = train.optimizer == "sgd"  # whose weights are the plain sum of the gradients
         self.has_anchors = train.has_anchors
@@ -50,12 +49,9 @@ class Crew:
         self.late: frozenset[str] = frozenset()  # members that joined it behind the others
         self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
         self.is_much_idle = False
-        self.is_past_mending = False  # idle offices have too little left to teach again
         self.waiting: frozenset[str] = frozenset()
         self.is_held = False  # nobody may train
         self.resting: set[str] = set()  # here but idle, while others are yet to train
-        self.renewing: set[str] = set()  # those of them that have too little left to teach again
-        self.owing_anchors: set[str] = set()  # absent offices for which the crew waits
         # What the servers say of the offices that are here.
         self._left: dict[str, int] = {}
         self._ready: set[str] = set()
@@ -68,8 +64,8 @@ class Crew:
         self._members: Collection[str] = ()
         self._was_anchored = False
         self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
+        self._lacking_since: dict[str, int] = {}  # all offices' steps, when each one's lack began
         self._overtaken: set[str] = set()  # they had finished before the crew came
-        self._guarded: set[str] = set()  # however small, as a deep cut holds their answers
         self._forgone: set[str] = set()  # finished, and the crew trains without their anchors
 
     @property
@@ -121,16 +117,14 @@ class Crew:
         work: Mapping[str, tuple[int, int]],
         unknown: int,
         present: set[str],
-        closing: set[str],
         held: Collection[str],
-        outdated: Collection[str],
         recalled: Collection[str],
     ) -> None:
         """Applies the rules.
 
         `work` has the micro-batches, left and in all, of each office with text that is not given
-        up. `unknown` more have never come. Those `held` have anchors, which may be `outdated`.
-        Those `recalled` have sent theirs, whether or not there was room.
+        up. `unknown` more have never come. Those `held` have anchors. Those `recalled` were asked
+        for theirs, and there was no room.
         """
         self.is_outdated, keep = False, self._attendance.keep
         self._left = {office: left for office, left in self._left.items() if office in present}
@@ -139,8 +133,7 @@ class Crew:
         lefts = {x: min(size, self._left.get(x, left)) for x, (left, size) in work.items()}
         self._steps |= {office: sizes[office] - left for office, left in lefts.items()}
         self._reserves = {office: int(keep * size) for office, size in sizes.items()}
-        crew = self._choose(lefts, sizes, closing)
-        self.owing_anchors = set()
+        crew = self._choose(lefts, sizes)
         self.resting = {x for x in self._ready & sizes.keys() - crew if self._steps[x]}
         lacking = {x for x in sizes if self._steps[x] and x not in held and x not in crew}
         if not crew:  # what is still to be applied is from those who were
@@ -183,35 +176,21 @@ class Crew:
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
         roomless = (in_turn & lacking).intersection(recalled)
         missing = missing | roomless
-        self._missing_turn = {office: office not in lacking for office in sorted(missing)}
+        unheld = self._unheld(lacking & missing, text)
+        self._missing_turn = {office: office not in unheld for office in sorted(missing)}
         self._anchor(stakes if self.has_anchors else {}, in_turn, text)
-        self.resting &= self.anchored.keys() | closing
-        awaited = set(filter(self._is_worth_a_wait, lacking & in_turn - self._ready))
-        spent = {office for office in stakes if lefts[office] <= NEARLY_DONE * sizes[office]}
-        early = {x for x in spent if to_come * sizes[x] > FAR_BEHIND * lefts[x] + PLAN_SLACK}
-        self.renewing = spent & self.resting
-        exposed = spent if is_minority else spent - self.renewing  # a short turn has no renewal
-        is_much = self.is_much_idle and sum(stakes[x] for x in exposed) > LITTLE * text
-        self._guarded = (self._guarded | early) & exposed - lacking if self._is_deep else set()
-        self.is_past_mending = is_much or bool(self._guarded)
-
-        def matter(offices: set[str]) -> bool:
-            """One that finished early cannot teach again, so it does however small it is."""
-            has_early = bool(offices & early & finished)
-            return has_early or sum(stakes[x] for x in offices) > LITTLE * text
-
-        if matter(awaited) and all(map(self._can_wait, crew)):
-            self.owing_anchors = awaited
-            self.resting |= {x for x in crew if self._steps[x]}  # or each would wait for the other
-        is_recalling = any(x in lacking or x in outdated for x in self.resting & in_turn - roomless)
-        self.is_held = bool(self.owing_anchors) or (self.has_anchors and is_recalling)
-        unheld = missing & lacking & finished
-        self._forgone = unheld if matter(unheld) and not self.is_held else set()
+        self.resting &= self.anchored.keys()
+        self.is_held = False
+        # One that finished early cannot teach again, so it matters however small it is.
+        unheld &= finished
+        has_early = any(to_come * sizes[office] > PLAN_SLACK for office in unheld)
+        matters = has_early or sum(stakes[office] for office in unheld) > LITTLE * text
+        self._forgone = unheld if matters else set()
         # A box that is switched off seems to stay a moment longer, so the turn may have begun.
         latest = max((self._last_made_at[x] for x in self._ready if self._is_apart(x)), default=0)
         self._note_missing(x for x in missing if x in former and self._last_made_at[x] < latest)
 
-    def _choose(self, lefts: dict[str, int], sizes: dict[str, int], closing: set[str]) -> set[str]:
+    def _choose(self, lefts: dict[str, int], sizes: dict[str, int]) -> set[str]:
         """Applies rule 4, and returns the crew."""
         able, total = set(filter(self._is_able, sizes)), max(1, sum(sizes.values()))
         if not self.has_anchors:  # so nothing would hold the others meanwhile
@@ -229,11 +208,17 @@ class Crew:
         self._ahead = {x for x in self._ahead & able if lefts[x] < to_come * sizes[x]}
         behind |= self._ahead  # their few trips could not hold their answers, as anchors do
         self._on_time = able - behind
-        crew = able - closing - behind or able - closing - self._ahead or able - closing
+        crew = able - behind or able - self._ahead or able
         if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:
             crew = set()
-        self.waiting = frozenset(behind - crew | closing)
+        self.waiting = frozenset(behind - crew)
         return crew
+
+    def _unheld(self, lacking: set[str], text: int) -> set[str]:
+        """Leaves out those that the crew has hardly trained without, as when all reconnect."""
+        steps = sum(self._steps.values())
+        self._lacking_since = {x: self._lacking_since.get(x, steps) for x in lacking}
+        return {x for x, since in self._lacking_since.items() if steps - since > LITTLE * text}
 
     def _count_alone(self, is_minority: bool, sizes: Mapping[str, int]) -> None:
         """Counts back, since a box that is switched off seems to stay a moment longer."""
@@ -260,14 +245,6 @@ class Crew:
 
     def _is_able(self, office: str) -> bool:
         return office in self._ready and self._left[office] > self._reserves.get(office, 0)
-
-    def _is_worth_a_wait(self, office: str) -> bool:
-        """One that has to teach again anyway is not."""
-        is_mended = self._steps[office] >= self._turns_of(office).unheld_mended_at
-        return self.has_anchors and is_mended and self._can_wait(office)
-
-    def _can_wait(self, office: str) -> bool:
-        return self._attendance.can_wait_for_idle(office)
 
     def _is_apart(self, office: str) -> bool:
         return office in self.turns and self.turns[office].is_apart(self._steps.get(office, 0))

@@ -179,7 +179,7 @@ class Measures:
 
     def count_absence(self, present: set[str], seconds: float) -> None:
         absent = (self.unfinished | self.owing_scores | self.owing_rounds) - present
-        self.attendance.count(absent | self.crew.owing_anchors, seconds)
+        self.attendance.count(absent, seconds)
 
     def work_in_hand(self) -> tuple[dict[str, tuple[int, int]], int]:
         """Returns the work of the offices with text, and how many more may yet come."""
@@ -221,9 +221,11 @@ class Measures:
         reach: Reach = "complete" if is_complete else early
         history = history.with_forgotten(scored, steps)
         turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
-        checked = history.counted(scored)
-        if is_complete and not self.job.train.has_anchors:  # so scores are all that can clear it
-            checked.update(history.row(scored).scores)
+        checked, has_no_anchors = history.counted(scored), not self.job.train.has_anchors
+        for office in history.row(scored).scores.keys() & turns.keys() if is_complete else ():
+            # One that never taught again may have no score from its best to compare with.
+            if turns[office].has_taught_since_unheld(steps.get(office, 0)) or has_no_anchors:
+                checked.add(office)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
         awaited = set(filter(self.attendance.grace_left, filter(self.may_repeat, history.checks)))

@@ -3,7 +3,6 @@
 1. An answer is learnt by the steps that it reaches. So the round has the batch of a job that is
    only as large as its chats, and a decay of its own.
 2. Anchors stand for every other office's text, and for the pupils' own prose.
-3. Nobody trains while an office that is here has yet to send anchors that the servers lack.
 """
 
 from collections.abc import Collection, Mapping
@@ -30,9 +29,7 @@ class RoundCrew(Crew):
         work: Mapping[str, tuple[int, int]],
         unknown: int,
         present: set[str],
-        closing: set[str],
         held: Collection[str],
-        outdated: Collection[str],
         recalled: Collection[str],
     ) -> None:
         self.is_outdated = False
@@ -41,9 +38,7 @@ class RoundCrew(Crew):
         taught = {x: size - left for x, (left, size) in work.items() if left < size}
         here = self.pupils & self._ready
         self._members = {office for office in here if self._left[office]}
-        lacking = {x for x in self._ready & taught.keys() if x not in held and x not in recalled}
-        self.resting = lacking | (self._ready & taught.keys() - self.pupils)
-        self.is_held = bool(lacking)
+        self.resting = self._ready & taught.keys()
         if not self._members:
             return
         size = max(1, sum(self._sizes[office] for office in here))
@@ -55,7 +50,7 @@ class RoundCrew(Crew):
 
     @property
     def keep(self) -> float:
-        return 1 if self.is_held else 0
+        return 0
 
     def progress_within(self, progress: float, limit_left: float) -> float:
         """The decay is over with the round, or with what the limit had left for it."""
