@@ -14,6 +14,7 @@ from splitlap.operator.audit.checks import audit_events
 from splitlap.protocol import messages as m
 from splitlap.protocol.client import Client
 from splitlap.protocol.effects import Send
+from splitlap.protocol.leader import rounds
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.leader.rounds import Rounds
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, number, place, round_numbers
@@ -56,7 +57,8 @@ def at_first_round(world, action, after=0.5):
 
 
 @pytest.mark.parametrize("keys", [{}, {"mode": "sync"}, {"max_lag": 2}])
-def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(keys):
+def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(monkeypatch, keys):
+    monkeypatch.setattr(rounds, "MARKS", ())
     drawn = scenario("slow", "quick", "free-form", **keys)
     result = run_with_rounds(World(drawn))
     assert rounds_of(result) == {"client-1": 2}
@@ -75,12 +77,12 @@ def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody()
 
 
 @pytest.mark.parametrize(
-    ("keys", "rounds"),
+    ("keys", "most"),
     [({}, MOST_ROUNDS), ({"rounds": 3}, 3), ({"rounds": 0}, 0), ({"most_rounds": 1}, 1)],
 )
-def test_no_claim_gets_more_rounds_than_the_job_and_the_office_allow(keys, rounds):
+def test_no_claim_gets_more_rounds_than_the_job_and_the_office_allow(keys, most):
     result = run("claimed", **keys)
-    assert rounds_of(result).get("client-1", 0) == rounds
+    assert rounds_of(result).get("client-1", 0) == most
     assert not result.status.is_doubted
     assert "client-1" in result.status.notice
 
@@ -141,6 +143,14 @@ def test_rounds_use_the_wait_for_a_latecomer():
     result = run_with_rounds(World(dataclasses.replace(drawn, offices=(*offices, *many))))
     assert [each["time"] < 100 for each in events(result, "round")] == [True, True]
     assert result.status.ending == "complete"
+
+
+@pytest.mark.parametrize(("lag", "early"), [(0, 0), (2, 1)])
+def test_under_a_lag_an_office_has_rounds_before_it_can_vanish(lag, early):
+    result = run("slow", prose=600, max_lag=lag)
+    prose = [each["time"] for each in events(result, "apply") if each["client"] == "client-0"]
+    assert sum(each["time"] < prose[-1] for each in events(result, "round")) == early
+    assert states(result) == ["learnt"]
 
 
 def test_rounds_get_the_end_of_a_limit_and_never_pass_it():

@@ -29,6 +29,7 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
     offers: dict[str, Offer] = {}  # of each office with chats, when it last came
     calls: dict[str, int] = {}  # the rounds to which each has been called, finished or not
     pupils: tuple[str, ...] = ()  # of the round that is open. With none, the main pass is
+    marks: int = 0  # of those at which a job with a lag looks for pupils, the ones behind it
 
     def calling(self, pupils: set[str]) -> "RoundBook":
         """Closes the open round, and opens one for these offices, if there are any."""

@@ -6,6 +6,8 @@
    Each call counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
+   A lag slows the learning of answers, which would cost an office that vanishes. So at two *marks*
+   of such a job, those with most of their answers wrong get a round.
 4. A round is over when each pupil has saved its part, or has gone. What is left of it is not owed.
 5. The ending waits, for up to half a grace, for an absent office that wants a round.
    If most of its answers are wrong, the job is incomplete without it.
@@ -13,6 +15,7 @@
 See journal/rounds.md.
 """
 
+from bisect import bisect_right
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -21,9 +24,10 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, count_unsent, unsent_in
-from splitlap.protocol.rounds import RoundBook
+from splitlap.protocol.rounds import Offer, RoundBook
 
 LAST_SHARE = 0.1  # of a limit
+MARKS = 1 / 4, 1 / 2  # of the job
 IDLE_SECONDS = 3  # any less may be a regrouping's
 
 
@@ -43,7 +47,7 @@ class Rounds:
         self.wants_rest = False  # so that this round can end, or one can begin
         self._away_seconds = dict.fromkeys(self.pupils, 0.0)
         self._idle_seconds = 0.0
-        self._has_checked_near_limit = False
+        self._occasion = self._book.marks, False  # of the last check in the main pass
         self._called: set[str] = set()
 
     @property
@@ -51,7 +55,7 @@ class Rounds:
         return self._measures.rounds
 
     def note_arrival(self, office: str) -> None:
-        self._keep(self._book.with_offer(office, self._directory.offers[office]))
+        self._keep(self._book.with_offer(office, self._directory.offers.get(office, Offer())))
 
     def review(self, elapsed: float = 0, is_idle: bool = False) -> None:
         """Call it now and then, and after each commit. `is_idle`: all that could train is saved."""
@@ -71,19 +75,20 @@ class Rounds:
             measures.is_in_round, self.wants_rest = False, True
 
     def _review_main_pass(self) -> None:
-        """Applies rule 3."""
+        """Applies rule 3, by a check that is made while training goes on."""
         measures, is_waiting = self._measures, self._idle_seconds >= IDLE_SECONDS
-        if self._evaluator.scoring:
+        if self._evaluator.scoring or self.wants_rest:
             return
-        if is_waiting or self._is_near_limit() != self._has_checked_near_limit:
-            self._has_checked_near_limit = self._is_near_limit()
-            if self._evaluator.check(measures.record, measures.now):
-                return
-        ready = self._ready()
+        occasion = self._marks(), self._is_near_limit()
+        is_new, self._occasion = occasion != self._occasion, occasion
+        if (is_waiting or is_new) and self._evaluator.check(measures.record, measures.now):
+            return
         if is_waiting or self._is_near_limit():
-            self.wants_rest |= bool(ready)
+            self.wants_rest = bool(self._ready())
         else:
-            self.wants_rest |= any(map(self._is_leaving, ready))
+            self.wants_rest = bool(self._at_risk()) or any(map(self._is_leaving, self._ready()))
+        if not self.wants_rest:
+            self._pass_marks()
 
     def next(self, is_ending: bool) -> Next:
         """Decides at rest. `is_ending`: the job has nothing else to do."""
@@ -112,6 +117,8 @@ class Rounds:
             self._keep(self._book.calling(set()))
         elif not self._measures.is_in_round:
             self._keep(self._book.calling(self._called))
+        if self._called:
+            self._pass_marks()
 
     def _keep(self, book: RoundBook) -> None:
         self._measures.rounds = book
@@ -122,17 +129,33 @@ class Rounds:
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
 
     def _ready(self) -> set[str]:
-        """Names those who want a round and are here, and need not teach their other text first."""
-        here = self._wanting() & self._directory.owners.keys()
+        """Names those who would be called to a round now."""
         if self._is_near_limit() or self._measures.ending():
-            return here
-        return set(filter(self._may_be_early, here))
+            return self._wanting() & self._directory.owners.keys()
+        epochs = self._directory.epochs
+        finished = {x for x in self._may_be_early() if not count_unsent(self._saved(x), epochs)}
+        return finished | self._at_risk()
 
-    def _may_be_early(self, office: str) -> bool:
-        """It keeps most of its rounds, since the others' text may yet undo what it teaches."""
-        train, calls = self._measures.job.train, self._book.calls.get(office, 0)
-        has_spare = calls + 1 < self._book.rounds_left(office, train.most_rounds)
-        return has_spare and not count_unsent(self._saved(office), train.epochs)
+    def _may_be_early(self) -> set[str]:
+        """An office keeps most of its rounds, since the others' text may yet undo them."""
+        book, most = self._book, self._measures.job.train.most_rounds
+        here = self._wanting() & self._directory.owners.keys()
+        return {x for x in here if book.calls.get(x, 0) + 1 < book.rounds_left(x, most)}
+
+    def _at_risk(self) -> set[str]:
+        """Names, at a mark, those who would leave most of their answers wrong if they vanished."""
+        if self._marks() <= self._book.marks:
+            return set()
+        standings = self._evaluator.standings()
+        return {office for office in self._may_be_early() if standings[office].is_mostly_wrong}
+
+    def _marks(self) -> int:
+        has_lag = self._measures.job.train.lag_bound
+        return bisect_right(MARKS, self._measures.progress) if has_lag else 0
+
+    def _pass_marks(self) -> None:
+        if self._marks() > self._book.marks:
+            self._keep(replace(self._book, marks=self._marks()))
 
     def _is_leaving(self, office: str) -> bool:
         is_dismissed = office in self._measures.attendance.dismissed
