@@ -38,7 +38,7 @@ def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
 
 def no_layer_counts(job: Job) -> Tensor:
     """Makes zero counts of tokens and micro-batches: a row a layer, or one with one cut."""
-    return torch.zeros(job.model.cut if job.model.cuts else 1, 2)
+    return torch.zeros(job.model.learning_layers if job.model.cuts else 1, 2)
 
 
 class Total(NamedTuple):
@@ -79,7 +79,7 @@ class Made(NamedTuple):
     """What the last step made of its sum, for the audit."""
 
     weight: float | None = None  # of a micro-batch, over that in one full batch. None: no step
-    share: float = 1  # of the rate, see `opposition.py`
+    share: float = 1  # of the rate, see `older_leader.py`
     age: int | None = None  # of the oldest gradient, if A stepped
     dropped: bool = False  # A's sum, for its age
 

@@ -5,6 +5,7 @@
 
 import math
 import time
+from bisect import bisect_left
 
 import torch
 from msgspec import Struct
@@ -15,19 +16,31 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
+from splitlap.learning.model import Shape
 from splitlap.learning.objective import CrossEntropy, Divergence, Objective
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.lengths import trip_scale
-from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.admission import Budget, Costs
+from splitlap.protocol.shard.anchors import most_room
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.server.batch import Batch
 from splitlap.server.checksums import change, checksum
 from splitlap.server.objections import Objections
 from splitlap.server.tasks import Done, Item, Task
+from splitlap.text import counted
 from splitlap.wire.codec import Codec, held_out_codec, output_kind
 
-__all__ = ["Done", "Item", "Sizes", "Task", "Worker", "added", "require_room"]
+__all__ = [
+    "Done",
+    "Item",
+    "Sizes",
+    "Task",
+    "Worker",
+    "added",
+    "require_room",
+    "require_room_for_anchors",
+]
 
 FRAMING_BYTES = 1024
 SAVED_BYTES, EXACT_SAVED_BYTES = 12, 36  # at most, for a weight with its optimizer's state
@@ -113,6 +126,26 @@ def require_room(job: Job, width: int, client_size: int) -> None:
         )
 
 
+def require_room_for_anchors(job: Job, shape: Shape, offices: int, servers: int) -> None:
+    """Refuses a budget in which the servers could not keep one anchor of each office."""
+    if offices < 2 or not job.train.has_anchors:
+        return
+    saved = shape.client.size + shape.server.size
+    costs = Sizes(job, shape.width, "cpu").costs(shape.client.size, 1, saved)
+    needed, budget = math.ceil(offices / servers) * costs.anchor_bytes, job.server.memory_mib
+
+    def has_room(mib: float) -> bool:
+        return most_room(Budget(int(mib * 2**20), costs), costs) >= needed
+
+    if not has_room(budget):
+        enough = bisect_left(range(2**30), True, lo=int(budget), key=has_room)
+        raise UserError(
+            f"server.memory_mib is {budget:g}, too little for {counted(servers, 'server')} to keep "
+            f"an anchor for each of {offices:,} offices, so the model would forget those that are "
+            f"away. Add servers, or raise it to at least {enough}."
+        )
+
+
 class Backward(Struct, frozen=True):
     """What a backward pass made of a batch."""
 
@@ -182,7 +215,7 @@ class Worker(Sizes):
             case "backward":
                 return self._learn_or_refuse(task, weights)
             case "anchor":
-                return [Outcome() for _ in task.items], self._distil(task, weights)
+                return self._distil(task, weights)
             case "held out" | "target":
                 return self._evaluate(task, weights), None
 
@@ -215,13 +248,14 @@ class Worker(Sizes):
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
         return [Outcome(each) for each in self.held_out_codec.encode(2, finite)]
 
-    def _distil(self, task: Task, weights: Tensor) -> Tensor | None:
+    def _distil(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
         batch = self._decode(task)
         targets = self.held_out_codec.decode(2, [item.output for item in task.items], self.device)
         objective = Divergence(self.block.head, targets, batch.mask)
-        emphasis = self._answer_weights(batch)
-        return self._differentiate(batch, objective, weights, emphasis, len(targets)).gradient
+        backward, outcomes = self._backward(batch, objective, weights), [Outcome()] * batch.trips
+        self._checksums += [(outcomes[0], each) for each in backward.checksums]
+        return outcomes, backward.gradient
 
     def _learn_or_refuse(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         """The gradient is the sum for those that are not refused.

@@ -60,7 +60,6 @@ PLAN_GAP_SECONDS = 0.01  # for each server
 LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 SHORT_VERSION_SECONDS = 5
-ANCHORS_A_TRIP = 1 / 4  # an anchor's pass costs a server about as much as a trip
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
@@ -360,8 +359,7 @@ class Leader(Core):
         paused = max(0, elapsed - self.measures.sweep_seconds - LATEST_SWEEP_SECONDS)
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
-        may_train = not (is_halted or self.measures.crew.owing_anchors)
-        may_train &= self.measures.are_enough(self.directory.owners)
+        may_train = not is_halted and self.measures.are_enough(self.directory.owners)
         self.measures.run_clock(may_train, paused)
         absence = 0 if is_halted or self.excuses_absence else elapsed - paused
         self._take_attendance(absence)
@@ -408,8 +406,7 @@ class Leader(Core):
         crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
         crew.take({x: (work[x][0], True) for x in work if directory.owners.get(x) in self._older})
         held = anchoring.holders if crew.has_anchors else ()
-        anchors = held, anchoring.outdated, anchoring.recalled
-        crew.follow(work, unknown, present, anchoring.closing(), *anchors)
+        crew.follow(work, unknown, present, held, anchoring.recalled)
         if crew.late != self.weights.late:
             self.weights = replace(self.weights, late=crew.late)
             self._broadcast(self.weights)
@@ -671,7 +668,6 @@ class Leader(Core):
         crew, trips = self.measures.crew, self.batching.total("done")
         if trips:
             self.anchoring.note_step()
-        all_follow = all(each.can_hold for each in self.batching.tallies.values())
         batch = self.batch
         progress = crew.progress_within(self.progress, self.measures.limit_left(self.tokens))
         earlier, self._pace = self._pace, t.Pace(batch, progress)
@@ -685,21 +681,13 @@ class Leader(Core):
             trips=trips,
             settles=self.broker.close_version(),
             beside_merge=self.batching.is_merging(),
-            guards_offices=crew.is_past_mending,
-            probes=crew.batch_share < 1,
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
-            pools_anchors=crew.is_much_idle and all_follow,
-            calls_roll=bool(trips and crew.anchored) and all_follow,
             pupils=crew.pupils,
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
             close = replace(close, holding=self.batching.holding(is_idle, self._is_last_merge()))
-        total = sum(crew.anchored.values())
-        for server in self.servers:
-            anchored, withdrawn = self.anchoring.orders_for(server)
-            anchors = round(ANCHORS_A_TRIP * trips * sum(anchored.values()) / (total or 1))
-            own = replace(close, anchored=anchored, anchors=anchors, withdrawn=withdrawn)
+        for server, own in self.anchoring.orders(close, self.batch, self.batching.tallies):
             self.emit(ToShard(server, own))
 
     def _is_last_merge(self) -> bool:
@@ -738,6 +726,8 @@ class Leader(Core):
                 if self.evaluator.scoring or not self._request:
                     return
                 ending = self._request
+        if ending == "complete" and self.rounds.lacks_a_pupil:
+            ending = "incomplete"
         if self.handover.is_ruin and ending not in ("regroup", "stopped"):
             self.evaluator.loss_rose, ending = True, "diverged"
         self._finish(ending)

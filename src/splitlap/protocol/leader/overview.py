@@ -148,13 +148,7 @@ def _awaited_idle(leader: Leader) -> str:
             "Training is over, and to see that the model has forgotten nobody, the job waits for "
             f"held-out scores from {_some(owing)}. `splitlap dismiss` ends the wait."
         )
-    if leader.finished or not (owing := sorted(leader.measures.crew.owing_anchors)):
-        return ""
-    return (
-        f"The servers have no anchors of {_some(owing)}, so the others wait for "
-        "those offices to send some. One that has exited must run its client again. "
-        "`splitlap dismiss` ends the wait, but the model may then forget them, and is in doubt."
-    )
+    return ""
 
 
 def _notice(leader: Leader) -> str:
