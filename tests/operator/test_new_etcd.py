@@ -1,11 +1,12 @@
 """`init`, `invite` and `revoke` make the certificates for an etcd that deploy/etcd.env sets up."""
 
+import asyncio
 import os
 import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -25,12 +26,15 @@ from splitlap.lab.network.base import loopback_hosts
 from splitlap.operator import etcd_keys
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.etcd_authority import MEMBER_FILES, EtcdAuthority
-from splitlap.server.enrol import open_server
+from splitlap.server.enrol import open_server, serve
+from splitlap.server.revocations import ask_peers
+from splitlap.server.watch import Watch
 from splitlap.server.witness import Witness
 from splitlap.storage.registry import RegistryUnavailable, open_registry
 from splitlap.storage.roster import Member
 from splitlap.wire.invite import read_invite
 from splitlap.wire.revocation import Revocation
+from splitlap.wire.sockets import split_address
 
 # ruff: noqa: F811 (the fixtures are imported)
 ENVIRONMENT = Path(__file__).parents[2] / "deploy/etcd.env"
@@ -175,19 +179,27 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
 
 
-NO_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no list")
+NO_LIST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no server that has it is up"
+)
 UNTOLD = [pytest.param(x, marks=NO_LIST) for x in ("empty disk", "restored", "own authority")]
 
 
-@pytest.mark.parametrize("who", ["operator", "server", *UNTOLD])
+@pytest.mark.parametrize("who", ["operator", "server", "told by a peer", *UNTOLD])
 def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(site, who):
+    async def ask_the_peer(server):
+        if peer:
+            with closing(await serve(peer, *split_address(peer.address), None, lambda _: 60)):
+                await ask_peers(server, Path("s"))
+
     def start_server():
         server, disk = open_server(Path("s.invite")), ThreadPoolExecutor(1)
         with disk:
+            asyncio.run(ask_the_peer(server))
             witness = Witness(server, Path("s"), disk)
             witness.keep(witness.read_commit()[0], witness.read_job(), server.roster.read())
 
-    hosts = loopback_hosts("ab")
+    hosts, peer = loopback_hosts("ab"), None
     stolen, real = (LocalEtcd(Path(name), [host]) for name, host in hosts.items())
     certificate, key = etcd_keys.issue(real.settings, "etcd member", [hosts["a"]])
     Path("a/certificate.pem").write_text(certificate)
@@ -197,19 +209,22 @@ def test_a_revoked_machine_that_runs_its_old_data_as_an_etcd_is_not_followed(sit
     with real:
         settings = replace(real.settings, endpoints=endpoints)
         cluster = init_cluster(site.cluster, load_job(Path("job.toml")), settings)
-        cluster.invite_server("s", reserved_address(), Path("s.invite"))
+        for name in ["p", "s"] if who == "told by a peer" else ["s"]:
+            cluster.invite_server(name, reserved_address(), Path(f"{name}.invite"))
         old_data = cluster.shared.scan("")
         if who == "restored":
             start_server()
             shutil.copytree("s", "backup")
         if who != "own authority":  # whose list only etcd's members are given
-            cluster.shared.put(f"etcd/revoked/{serial(certificate)}", b"revoked")
+            cluster.bar_certificate(serial(certificate))
         cluster.refresh()
         start_server()
+        if who == "told by a peer":
+            peer = Watch(open_server(Path("p.invite")), Path("p")).server
     with stolen:
         for key, entry in old_data.items():
             open_registry(stolen.settings).put(key, entry.value)
-        if who in ("empty disk", "restored"):
+        if who in ("empty disk", "restored", "told by a peer"):
             shutil.rmtree("s")
         if who == "restored":
             shutil.copytree("backup", "s")

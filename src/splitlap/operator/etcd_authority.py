@@ -27,6 +27,7 @@ from splitlap.storage.roster import Member
 
 FOLDER, AUTHORITY_FILE, REVOKED_FILE = "etcd", "authority.json", "crl.pem"
 MEMBER_FILES = "member.pem", "member-key.pem"
+UNSIGNED = b"revoked"  # as release 0.4.0 stored a certificate's revocation
 # Each is INVITE/NUMBER: an invite that it has signed for, and its member's certificate or 0.
 INVITE_KEYS, INVITES_FILE = "etcd/invites/", "invites.json"
 
@@ -70,11 +71,13 @@ class EtcdAuthority:
         if not own or own._own.ca != cluster.settings.ca:
             return None
         with reaching_registry():
-            stored = {int(x.removeprefix(REVOKED_KEYS)) for x in cluster.shared.scan(REVOKED_KEYS)}
+            entries = cluster.shared.scan(REVOKED_KEYS).items()
+            values = {int(key.removeprefix(REVOKED_KEYS)): entry.value for key, entry in entries}
+            stored, unsigned = {*values}, {x for x in values if values[x] == UNSIGNED}
             own.revoke(stored | own._of_ended_invites(cluster))
             own._renew_members(news := own._revoked() - stored)
-            for serial in news:
-                cluster.shared.put(f"{REVOKED_KEYS}{serial}", b"revoked")
+            for serial in news | unsigned:
+                cluster.bar_certificate(serial)
         return own
 
     def access(self, settings: RegistrySettings) -> RegistrySettings:

@@ -10,6 +10,8 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from splitlap.errors import RunError, UserError
 from splitlap.server import peers
 from splitlap.server.enrol import NO_REGISTRY, ServerIdentity
@@ -31,6 +33,7 @@ LISTEN_SECONDS = 12.0  # for every server to call, since only another shows that
 async def keep_telling(watch: Watch) -> NoReturn:
     while True:
         await asyncio.sleep(TELL_SECONDS)
+        heard = watch.server.heard_revocations()
         if watch.record and watch.record.endpoints and not watch.obstacle:
             roster, commit = watch.roster, watch.commit
             absent = [at for name, at in roster.servers.items() if name not in watch.alive_names]
@@ -38,7 +41,11 @@ async def keep_telling(watch: Watch) -> NoReturn:
             news = peers.TellKnown(
                 servers, watch.record.endpoints, job=commit.job, generation=commit.generation
             )
-            await peers.tell(absent, watch.server.credentials, news)
+            await peers.tell(absent, watch.server.credentials, replace(news, revocations=heard))
+        if watch.server.roster.has_unstored:  # so no other server can read it in the registry
+            others = {*watch.roster.servers.values()} - {watch.server.address}
+            news = peers.TellKnown([], (), revocations=heard)
+            await peers.tell(others, watch.server.credentials, news)
 
 
 async def overhear(server: ServerIdentity, address: str) -> None:
@@ -50,7 +57,9 @@ async def overhear(server: ServerIdentity, address: str) -> None:
 
     async def hear(channel: Channel) -> None:
         if isinstance(news := await channel.receive(peers.DECODER), peers.TellKnown):
-            server.overheard[channel.peer.serial] = news
+            server.take_revocations(news.all_revocations)
+            if news.members or news.endpoints:
+                server.overheard[channel.peer.serial] = news
 
     if await _answers(server):
         return

@@ -35,7 +35,7 @@ from splitlap.wire.credentials import (
     public_key,
 )
 from splitlap.wire.invite import ENROL_PATH, CertificateReply, CertificateRequest, read_invite
-from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, VOUCHER_PATH, Servers
+from splitlap.wire.revocation import SERVERS_BYTES, SERVERS_PATH, VOUCHER_PATH, Revocation, Servers
 
 _REQUEST = msgspec.msgpack.Decoder(CertificateRequest)
 _SERVERS = msgspec.msgpack.Decoder(Servers)
@@ -86,6 +86,19 @@ class ServerIdentity:
             x: each if knows_us(each) else replace(each, endpoints=()) for x, each in told.items()
         }
         return peers.believed_endpoints(told, self.roster.remember(()).values(), self.credentials)
+
+    def take_revocations(self, told: Iterable[Revocation]) -> None:
+        """From another node, which passes on a certificate's only once it has barred that."""
+        words, root = list(told), self.credentials.root
+        self.roster.take_revocations(words, root)
+        barred = {"", *self.registry.barred()}
+        news = (x for x in words if x.certificate not in barred and x.is_signed_by(root))
+        self.registry.barred([each.certificate for each in news])
+
+    def heard_revocations(self) -> list[Revocation]:
+        """Without that of a member of etcd that it still needs."""
+        spared = {each.certificate for each in self.roster.heard} - {"", *self.registry.barred()}
+        return [each for each in self.roster.heard if each.certificate not in spared]
 
     async def has_its_address(self) -> bool:
         return (await self.ask_peer(self.address)).process == self.sightings.process
@@ -169,7 +182,8 @@ async def serve(
             guests.add(channel)
         if channel.path == SERVERS_PATH:
             roster, release = server.roster.last_read(), server.waves.release_for(channel.peer.name)
-            channel.send(Servers(list(roster.servers.values()), roster.revocations, release))
+            known = sorted({*roster.revocations, *server.heard_revocations()})
+            channel.send(Servers(list(roster.servers.values()), known, release))
             await _take_forgotten(channel, server)
         elif channel.path == VOUCHER_PATH and channel.peer.role == "client":
             await fetch_voucher(channel, server.credentials, server.roster.last_read().servers)
@@ -203,8 +217,7 @@ async def _take_forgotten(channel: Channel, server: ServerIdentity) -> None:
     with contextlib.suppress(ChannelClosed, TimeoutError):
         async with asyncio.timeout(HANDSHAKE_SECONDS):
             told = (await channel.receive(_SERVERS)).revocations
-        root = server.credentials.root
-        await asyncio.wrap_future(server.door.submit(server.roster.take_revocations, told, root))
+        await asyncio.wrap_future(server.door.submit(server.take_revocations, told))
 
 
 async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
@@ -217,7 +230,8 @@ async def _tell_known(channel: Channel, server: ServerIdentity) -> None:
             looking = server.door.submit(server.registry.holders, question.mark)
             sees_mark = bool(await asyncio.wrap_future(looking))
     members = list(server.roster.last_read().members.values())
-    channel.send(peers.TellKnown(members, endpoints, server.sightings.process, sees_mark=sees_mark))
+    known = peers.TellKnown(members, endpoints, server.sightings.process, sees_mark=sees_mark)
+    channel.send(replace(known, revocations=server.heard_revocations()))
 
 
 async def _objection(server: ServerIdentity, identity: Identity, issuer: str = "") -> str | None:

@@ -49,6 +49,7 @@ from splitlap.server.poller import first_of
 from splitlap.server.reasons import Reasons
 from splitlap.server.release import Release
 from splitlap.server.resizing import keep_sized
+from splitlap.server.revocations import ask_peers
 from splitlap.server.supplies import Supplies
 from splitlap.server.tier import Tier
 from splitlap.server.upkeep import Upkeep
@@ -205,6 +206,7 @@ async def _first_look(identity: ServerIdentity, folder: Path, listen: str | None
     try:
         while True:
             try:
+                await ask_peers(identity, folder)
                 return await asyncio.to_thread(Watch, identity, folder)
             except (RegistryUnavailable, JobChanged) as error:
                 reasons.say(f"Waiting for the registry: {error}")
@@ -299,6 +301,7 @@ class Node:
                     self._doubt(news.members)
                     self.watch.hear(channel.peer.serial, news)
                     self.tier.hear_of(news.job, news.generation)
+                    await self.watch.keep_revocations()
                 case peers.Leave() if channel.peer.role == "operator":
                     await self.leave()
                     await bequeath(self.tier.anchors, self.watch)

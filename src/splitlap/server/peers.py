@@ -26,6 +26,7 @@ from splitlap.storage.roster import Member
 from splitlap.wire.channel import PIECE_BYTES, Channel, ChannelClosed
 from splitlap.wire.connect import dial
 from splitlap.wire.credentials import Credentials
+from splitlap.wire.revocation import Revocation
 from splitlap.wire.sockets import split_address
 from splitlap.wire.transfer import Key
 
@@ -134,6 +135,11 @@ class TellKnown(Message, frozen=True):
     job: str = ""
     generation: int = 0  # that job's newest, as the registry has it
     sees_mark: bool | None = None  # if it can tell
+    revocations: list[Revocation] = []  # that no member's entry may have: see revocations.py
+
+    @property
+    def all_revocations(self) -> list[Revocation]:
+        return [*self.revocations, *(x for member in self.members for x in member.revocations)]
 
 
 class Leave(Message, frozen=True):

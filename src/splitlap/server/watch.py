@@ -20,7 +20,8 @@ from splitlap.protocol.status import Status
 from splitlap.protocol.terms import undecided
 from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
-from splitlap.server.peers import PADDING, TellKnown, none_can_write
+from splitlap.server.peers import PADDING, PROBE_SECONDS, TellKnown, none_can_write
+from splitlap.server.revocations import RevocationFile, learn_certificates
 from splitlap.server.witness import JobChanged, Witness, unless_lost
 from splitlap.storage import commit as keys
 from splitlap.storage.changes import change
@@ -148,11 +149,17 @@ class Watch:
     def hear(self, serial: str, news: TellKnown) -> None:
         """Takes revocations and etcd's members from another server, or from the operator."""
         # Its registry may have refused them, or be a copy. No look succeeds until they are stored.
-        told = (each for member in news.members for each in member.revocations)
-        self.server.roster.take_revocations(told, self.server.credentials.root)
-        if self.obstacle:  # all of etcd's members may have changed while this one was paused
+        self.server.take_revocations(news.all_revocations)
+        if self.obstacle and (
+            news.members or news.endpoints
+        ):  # all of etcd's members may have changed while this one was paused
             self.server.overheard[serial] = news
             self._witness.told_endpoints = self.server.heard_endpoints()
+
+    async def keep_revocations(self) -> None:
+        """Returns once they are in this server's folder, unless its disk is slow or full."""
+        keeping = asyncio.wrap_future(self._disk.submit(self._revocations.keep))
+        await asyncio.wait([keeping], timeout=PROBE_SECONDS)
 
     async def yield_name(self) -> None:
         """Gives up its name to a machine at the invite's address, unless that leads here too."""
@@ -259,6 +266,7 @@ class Watch:
                     self._published[name] = files[name]
 
     def _first_look(self) -> None:
+        self._revocations = RevocationFile(self.server, self.folder)
         self._witness = witness = Witness(self.server, self.folder, self._disk)
         # From here on, the keys and the folder are those of the job that is current now.
         self.registry = witness.registry
@@ -279,8 +287,11 @@ class Watch:
         together(self._read_all, self._witness.learn_endpoints)
 
     def _read_all(self) -> None:
-        with read_ahead(self._reads):
-            self._take_view()
+        try:
+            with read_ahead(self._reads):
+                self._take_view()
+        finally:
+            self._disk.submit(self._revocations.keep)
 
     def _take_view(self) -> None:
         began = self._witness.asked_at = time.monotonic()
@@ -296,6 +307,7 @@ class Watch:
             self.offices = included(self.job, self.roster.clients)
             self._orders, self.dismissed = commit.orders, commit.orders.dismissed
             self._witness.follow_rollout()
+            learn_certificates(self.server)
             self._witness.follow_sizing()
             self.declines = objections(self._witness.read_declines(), self.job)
             refusing = self.declines.keys() - undecided(self.declines)

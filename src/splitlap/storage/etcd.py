@@ -22,7 +22,15 @@ from msgspec.structs import replace
 from splitlap.storage import etcd_reads
 from splitlap.storage.commit import CLUSTER_KEYS
 from splitlap.storage.etcd_gateway import Gateway
-from splitlap.storage.etcd_reads import PAGE_KEYS, PAGE_PARTS, Answer, EtcdMember, Pair, Read, together
+from splitlap.storage.etcd_reads import (
+    PAGE_KEYS,
+    PAGE_PARTS,
+    Answer,
+    EtcdMember,
+    Pair,
+    Read,
+    together,
+)
 from splitlap.storage.interface import Entry, RegistrySettings, RegistryUnavailable
 from splitlap.storage.migration import PACKED, from_etcd
 

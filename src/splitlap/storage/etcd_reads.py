@@ -16,7 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from splitlap.storage.etcd_gateway import MEMBER_LIST, Gateway
-from splitlap.storage.interface import Entry, RegistryFull
+from splitlap.storage.interface import Entry, RegistryFull, RegistryUnavailable
 
 PAGE_KEYS, PAGE_PARTS = 400, 8
 MOST_AHEAD = 64  # etcd takes 128 reads in one call
@@ -156,7 +156,7 @@ class _Once:
         if self._has_written:
             return _alone(gateway, request)
         if gateway not in self._wholes:
-            both = together(partial(_whole, gateway, prefix), partial(members, gateway))
+            both = together(partial(_whole, gateway, prefix), partial(_if_listed, gateway))
             self._wholes[gateway], self.members[gateway] = both
         whole = self._wholes[gateway]
         return Answer(whole.header, list(filter(request.covers, whole.kvs)))
@@ -190,6 +190,12 @@ def read_afresh() -> Iterator[None]:
     """For a read that must show what has changed since its block began."""
     with _reading(None):
         yield
+
+
+def _if_listed(gateway: Gateway) -> list[EtcdMember]:
+    with suppress(RegistryUnavailable):  # whoever needs them asks again
+        return members(gateway)
+    return []
 
 
 def _alone(gateway: Gateway, request: Read) -> Answer:

@@ -158,6 +158,7 @@ class Roster:
         self._registry = registry
         self._stored = mirror or Mirror()
         self._known: dict[str, Member] = {}
+        self._heard: dict[str, Revocation] = {}  # by serial
         self._doubted: set[str] = set()
         self._learning = threading.Lock()
         self._scanned: tuple[Entry | None, float, RosterView] = (
@@ -210,16 +211,26 @@ class Roster:
         return known
 
     def take_revocations(self, told: Iterable[Revocation], root: str) -> None:
-        """Ends the invites that the root key has signed off, whoever brings its word."""
-        by_serial = {each.serial: each for each in told}
-        ended = [
-            replace(member, revocations=(word,))
-            for member in self.last_read().members.values()
-            if not member.is_signed_off
-            and (word := by_serial.get(member.serial))
-            and word.is_signed_by(root)
-        ]
-        self.remember(ended)
+        """Ends the invites that the root key has signed off, whoever brings its word and when."""
+        known = {each.serial for each in self.last_read().revocations} | self._heard.keys()
+        news = {x.serial: x for x in told if x.serial not in known and x.is_signed_by(root)}
+        if news:
+            with self._learning:
+                self._heard = self._heard | news
+                ended = [each for each in self._known.values() if each.serial in news]
+            self.remember(ended)
+            self._doubted |= {each.name for each in ended}
+
+    @property
+    def heard(self) -> list[Revocation]:
+        """Those that `take_revocations` was the first to bring."""
+        return sorted(self._heard.values())
+
+    @property
+    def has_unstored(self) -> bool:
+        """Whether any of them ends an invite that the last `read` still had."""
+        active = (each for each in self.last_read().members.values() if each.state == "active")
+        return any(each.serial in self._heard for each in active)
 
     def last_read(self) -> RosterView:
         return self._scanned[2]
@@ -327,7 +338,10 @@ class Roster:
     def _learn(self, members: Iterable[Member]) -> dict[str, Member]:
         with self._learning:
             for member in members:
-                self._known[member.name] = _merged(self._known.get(member.name), member) or member
+                known = _merged(self._known.get(member.name), member) or member
+                if not known.is_signed_off and (word := self._heard.get(known.serial)):
+                    known = _merged(known, replace(known, revocations=(word,))) or known
+                self._known[member.name] = known
             return dict(sorted(self._known.items()))
 
     def _write_back(self, known: Member) -> None:

@@ -1,6 +1,6 @@
 """Signed words about invites, which anyone may pass on and none can forge.
 
-The root key says that one has ended. A server says that another's has not.
+The root key says that one has ended, or a certificate for etcd. A server says that another's has not.
 """
 
 from contextlib import suppress
@@ -17,6 +17,7 @@ from splitlap.wire.credentials import Authority, delegated_to
 
 SERVERS_PATH, VOUCHER_PATH = "/servers", "/voucher"
 SERVERS_BYTES = 2**22  # tens of thousands of revocations
+_CERTIFICATE = "etcd/"  # which no invite's serial has
 _SCHEME = ec.ECDSA(hashes.SHA256())
 
 
@@ -28,6 +29,16 @@ class Revocation(msgspec.Struct, frozen=True, order=True):
     @classmethod
     def signed(cls, root: Authority, serial: str, address: str) -> Self:
         return cls(serial, address, root.key.sign(_statement(serial, address), _SCHEME))
+
+    @classmethod
+    def of_certificate(cls, root: Authority, number: int) -> Self:
+        """Of one that opens etcd, or that a member of etcd shows."""
+        return cls.signed(root, f"{_CERTIFICATE}{number}", "")
+
+    @property
+    def certificate(self) -> str:
+        """That one's serial number. Empty for an invite's revocation."""
+        return self.serial.partition(_CERTIFICATE)[2]
 
     def is_signed_by(self, root: str) -> bool:
         certificate = x509.load_pem_x509_certificate(root.encode())
