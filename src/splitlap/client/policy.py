@@ -20,6 +20,10 @@ from splitlap.text import counted, printable
 
 # In a job's folder: the terms on which the office has trained, and those that it has accepted.
 JOINED, CONSENT = "joined.json", "consent.json"
+ANCHORS = (
+    " Servers keep in memory, and never on disk, the first layer's output for all of an office's "
+    "chats and some of its prose. That can reveal the text, as any tensor can."
+)
 CURES: dict[Objection, str] = {
     "cover": "To join it, give --policy a file with `allow_revealing_merges = true`.",
     "model": "To join it, add that name or fingerprint to the policy's `models`, and restart.",
@@ -135,6 +139,7 @@ def describe_job(settings: Settings) -> str:
         + f', with adapter = "{model.adapter}"'
         + (f' and optimizer = "{train.optimizer}".' if train.optimizer else ".")
         + _describe_rounds(train.most_rounds)
+        + (ANCHORS if train.has_anchors else "")
     )
 
 
