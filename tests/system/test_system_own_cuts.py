@@ -35,6 +35,18 @@ def test_so_they_do_when_a_pass_has_many_micro_batches(deep):
     assert_equals_unsplit_training(deep, job, summary)
 
 
+def test_so_they_do_above_a_frozen_layer_of_which_no_office_gets_news(deep):
+    deep.write_notes(offices=3, notes=6)
+    cuts = 'model.cuts=[{client="client-0",layers=2,window=1}]', "model.freezes_first=true"
+    job = deep.job(*EXACT, "model.client_layers=3", *cuts, "train.batch=3")
+    assert_equals_unsplit_training(deep, job, deep.complete(job))
+    news = (
+        {x["size"] for x in deep.events(f"client-{n}", "adopt") if not x["whole"]} for n in "01"
+    )
+    one_layer, two_layers = news
+    assert two_layers == {2 * size for size in one_layer} != set()
+
+
 def test_overlapped_and_coded_they_learn_through_a_rollback(deep):
     deep.write_notes(offices=3, notes=14)
     links = ["local.shaper=stream", "local.rtt_ms=15", "local.loss_percent=0"]
