@@ -132,7 +132,7 @@ def test_one_that_vanishes_unlearnt_is_named_and_leaves_the_job_incomplete():
     world = World(scenario("slow"))
     at_first_round(world, lambda: world._hit_office(Fault("vanish", 0, 0, 1)), 0.1)
     status = run_with_rounds(world).status
-    assert (status.ending, status.is_doubted) == ("incomplete", True)
+    assert (status.ending, status.is_doubted) == ("incomplete", False)
     assert "client-1 (8 of 40 right)" in status.notice
 
 

@@ -228,8 +228,9 @@ class Measures:
                 checked.add(office)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
-        awaited = set(filter(self.attendance.grace_left, filter(self.may_repeat, history.checks)))
-        barred = tuple(sorted(history.checks.keys() - awaited))
+        # Or an office could withhold everyone's model by claiming wrong answers, and leaving.
+        awaited = filter(self.attendance.can_wait_for_idle, history.checks)
+        barred = tuple(sorted(history.checks.keys() - filter(self.may_repeat, awaited)))
         return replace(history, unbalanced=doubted, without_rounds=barred)
 
     def count_work(self) -> None:
