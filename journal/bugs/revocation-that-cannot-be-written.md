@@ -15,3 +15,7 @@ Until then such a server lets the node in. The test is `test_a_refused_revocatio
 
 **The next independent test** filled the disk under both SQLite and the folder. If the roster had changed since the last command, `revoke` failed at the folder's copy before it had told anyone. It now writes that copy last.
 The first test has this case too.
+
+**Third fix.** A server writes each word that it hears to `revocations.json` before it answers, and the roster applies a word to a member whenever it learns of that member, in either order. A starting server asks the others. One that holds a word which the registry lacks tells the rest every 5 s.
+If a server is down, only the operator knows. So `revoke` now keeps trying until the registry has the word or every server has. That changes a quick exit 2 into a wait, which says whom it is for.
+A bounded wait was rejected: it would end in the same state as none.

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from splitlap import parts
 from splitlap.errors import UserError
+from splitlap.toml_files import convert, read_toml
 
 LORA_LEARNING_RATE = 5e-4
 FULL_LEARNING_RATE = 2e-5  # the default for LoRA makes whole layers diverge
@@ -414,13 +415,7 @@ def job_number(job: JobId) -> int:
 
 def load_job(path: Path, settings: Iterable[str] = ()) -> Job:
     """Reads a job file and `KEY=VALUE` settings. Relative paths start at the file's folder."""
-    try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-    except OSError as error:
-        raise UserError(f"cannot read the job file {path}: {error.strerror}.") from error
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise UserError(f"{path} is not UTF-8 TOML: {error}. Correct the file.") from error
-    job = _convert(table, settings, str(path))
+    job = _convert(read_toml(path, "the job file"), settings, str(path))
 
     def located(name: str) -> Path:
         beside = path.parent / Path(name).expanduser()
@@ -518,11 +513,7 @@ def _is_unset(job: Job, key: str) -> bool:
 def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job:
     for setting in settings:
         _apply_setting(table, setting)
-    try:
-        job = msgspec.convert(table, Job)
-    except msgspec.ValidationError as error:
-        problem = str(error).replace("`$.", "`")
-        raise UserError(f"{source}: {problem}. docs/job-file.md lists the keys.") from error
+    job = convert(table, Job, source, "docs/job-file.md lists the keys")
     parts.find("correction", job.train.correction)
     if job.train.optimizer is not None:
         parts.find("optimizer", job.train.optimizer)

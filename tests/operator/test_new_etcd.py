@@ -179,9 +179,7 @@ def test_a_replaced_invite_is_shut_out_and_its_member_only_by_a_revocation(site,
         assert not any(opens_etcd(site, *each) for each in (old, new, member))
 
 
-NO_LIST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no server that has it is up"
-)
+NO_LIST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no server has the list")
 UNTOLD = [pytest.param(x, marks=NO_LIST) for x in ("empty disk", "restored", "own authority")]
 
 

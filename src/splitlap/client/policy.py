@@ -1,11 +1,9 @@
 """The jobs that an office will join. Only its own files decide, and never a server's word."""
 
 import os
-import tomllib
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
@@ -17,6 +15,7 @@ from splitlap.storage.events import read_events
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.storage.jobs import job_folder
 from splitlap.text import counted, printable
+from splitlap.toml_files import convert, read_toml
 
 # In a job's folder: the terms on which the office has trained, and those that it has accepted.
 JOINED, CONSENT = "joined.json", "consent.json"
@@ -61,17 +60,9 @@ class JobDeclined(UserError):
 def load_policy(path: Path | None) -> Policy:
     if path is None:
         return Policy()
-    try:
-        if not (terms := tomllib.loads(path.read_text(encoding="utf-8-sig"))):
-            raise UserError(f"--policy {path} sets no term. Write yours, or leave the option out.")
-        return msgspec.convert(terms, Policy)
-    except OSError as error:
-        raise UserError(f"cannot read --policy {path}: {error.strerror}. Check it.") from error
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise UserError(f"--policy {path} is not UTF-8 TOML: {error}. Correct it.") from error
-    except msgspec.ValidationError as error:
-        problem = printable(str(error).replace("`$.", "`"))
-        raise UserError(f"--policy {path}: {problem}. docs/office.md lists the keys.") from error
+    if not (terms := read_toml(path, "--policy")):
+        raise UserError(f"--policy {path} sets no term. Write yours, or leave the option out.")
+    return convert(terms, Policy, f"--policy {path}", "docs/office.md lists the keys")
 
 
 def objection_to(settings: Settings, policy: Policy, node: Path) -> Objection | None:

@@ -150,9 +150,8 @@ class Watch:
         """Takes revocations and etcd's members from another server, or from the operator."""
         # Its registry may have refused them, or be a copy. No look succeeds until they are stored.
         self.server.take_revocations(news.all_revocations)
-        if self.obstacle and (
-            news.members or news.endpoints
-        ):  # all of etcd's members may have changed while this one was paused
+        # All of etcd's members may have changed while this one was paused.
+        if self.obstacle and (news.members or news.endpoints):
             self.server.overheard[serial] = news
             self._witness.told_endpoints = self.server.heard_endpoints()
 

@@ -1,6 +1,7 @@
 """Signed words about invites, which anyone may pass on and none can forge.
 
-The root key says that one has ended, or a certificate for etcd. A server says that another's has not.
+The root key says that one has ended, or a certificate for etcd.
+A server says that another's invite has not.
 """
 
 from contextlib import suppress

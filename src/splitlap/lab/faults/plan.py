@@ -2,7 +2,6 @@
 
 import math
 import random
-import tomllib
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Annotated, Literal, get_args
@@ -14,6 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import NonNegative, Positive, Section
 from splitlap.lab.network import Direction
 from splitlap.lab.nodes import Role
+from splitlap.toml_files import convert, read_toml
 
 Kind = Literal[
     "kill",
@@ -111,13 +111,8 @@ class FaultPlan(Section, frozen=True):
 
 
 def load_fault_plan(path: Path) -> FaultPlan:
-    try:
-        return msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), FaultPlan)
-    except OSError as error:
-        raise UserError(f"cannot read the fault plan {path}: {error.strerror}.") from error
-    except (ValueError, RecursionError) as error:
-        problem = str(error).replace("`$.", "`")
-        raise UserError(f"{path}: {problem}. docs/local-runs.md describes the plan.") from error
+    table = read_toml(path, "the fault plan")
+    return convert(table, FaultPlan, str(path), "docs/local-runs.md describes the plan")
 
 
 def role_of(target: str, roles: Mapping[str, Role]) -> Role | None:

@@ -11,7 +11,7 @@ from splitlap.client.hours import Hours
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
-from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
+from splitlap.operator.monitoring.words import NO_STATUS, OUT_OF_THE_JOB, date, is_running
 from splitlap.operator.opening import is_run, open_cluster
 from splitlap.protocol.rollout import PRESENT_SECONDS
 from splitlap.protocol.status import (
@@ -37,7 +37,7 @@ from splitlap.wire.credentials import CLOCK_SKEW
 
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
-OWING_NOTHING = ("done", "revoked", "left", "removed", "excluded")
+OWING_NOTHING = ("done", *OUT_OF_THE_JOB)
 ALL_DECLINED = (
     "Every office has declined this job, so it cannot begin until one agrees. To offer another, "
     "use `splitlap stop` and then `splitlap submit`."
@@ -86,6 +86,8 @@ def _with_skipped(status: Status, job: str) -> Status:
     """Adds the chats that each office skipped as too long, and one length that holds them all."""
     skipping = []
     for office in status.clients:
+        if office.state in OUT_OF_THE_JOB:
+            continue
         if office.seen and office.seen.job == job and office.seen.too_long.chats:
             skipping.append(own := office.seen.too_long)
             why = f"It skipped {counted(own.chats, 'chat')} of up to {own.needed:,} tokens."

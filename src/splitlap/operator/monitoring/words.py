@@ -14,6 +14,7 @@ from splitlap.text import printable
 
 NOTHING = "–"  # noqa: RUF001
 SILENT_SECONDS, JUST_NOW_SECONDS = 30, 1
+OUT_OF_THE_JOB = ("revoked", "left", "removed", "excluded")
 NO_STATUS = "No server has reported yet. The servers are starting, regrouping or down."
 REGROUPING = "The servers are regrouping. These figures are from just before."
 
@@ -79,7 +80,7 @@ def date(unix_seconds: float) -> str:
 def about(status: Status) -> str:
     parts = [
         status.model,
-        text.counted(sum(each.state != "excluded" for each in status.clients), "office"),
+        text.counted(sum(each.state not in OUT_OF_THE_JOB for each in status.clients), "office"),
         status.micro_batches and f"{status.micro_batches:,} micro-batches",
         status.data and f"from {status.data}",
         status.began_at and f"began {date(status.began_at)}",

@@ -1,0 +1,27 @@
+# Reading a slow etcd
+
+**Problem.** With etcd at 0.8 s a call, `status` said that copies were lost, and called committed checkpoints unlisted. At 1.5 s it took 85 s.
+`status` made over 50 calls in a row, through four openings of the cluster. A server's look made about ten, which outlasted its lease of 6 s, and a server with no lease was not asked for its copies.
+
+**Options.**
+- Longer leases. They only move the limit, and slow every failover.
+- Each caller lists its keys and reads them together. Every reader of the registry would be rewritten, and SQLite gains nothing.
+- Single reads side by side. A look reads the commit before the job so that the job is no older, and those could overtake each other.
+- Answer the same reads from fewer calls, below the registry's interface (chosen).
+
+**What was built.**
+- A poll sends, with each read that it must make, all that its last round read after that one, in one transaction. A read that was not foreseen fetches the rest again, so no answer is older than an earlier one.
+- `status` lists the keys, and then reads every page at that revision side by side. That is two calls' time at any size.
+- A lease is renewed while its key is read, and not after. A new one lasts longer by two calls' time if calls are slow.
+- `status` asks a server that has no lease directly. The newest checkpoint of a running job is no stray, and a look's own duration is no absence.
+
+**Measured,** with four servers and etcd behind a relay, at 1.5 s a call. Five statuses overlapped, on two cores that ran the whole cluster.
+
+| | seconds for each status | false notices |
+|---|---|---|
+| The first version | 9, 9, 9, 9, 15 | None. One server logged a false stray. |
+| With the members listed beside the first call, and one call to see what was pruned | MEASURED |
+
+The tier kept its leader and trained throughout.
+
+**Left.** A commit is still about six calls in a row. `status --serve` reads as before, since it refreshes every second and would fetch the whole registry each time. A call of over 2 s counts as no answer.
