@@ -23,7 +23,7 @@ from splitlap.errors import UserError
 from splitlap.records.withheld import require_apart
 from splitlap.storage.lookout import real_path
 
-PATHS = "data", "test_data", "names", "detector", "model", "policy", "fetch_to"
+PATHS = "data", "test_data", "names", "keep_words", "detector", "model", "policy", "fetch_to"
 HOW_IT_ENDED = {
     "complete": "it has learnt the text of the offices that took part",
     "limit": "it has reached the size or the time that the operator set",

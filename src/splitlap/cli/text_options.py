@@ -7,7 +7,7 @@ from typing import Any
 
 from splitlap.errors import UserError
 from splitlap.records.exclusions import Exclusions
-from splitlap.records.pseudonyms.options import Privacy, listed_names
+from splitlap.records.pseudonyms.options import Privacy, kept_words, listed_names
 from splitlap.records.withheld import require_apart, require_none_excluded, withheld
 from splitlap.storage.lookout import hangs
 
@@ -35,6 +35,12 @@ def add_text_arguments(parser: argparse.ArgumentParser) -> None:
         "--names", type=Path, metavar="FILE", help="your clients and other parties, one a line"
     )
     parser.add_argument(
+        "--keep-words", type=Path, metavar="FILE", help="words that are not names, one a line"
+    )
+    parser.add_argument(
+        "--skip-doubtful", action="store_true", help="leave out what can be read in two ways"
+    )
+    parser.add_argument(
         "--detector", type=Path, metavar="FOLDER", help="the model that finds names, if local"
     )
 
@@ -48,9 +54,21 @@ def text_options(arguments: argparse.Namespace, away: Collection[Path] = ()) -> 
 def chosen_privacy(arguments: argparse.Namespace, away: Collection[Path] = ()) -> Privacy:
     """The paths that are `away` for now are checked when they are read."""
     exclude, test_data = tuple(arguments.exclude), arguments.test_data
-    privacy = Privacy(arguments.keep_names, arguments.names, arguments.detector, exclude, test_data)
+    privacy = Privacy(
+        arguments.keep_names,
+        arguments.names,
+        arguments.detector,
+        exclude,
+        test_data,
+        arguments.keep_words,
+        arguments.skip_doubtful,
+    )
     if privacy.names not in (None, *away) and not listed_names(privacy):  # before any slow work
         raise UserError(f"--names {privacy.names} lists nobody. Fill it, or leave the option out.")
+    if privacy.keep_words not in (None, *away) and not kept_words(privacy):
+        raise UserError(
+            f"--keep-words {privacy.keep_words} lists no word. Fill it, or leave the option out."
+        )
     if answers := not (arguments.data in away and hangs(arguments.data)):
         Exclusions(arguments.data, exclude, to_read=False)  # refuses bad patterns
     if test_data:

@@ -18,6 +18,7 @@ class Unusable(Exception):
     """A file or a part of one cannot be trained on. The reason never quotes its text."""
 
     cells: Any = None  # of skipped rows, as JSON nests them: a reread must not erase their text
+    passages: tuple[str, ...] = ()  # that a doubt is about, unless it is the whole document
 
 
 class Table(msgspec.Struct, frozen=True, order=True, array_like=True):

@@ -12,7 +12,7 @@ from splitlap.errors import UserError
 from splitlap.host import is_mount
 from splitlap.records.documents import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
 from splitlap.records.exclusions import Exclusions
-from splitlap.records.formats.found import Mail, damage
+from splitlap.records.formats.found import CHECK, Mail, damage
 from splitlap.records.formats.readers import FORMATS
 from splitlap.records.formats.threads import Threads
 from splitlap.records.report import NoUsableText, Report
@@ -104,7 +104,7 @@ def _read(
                 yield prepared
         except Unusable as problem:
             report.skip(name, str(problem), place)
-            if skipped and problem.cells:
+            if skipped and (problem.cells or str(problem).endswith(CHECK)):
                 yield skipped(name, place, problem)
 
     with closing(Workers(columns, cores).read(listed)) as files:

@@ -36,6 +36,7 @@ from splitlap.records.documents import (
     strings,
     with_strings,
 )
+from splitlap.records.doubtful import AllDoubtful, Doubtful
 from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import Placed
@@ -44,7 +45,7 @@ from splitlap.records.old_lines import OldLines
 from splitlap.records.packing import FEWEST_MICRO_BATCHES
 from splitlap.records.presence import is_within
 from splitlap.records.pseudonyms.cells import Layout
-from splitlap.records.pseudonyms.options import Privacy, listed_names
+from splitlap.records.pseudonyms.options import Privacy, kept_words, listed_names
 from splitlap.records.repeats import Repeats, Stretch
 from splitlap.records.report import Report
 from splitlap.records.rewrapping import Wrappings, wrapping_of
@@ -123,6 +124,7 @@ class Segment:
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
+        self._doubtful = Doubtful(privacy.skip_doubtful)
         digests, usable = set(), []
         present, owed = earlier.present, earlier.owed or set()
         due = owed.union(unlearnt)
@@ -144,6 +146,7 @@ class Segment:
             on_progress()
             if isinstance(document, Unusable):
                 skipped.add(file, document)
+                self._doubtful.mark(file, place, document)
                 continue
             tables = document.tables if isinstance(document, Text) else ()
             document = bare(document)
@@ -151,6 +154,7 @@ class Segment:
             if isinstance(document, Text) and has_taught and digest not in present:
                 digest = digest_of(document := Text(unwrap(document.text)))
             entry = Entry(digest, file, place, isinstance(document, Chat))
+            self._doubtful.enter(digest, file, place)
             if tables and not privacy.keep_names:
                 self._tables.setdefault(digest, []).append(self._store(tables))
             try:
@@ -180,6 +184,7 @@ class Segment:
                 lines[digest] = [] if digest in known else own
             digests.add(digest)
         old.rename()
+        self._doubtful.tell(report)
         seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
         self.unread = skipped.still_held()  # like `held`
         self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
@@ -219,6 +224,8 @@ class Segment:
             try:
                 new = None if entry.digest in known else repeats
                 entry = self._prepared(entry, self.read(entry), lines.pop(entry.digest), new)
+            except AllDoubtful:
+                self._uncount(entry)
             except Unusable as problem:
                 self.skip(entry, str(problem))
             else:
@@ -266,7 +273,9 @@ class Segment:
         key = hashlib.scrypt(self._whole, salt=b"splitlap pseudonyms", n=2**14, r=8, p=4)
         unstudied, size = {x.digest: x for x in self.searched}, sum(map(len, every()))
         with closing(Detector(tagger, tags)) as detector, _progress_bar(size) as bar:
-            names = Pseudonymiser(detector, known_names(listed_names(privacy)), key)
+            names = Pseudonymiser(
+                detector, known_names(listed_names(privacy)), key, kept_words(privacy)
+            )
             for part in parts:
                 # The last also has the documents with nothing new, whose names count.
                 own = [*unstudied] if part is parts[-1] else [entry.digest for entry in part]
@@ -298,6 +307,7 @@ class Segment:
         self, entry: Entry, document: Document, lines: list[Line], repeats: Repeats | None
     ) -> Entry:
         """Finds what is to be learnt of it. Without `repeats` that is nothing."""
+        left_out = self._doubtful.lines_of(entry.digest, document)
         if isinstance(document, Chat):
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
@@ -316,6 +326,9 @@ class Segment:
                 if len(whole.text) <= (1 - MOST_FOREIGN) * len(document.text):
                     raise Unusable(NOT_ENGLISH)
                 self._report.skip(entry.file, NOT_ENGLISH, f"sentences of {entry.place or 'it'}")
+            if left_out:
+                texts = ["" if at in left_out else text for at, text in enumerate(texts)]
+                whole = Text("".join(texts))
             if self._is_unlisted(entry.digest):  # likewise its new lines
                 is_new = (self._is_unlisted(*line.piece.digests) for line in lines)
                 texts = ["" if new else text for new, text in zip(is_new, texts, strict=True)]
@@ -340,6 +353,9 @@ class Segment:
     def skip(self, entry: Entry, reason: str) -> None:
         """Takes back a document that was counted as read."""
         self._report.skip(entry.file, reason, entry.place)
+        self._uncount(entry)
+
+    def _uncount(self, entry: Entry) -> None:
         self._report.read[entry.file] = self._report.read.get(entry.file, 1) - 1
         if not self._report.read[entry.file]:
             del self._report.read[entry.file]

@@ -20,7 +20,7 @@ from tokenizers.decoders import DecodeStream
 from splitlap.learning.tokenizer import QUESTION, ModelTokenizer
 from splitlap.records.batches import IGNORED_LABEL, Batch
 from splitlap.records.pseudonyms import detector
-from splitlap.records.pseudonyms.options import Privacy, listed_names
+from splitlap.records.pseudonyms.options import Privacy, kept_words, listed_names
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
@@ -99,7 +99,7 @@ def find_names(
     # A box that keeps its names may lack the detector. Lists and patterns find some without it.
     tagger = (lambda _: []) if privacy.keep_names else detector.load_tagger(privacy.detector)
     with closing(detector.Detector(tagger, scratch / "tags.sqlite")) as tags:
-        finder = Pseudonymiser(tags, known_names(listed_names(privacy)), b"")
+        finder = Pseudonymiser(tags, known_names(listed_names(privacy)), b"", kept_words(privacy))
         finder.study(lambda: texts, torch.get_num_threads(), lambda _: None)
         found = [finder.spans([text])[0] for text in texts]
     names = []

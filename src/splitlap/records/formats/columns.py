@@ -3,8 +3,7 @@
 from collections.abc import Sequence
 from itertools import pairwise
 
-from splitlap.records.documents import Unusable
-from splitlap.records.formats.found import CHECK, Found
+from splitlap.records.formats.found import CHECK, Found, doubt
 
 UNHEADED = f"has a cell under no single heading, which gets a column with none{CHECK}"
 
@@ -33,8 +32,10 @@ def seen_columns(rows: Sequence[Sequence[range]]) -> tuple[list[list[int]], bool
     return [[columns[key] for key in row] for row in placed], any(shift for _, shift in columns)
 
 
-def doubts(tables: list[bool]) -> list[Found]:
-    return [(f"table {n}", Unusable(UNHEADED)) for n, has in enumerate(tables, 1) if has]
+def doubts(tables: list[str | None]) -> list[Found]:
+    """Takes the text of each table that has such a cell, and None for the others."""
+    numbered = enumerate(tables, 1)
+    return [(f"table {n}", doubt(UNHEADED, [text])) for n, text in numbered if text is not None]
 
 
 def _joined(rows: Sequence[Sequence[int]]) -> dict[int, int]:

@@ -75,6 +75,12 @@ def prose(text: str, tables: Iterable[Table] = ()) -> Iterator[Found]:
         yield None, Text(text, tuple(tables))
 
 
+def doubt(reason: str, passages: Iterable[str]) -> Unusable:
+    marked = Unusable(reason)
+    marked.passages = tuple(passages)
+    return marked
+
+
 def require_small(size: int, limit: int = LARGEST_FILE) -> None:
     if size > limit:
         raise Unusable(f"holds over {limit // MIB} MiB; split it")

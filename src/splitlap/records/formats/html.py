@@ -132,7 +132,7 @@ class Page:
         self.tables: list[Table] = []
         self._said: list[str] = []  # all that is shown, with a line break around each block
         self._shown: dict[Any, str] = {}  # what each cell or box of a grid holds
-        self._unheaded: list[bool] = []  # whether each table has a cell under no single heading
+        self._unheaded: dict[Any, str | None] = {}  # by table, for `doubts`
         self._quote_mark = quote_mark
         self._lines: list[str] = []
         self._line = self._label = ""
@@ -157,7 +157,10 @@ class Page:
         self.text = "\n".join(self._lines)
 
     def reported(self) -> list[Found]:
-        return [*((None, Unusable(why)) for why in self.problems), *doubts(self._unheaded)]
+        return [
+            *((None, Unusable(why)) for why in self.problems),
+            *doubts(list(self._unheaded.values())),
+        ]
 
     def _visit(self, element: Any, around: Look) -> None:
         tag = element.tag
@@ -199,7 +202,7 @@ class Page:
             self._line = ""
         self._line += "\t" * self._spanned.get(element, 0)
         self._counters.update(style, element.getparent())
-        start, tables_before = len(self._said), len(self.tables)
+        start, first_line, tables_before = len(self._said), len(self._lines), len(self.tables)
         self._said += ["\n"] if block else []
         label = ""
         if tag == "li" and (items := element.getparent()).tag == "ol":
@@ -254,6 +257,8 @@ class Page:
             self._end_line(look)
         elif is_beside and (element.getnext() is not None or (element.tail or "").strip()):
             self._add(" ", look)
+        if self._unheaded.get(element) is not None:
+            self._unheaded[element] = "\n".join(self._lines[first_line:])
 
     def _cells_of(self, table: Any) -> Iterator[list[Any]]:
         """Each row's, with None in the places that other cells span."""
@@ -342,7 +347,7 @@ def _is_beside(tag: str, style: dict[str, str], around: Look) -> bool:
     )
 
 
-def _spanned(root: Any, doubtful: list[bool]) -> Iterator[tuple[Any, int]]:
+def _spanned(root: Any, doubtful: dict[Any, str | None]) -> Iterator[tuple[Any, int]]:
     """Each cell, and how many places just before it are taken by cells that span several."""
     for table in root.iter("table"):
         until: dict[int, int] = {}  # the first free row of each column
@@ -357,7 +362,7 @@ def _spanned(root: Any, doubtful: list[bool]) -> Iterator[tuple[Any, int]]:
                 until |= dict.fromkeys(range(free, free + across), at + down)
                 column = free + 1
         columns, is_doubtful = seen_columns([list(cells) for cells in rows])
-        doubtful.append(is_doubtful)
+        doubtful[table] = "" if is_doubtful else None
         for cells, own in zip(rows, columns, strict=True):
             gaps = (place - left - 1 for left, place in pairwise([-1, *own]))
             yield from zip(cells.values(), gaps, strict=True)

@@ -36,6 +36,7 @@ from splitlap.records.formats.found import (
     UNMAPPED,
     Found,
     damage,
+    doubt,
     prose,
     whole,
 )
@@ -96,7 +97,7 @@ def read(file: IO[bytes]) -> Iterator[Found]:
             content = _decrypted(content)
         if not pdf_streams.are_whole(content):
             yield None, Unusable(TORN)
-        pages, length = [], 0
+        pages, length, marked = [], 0, pdf_layout.Problems()
         for index in range(len(document)):
             problems: list[str] = []
             try:
@@ -105,11 +106,16 @@ def read(file: IO[bytes]) -> Iterator[Found]:
                 length += sum(len(word.text) + 1 for word in pages[-1].words)
             except Exception as error:
                 problems = [str(damage(error))]
-            yield from ((f"page {index + 1}", Unusable(why)) for why in dict.fromkeys(problems))
+            for why in dict.fromkeys(problems):
+                if why.endswith(CHECK):
+                    marked.append((f"page {index + 1}", why))
+                else:
+                    yield f"page {index + 1}", Unusable(why)
             if length > LONGEST_TEXT:
                 raise Unusable(f"has over {LONGEST_TEXT:,} characters; split it")
-        laid_out = pdf_layout.text(pages, dropped := pdf_layout.Problems())
-        yield from ((place, Unusable(why)) for place, why in dict.fromkeys(dropped))
+        laid_out = pdf_layout.text(pages, marked, on_pages := dict[str, list[str]]())
+        for place, why in dict.fromkeys(marked):
+            yield place, doubt(why, on_pages.get(place or "", ()))
         yield from prose(laid_out.text, laid_out.tables)
         for attached in map(document.get_attachment, range(document.count_attachments())):
             yield attached.get_name(), Unusable(ATTACHED)
@@ -152,7 +158,7 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
     angle = max(angles, key=angles.__getitem__, default=0)
     written = [pdf_marks.union([x.cell for x in group]) for group in groups if marks.figures]
     fields += ticks(
-        marks.figures, written + [box for _, box in fields], drawn.is_blank, drawn.light
+        marks.figures, written + [box for _, box in fields], drawn.is_blank, drawn.light, problems
     )
     words = [_field(text, _turn_box(box, angle)) for text, box in fields]
     if len(uncovered) < len(groups):

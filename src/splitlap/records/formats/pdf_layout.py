@@ -25,7 +25,7 @@ from splitlap.records.formats.pdf_columns import (
     mend_split_rows,
     rows,
 )
-from splitlap.records.formats.pdf_ligatures import mended
+from splitlap.records.formats.pdf_ligatures import UNMENDED, mended, unmended
 from splitlap.records.formats.pdf_tables import gridded, unwrapped
 
 MARGIN = 0.125  # of a page's height, at the top and at the bottom
@@ -94,10 +94,14 @@ class Line(NamedTuple):
     first_word: float  # that word's width
     drop: float | None  # from the line above; None at the top of a column
     tabular: bool
+    place: str = ""
 
 
-def text(whole: list[Page], problems: Problems) -> Text:
-    """Places alone are never proof, so all that they drop is reported, but a page's own number."""
+def text(whole: list[Page], problems: Problems, on_pages: dict[str, list[str]]) -> Text:
+    """Places alone are never proof, so all that they drop is reported, but a page's own number.
+
+    Fills `on_pages` with the passages that each page has a part in.
+    """
     pages = _without_line_numbers(whole, problems)
     problems += [(None, NUMBERED)] * (pages != whole)
     sizes = Counter(round(word.size) for page in pages for word in page.words)
@@ -105,13 +109,14 @@ def text(whole: list[Page], problems: Problems) -> Text:
     body: list[Line] = []
     notes: list[Line] = []
     in_body: list[Row] = []
-    places: list[str] = []
     bodies = _without_running_lines(pages, problems)
     laid = list(zip(bodies, (page.rules for page in pages), strict=True))
     mend_split_rows(laid)
     for page, content in zip(pages, laid, strict=True):
-        for column in columns(unwrapped(*content), page.rules):
-            lines = list(_lines(column))
+        in_rows = unwrapped(*content, framed := list[str]())
+        problems += [(page.place, why) for why in framed]
+        for column in columns(in_rows, page.rules):
+            lines = [line._replace(place=page.place) for line in _lines(column)]
             # Footnotes go last, so that they do not break a sentence that crosses pages.
             end = len(lines)
             while end and lines[end - 1].size < 0.92 * usual:
@@ -121,16 +126,34 @@ def text(whole: list[Page], problems: Problems) -> Text:
             body += lines[:end]
             notes += lines[end:]
             in_body += column[:end]
-            places += [page.place] * end
     doubts, in_tables = list[tuple[int, str]](), dict[int, list[Row]]()
     for at, placed in list(gridded(in_body, doubts, in_tables)):
         body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
         in_tables[at] = placed
+    problems += [(body[at].place, why) for at, why in doubts]
     body = [line for line in body if line.text]  # some have joined a cell above
-    problems += [(places[at], why) for at, why in doubts]
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
-    said = mended("\n".join([*_paragraphs(body, seen), *_paragraphs(notes, seen)]), dictionary())
+    paragraphs = [*_paragraphs(body, seen), *_paragraphs(notes, seen)]
+    said = mended("\n".join(each for each, _ in paragraphs), dictionary())
+    on_pages |= _passages(said, paragraphs)
+    for page in pages:
+        if unmended("\n".join(on_pages.get(page.place, ())), dictionary()):
+            problems.append((page.place, UNMENDED))
     return Text(said, tuple(_tables(in_tables)))
+
+
+def _passages(said: str, paragraphs: list[tuple[str, set[str]]]) -> dict[str, list[str]]:
+    """By page: each run of the paragraphs that have a line on it."""
+    lines, found = iter(said.split("\n")), defaultdict[str, list[list[str]]](list)
+    before: set[str] = set()
+    for paragraph, places in paragraphs:
+        own = list(islice(lines, 1 + paragraph.count("\n")))
+        for place in places:
+            if place not in before:
+                found[place].append([])
+            found[place][-1] += own
+        before = places
+    return {place: list(map("\n".join, runs)) for place, runs in found.items()}
 
 
 def _tables(lines: dict[int, list[Row]]) -> Iterator[Table]:
@@ -427,17 +450,19 @@ def _lines(column: list[Row]) -> Iterator[Line]:
         above = main.y
 
 
-def _paragraphs(lines: list[Line], seen: set[str]) -> Iterator[str]:
-    parts = [line.text for line in lines[:1]]
+def _paragraphs(lines: list[Line], seen: set[str]) -> Iterator[tuple[str, set[str]]]:
+    """Each with the pages that it is on."""
+    parts, places = [line.text for line in lines[:1]], {line.place for line in lines[:1]}
     for above, line in pairwise(lines):
         if not _continues(above, line):
-            yield "".join(parts)
-            parts = []
+            yield "".join(parts), places
+            parts, places = [], set()
         else:
             parts[-1] = _joined(above.text, line.text, seen)
         parts.append(line.text)
+        places.add(line.place)
     if parts:
-        yield "".join(parts)
+        yield "".join(parts), places
 
 
 def _joined(above: str, below: str, seen: Container[str] = ()) -> str:

@@ -8,18 +8,26 @@ from collections import defaultdict
 
 from spellchecker import SpellChecker
 
+from splitlap.records.formats.found import CHECK
+
 LIGATURES = ("fi", "ti", "ff", "fl", "tt", "ft", "tf", "ffi", "ffl", "tti")  # the first wins a tie
 # Accented letters are left alone: "naïve" is not "native".
 FOREIGN = r"[\u014c\u0180-\u01cc\u4e00-\u9fff]+"
 FAMILIAR = r"[!-&(-+0-@A-Z\[-`{-~]"
+INSIDE = rf"\b([A-Z]?[a-z]{{1,20}})({FAMILIAR})([a-z]+)\b"
+UNMENDED = f"has a sign inside a word that may be a misnamed ligature, and is kept{CHECK}"
 FEWEST_WORDS = 3  # that show a familiar sign to be a ligature
+
+
+def unmended(text: str, dictionary: SpellChecker) -> bool:
+    """Whether a mended text has a sign that too few words show to be a ligature."""
+    return bool(_meanings(INSIDE, text, dictionary, 1))
 
 
 def mended(text: str, dictionary: SpellChecker) -> str:
     foreign = _meanings(rf"([A-Za-z]{{0,20}})({FOREIGN})([a-z]*)", text, dictionary, 1)
     text = re.sub(FOREIGN, lambda sign: foreign.get(sign[0], sign[0]), text)
-    inside = rf"\b([A-Z]?[a-z]{{1,20}})({FAMILIAR})([a-z]+)\b"
-    familiar = _meanings(inside, text, dictionary, FEWEST_WORDS)
+    familiar = _meanings(INSIDE, text, dictionary, FEWEST_WORDS)
 
     def word(found: re.Match[str]) -> str:
         """A familiar sign may also be itself, so it goes only where that makes a word."""

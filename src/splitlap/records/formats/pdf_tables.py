@@ -30,6 +30,7 @@ from splitlap.records.formats.pdf_columns import (
 
 WRAPPED = f"has a tight table with a cell of several lines, which may be read out of order{CHECK}"
 UNPARTED = f"has a line that may be a table's headings, and is read as prose{CHECK}"
+FRAMED = f"has a frame that may hold columns of prose, and is read across as a table's row{CHECK}"
 FEWEST_COLUMNS = 3
 FEWEST_ALIGNED = 3  # cells that show a column's edge
 WIDEST_DROP = 4  # between two rows, in letters' sizes
@@ -80,7 +81,7 @@ def walled(words: list[Word], lines: Sequence[Sequence[float]]) -> Iterator[Word
             yield word._replace(walls=rooms[around[0]], column=around[0]) if around else word
 
 
-def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
+def unwrapped(lines: list[Row], rules: list[Rule], doubts: list[str]) -> list[Row]:
     """Sets each row of a ruled table on one line, if the file draws it one cell after another."""
     placed, boxes = list[Word](), defaultdict[float, list[Word]](list)
     for line in lines:
@@ -97,8 +98,12 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
             (is_alone or len(parts) < FEWEST_COLUMNS) and _are_framed_prose(parts)
         ):
             is_uneven = len(set(map(len, parts))) > 1  # unlike questions beside their answers
+            if not is_uneven and not _flows(parts):
+                doubts.append(FRAMED)
             placed += [word._replace(walls=None, framed=is_uneven) for word in box]
             continue
+        if is_alone and sum(map(_has_sentences, parts)) > 1:
+            doubts.append(FRAMED)
         # Without rules between its rows, a table may be drawn a column at a time.
         are_lists = len(set(map(len, parts))) == 1 and not any(
             line[0].text[0].islower() for part in parts for line in part[1:]
@@ -115,6 +120,10 @@ def unwrapped(lines: list[Row], rules: list[Rule]) -> list[Row]:
         for entry in _entries(parts):
             placed += _on_one_line(entry)
     return rows(placed) if boxes else lines
+
+
+def _has_sentences(cell: list[Row]) -> bool:
+    return len(cell) > 1 and any(len(x) > 2 and x[-1].text.endswith((".", "?")) for x in cell)
 
 
 def _entries(parts: list[list[Row]]) -> Sequence[Sequence[list[Row]]]:

@@ -2,8 +2,10 @@
 
 from collections.abc import Callable
 
+from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_marks import Box, Figure
 
+SWATCHES = f"has small boxes that may be ticks or a legend's colours, and may be misread{CHECK}"
 SIZES = 0.55, 1.8  # of a box, to the height of the words beside it; a bullet is smaller
 FARTHEST_LABEL = 0.5  # from a box's middle, up or down, as a share of its size
 FILLED = 0.6  # of the light around a box; a shaded empty one is paler
@@ -15,6 +17,7 @@ def ticks(
     written: list[Box],
     is_blank: Callable[[Box], bool],
     light: Callable[[Box], float],
+    problems: list[str],
 ) -> list[tuple[str, Box]]:
     """`written` has the boxes of the page's words and fields. A box around one is left to it."""
     found: dict[Box, bool] = {}
@@ -37,6 +40,8 @@ def ticks(
     if fills and max(fills.values()) - min(fills.values()) > 1:  # a legend: a form has one ink
         found = {box: is_ticked for box, is_ticked in found.items() if box not in fills}
         found = found if any(found.values()) else {}
+    elif fills or (len(found) > 1 and all(found.values())):
+        problems.append(SWATCHES)
     # An icon may look like a ticked box, but has no empty one of its size on the page.
     empty = [_side(box) for box, is_ticked in found.items() if not is_ticked]
     return [

@@ -86,7 +86,7 @@ class _Writer:
     def __init__(self, document: anydoc.Document) -> None:
         self.struck = False
         self.tables: list[Table] = []
-        self.unheaded: list[bool] = []  # whether each has a cell under no single heading
+        self.unheaded: list[str | None] = []  # for `doubts`
         self._notes = {note.id: note for note in document.notes}
         self._cited: list[str] = []
 
@@ -118,14 +118,14 @@ class _Writer:
             if text := "\n".join(self.lines(self._notes[name].blocks)).strip():
                 yield f"{str(number).translate(SUPERSCRIPT)} {text}"
 
-    def _rows(self, table: anydoc.Table) -> Iterator[str]:
+    def _rows(self, table: anydoc.Table) -> list[str]:
         rows = [
             {range(at, at + x.cell.col_span): x.cell for at, x in enumerate(row) if x.cell}
             for row in table.grid
         ]
         columns, is_doubtful = seen_columns([list(row) for row in rows])
-        self.unheaded.append(is_doubtful)
-        seen = []
+        number, seen, lines = len(self.unheaded), [], []
+        self.unheaded.append(None)
         for row, own in zip(rows, columns, strict=True):
             cells = zip(own, row.values(), strict=True)
             texts = {at: "\n".join(self.lines(cell.blocks)) for at, cell in cells}
@@ -134,9 +134,11 @@ class _Writer:
             if len(texts) > 1 and not any(x.table for cell in row.values() for x in cell.blocks):
                 texts = {at: on_one_line(text) for at, text in texts.items()}
             if any(texts.values()):
-                yield "\t".join(texts.get(at, "") for at in range(max(texts) + 1))
+                lines.append("\t".join(texts.get(at, "") for at in range(max(texts) + 1)))
+        self.unheaded[number] = "\n".join(lines) if is_doubtful else None
         if not any(x.table for row in rows for cell in row.values() for x in cell.blocks):
             self.tables.append(table_of(seen))
+        return lines
 
     def _items(self, items: anydoc.List) -> Iterator[str]:
         for number, item in enumerate(items.items, items.start):

@@ -4,7 +4,7 @@ These come from its own command line alone. The job comes from the operator, so 
 reads them from there.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from splitlap.errors import UserError
@@ -23,11 +23,16 @@ class Privacy:
     detector: Path | None = None  # the detector's folder, for a box that cannot reach the hub
     exclude: tuple[str, ...] = ()  # patterns of files that are never read
     test_data: Path | None = None  # text that is scored in every job, and never learnt
+    keep_words: Path | None = None  # words and phrases that name nobody, one a line
+    # Leaves out what a reader could take in two ways. It is off because most such places are read
+    # rightly, and it costs every scanned page. Turn it on if nobody will look at the places that
+    # the report names: journal/cells.md.
+    skip_doubtful: bool = False
 
     @property
     def with_names(self) -> "Privacy":
         """Reads the same files, as they are written."""
-        return Privacy(keep_names=True, exclude=self.exclude, test_data=self.test_data)
+        return replace(self, keep_names=True, names=None, detector=None, keep_words=None)
 
 
 PSEUDONYMS = Privacy()
@@ -41,21 +46,33 @@ def local_privacy(job: Job) -> Privacy:
 
 
 def listed_names(privacy: Privacy) -> list[str]:
-    if (path := privacy.names) is None:
+    return _listed(privacy.names, "--names", "name")
+
+
+def kept_words(privacy: Privacy) -> list[str]:
+    return _listed(privacy.keep_words, "--keep-words", "word")
+
+
+def _listed(path: Path | None, option: str, entry: str) -> list[str]:
+    if path is None:
         return []
     try:
         with path.open("rb") as file:
             content = file.read(LONGEST_LIST + 1)
         if len(content) > LONGEST_LIST:
-            raise UserError(f"--names {path} is over {LONGEST_LIST >> 20} MiB. Give only names.")
+            raise UserError(
+                f"{option} {path} is over {LONGEST_LIST >> 20} MiB. Give only {entry}s."
+            )
         lines = content.decode("utf-8-sig").splitlines()
     except OSError as error:
-        raise UserError(f"cannot read --names {path}: {error.strerror}. Check the path.") from error
+        raise UserError(
+            f"cannot read {option} {path}: {error.strerror}. Check the path."
+        ) from error
     except UnicodeDecodeError as error:
-        raise UserError(f"--names {path} is not UTF-8 text. Save it as that.") from error
+        raise UserError(f"{option} {path} is not UTF-8 text. Save it as that.") from error
     for number, line in enumerate(lines, 1):
         if len(line) > LONGEST_NAME or "\0" in line:
             raise UserError(
-                f"line {number} of --names {path} is no name. Give one a line, in UTF-8."
+                f"line {number} of {option} {path} is no {entry}. Give one a line, in UTF-8."
             )
     return sorted({line.strip() for line in lines} - {""})

@@ -18,6 +18,7 @@ from splitlap.records.pseudonyms.births import has_bound
 from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import MOSTLY_WORDS, Known, find, is_distinctive
+from splitlap.records.pseudonyms.kept_words import KeptWords
 from splitlap.records.pseudonyms.labels import Chats, find_labels, is_label
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.recurring import Recurring, Texts, uncommon_words
@@ -34,7 +35,10 @@ FIGURE = (
 
 
 class Pseudonymiser:
-    def __init__(self, detector: Detector, listed: Known, key: bytes) -> None:
+    def __init__(
+        self, detector: Detector, listed: Known, key: bytes, kept: Iterable[str] = ()
+    ) -> None:
+        self._kept = KeptWords(kept, listed)
         self._detector, self._key = detector, key
         self._known, self._listed, self._recurring = listed, listed.words, Recurring(detector)
         self._labels: dict[bytes, set[str]] = {}  # the words that stay, by their chat's digest
@@ -72,7 +76,9 @@ class Pseudonymiser:
     def spans_in(self, layouts: list[Layout]) -> list[list[Span]]:
         """It is their `punctuated` text that must have been studied."""
         tags = [self._detector.tags(layout.punctuated) for layout in layouts]
-        return agreeing([layout.text for layout in layouts], find(layouts, tags, self._known))
+        texts = [layout.text for layout in layouts]
+        found = map(self._kept.without, texts, find(layouts, tags, self._known))
+        return list(map(self._kept.without, texts, agreeing(texts, list(found))))
 
     def replace(
         self,
