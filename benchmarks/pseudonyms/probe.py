@@ -2,8 +2,10 @@
 
     python -m benchmarks.pseudonyms.probe OPINIONS.jsonl.gz
 
-It learns which words are used as names from notes_tuning.txt, each note many times with other names
-in it, and from edited prose, where capitals tell. A fifth is first left out and scored.
+It learns which words are used as names from notes_tuning.txt and questions_tuning.txt, each line
+many times with other names in it, and from edited prose, where capitals tell. A short text that
+opens with a noun looks like a note that opens with its client, so it also reads scraps of that
+prose. A fifth is first left out and scored.
 """
 
 import gzip
@@ -11,6 +13,7 @@ import json
 import random
 import re
 import sys
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,7 +23,10 @@ import torch
 from benchmarks.pseudonyms.detection import TITLES, Marked, read_notes
 from splitlap.records.pseudonyms import detector, words
 
-COPIES, WINDOWS_OF_PROSE, DECAY = 12, 900, 1e-3
+COPIES, WINDOWS_OF_PROSE, SCRAPS, DECAY = 12, 900, 1500, 1e-3
+# A noun with a few words after it, such as "price of the land".
+SCRAP = re.compile(r"\b(?:the|an?|its|such) ([a-z]{3,}(?: [a-z]+){1,6} [a-z]{4,})\b")
+NAMED_SCRAP = re.compile(r"\b((?:[a-z]+ ){2,4})([A-Z][a-z]+)((?: [a-z]+){2,4})\b")
 
 
 def renamed(note: Marked, draw: random.Random, pools: list[list[str]]) -> Marked:
@@ -89,6 +95,12 @@ def fit(parts: list[tuple[torch.Tensor, torch.Tensor]]) -> torch.Tensor:
     return weights.detach()
 
 
+def is_person(before: str, name: str, _: str) -> bool:
+    key, is_led = name.lower(), before.split()[-1] in words.DETERMINERS | {"in", "at", "of"}
+    is_other = words.is_common(key) or key in words.regions()
+    return key in words.names_of(words.ENGLISH) and not (is_other or is_led)
+
+
 def material(corpus: Path) -> list[tuple[int, Marked | str]]:
     """Each with its fold."""
     draw = random.Random(1)
@@ -112,6 +124,25 @@ def material(corpus: Path) -> list[tuple[int, Marked | str]]:
             found.append((fold, joined([copies.pop() for _ in range(count)])))
     for number, text in enumerate(draw.sample(texts, WINDOWS_OF_PROSE)):
         found.append((number % 5, draw.choice(list(detector.windows(text)))[1]))
+    questions = read_notes(Path(__file__).with_name("questions_tuning.txt"), lower=False)
+    for number, each in enumerate(questions):
+        copies = [renamed(each, draw, pools) for _ in range(COPIES if each.targets else 2)]
+        found += [(number % 5, copy) for copy in (each, *copies)]
+    by_noun = defaultdict(list)
+    for scrap in SCRAP.findall(" ".join(texts)):
+        by_noun[scrap.split()[0]].append(scrap)
+    # Half open with a word that is also a name.
+    openings = [x for x in either if x in by_noun], sorted(filter(words.is_common, by_noun))
+    for number in range(SCRAPS):
+        scrap = draw.choice(by_noun[draw.choice(openings[number % 2])])
+        found.append((number % 5, Marked(scrap + draw.choice(["", "?", "."]))))
+    # As many have a person, or the probe would learn that a short text names nobody.
+    named = [x for x in NAMED_SCRAP.findall(" ".join(texts)) if is_person(*x)]
+    for number, (before, _, after) in enumerate(draw.choices(named, k=SCRAPS)):
+        before, after = draw.choice([(before, after), (before, after), (before, ""), ("", after)])
+        name = draw.choice(draw.choice([either, either, english]))
+        text = before + name + after + draw.choice(["", "?", "."])
+        found.append((number % 5, Marked(text, [(len(before), len(before + name))])))
     return found
 
 

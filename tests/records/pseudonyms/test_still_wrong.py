@@ -9,13 +9,33 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("the detector misses names that are ordinary words")
+MISSED = known("the detector misses some names that are ordinary words")
+
+
 @pytest.mark.parametrize(
     ("note", "name"),
-    [("The deposit is owed to van.", "van"), ("Tenant\tRent\nPage\t450\nSummer\t500", "Page")],
+    [
+        ("The deposit is owed to van.", "van"),
+        ("Tenant\tRent\nPage\t450\nSummer\t500", "Page"),
+        pytest.param("The balance is due to art.", "art", marks=MISSED),
+        pytest.param("Has Price paid for the lease review?", "Price", marks=MISSED),
+    ],
 )
 def test_a_name_that_is_an_ordinary_word_goes(office, note, name):
     assert name not in re.findall(r"\w+", office.texts(office.prepare([note]))[0])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Price of a lease review",
+        "Grant of probate takes eight weeks.",
+        "What is the code word for wills?",
+        pytest.param("Use the orchard room.", marks=known("it is a surname too")),
+    ],
+)
+def test_a_short_text_keeps_its_ordinary_words(office, text):
+    assert office.texts(office.prepare([text])) == [text]
 
 
 @known("nothing in the question asks for a person")

@@ -58,8 +58,10 @@ SUFFIX = "|".join(
         {*Addresses.street_suffixes, *f"{STREETS} {ALSO_WORDS} {SHORT_SUFFIXES} bend bluff".split()}
     )
 )
-TERM_LIKE_STREET = r"""(?:(?:real|trust|residuary|personal)\ estate|(?:basis|key|percentage)\ points
-    |safe\ harbor|ordinary\ course|trade\ union|adjoining\ land)\b"""
+# A count of points, or a clause's small number and its heading where nothing leads to an address.
+TERM_LIKE_STREET = r"""(?:\d+\ (?:basis|key|percentage)\ points
+    |(?<!\b(?:at|is|to|of)\ )(?<!:\ )\d\d?\ (?:(?:real|trust|residuary|personal)\ estate
+        |safe\ harbor|ordinary\ course|trade\ union|adjoining\ land))\b"""
 DIRECTION = r"(?:(?:north|south)(?:east|west)?|east|west|(?-i:[NS]\.?[EW]|[NSEW]))\b\.?"
 NAME_IN_STREET = rf"""(?:(?:st|mt|ft|dr|jr)\.|\d{{1,3}}(?:st|nd|rd|th)
     |(?={CAPITALISED}){STREET_WORD}(?<!\.))"""
@@ -168,12 +170,12 @@ CERTAIN = [
             \ (?={CAPITALISED})(?:{STREET}|(?<=the\ )(?!court|dr\b)(?:{MAYBE_STREET}))\b""",
         # Many suffixes are surnames too, and a person may follow a date, which is passed over.
         rf"""\b(?:{MONTH}\s(?:{DAY},?\s)?|(?:by|before|after)\ ){YEAR}\b
-            |(?=\d){IS_HOUSE}{HOUSE}(?!{TERM_LIKE_STREET}(?!\ (?:{SUFFIX})\b|,\s{CAPITALISED}))
+            |(?=\d){IS_HOUSE}(?!{TERM_LIKE_STREET}(?!\ (?:{SUFFIX})\b|,\s{CAPITALISED})){HOUSE}
             (?:{DIRECTION}\ )?
             (?P<STREET>{NAME_IN_STREET}(?:\ {NAME_IN_STREET}){{0,3}})
             \ (?={CAPITALISED})(?:{SUFFIX})\b(?!\.\ \d)""",
         # A postcode shows an address, whatever its street is called.
-        rf"""{HOUSE}(?:the\ )?(?P<STREET>{CAPITALISED}(?:\ {CAPITALISED}){{0,2}}),\s
+        rf"""{HOUSE}(?:the\ )?(?P<STREET>{CAPITALISED}(?:\ {CAPITALISED}){{0,2}})(?:,\s|\n)
             (?:(?P<TOWN>{CAPITALISED}(?:\ (?!\w*\d){CAPITALISED}){{0,2}}),?\s)?
             (?=(?:{CAPITALISED},?\s){{0,4}}(?:{POSTCODE}|(?-i:[A-Z]{{2}})\ \d{{5}}\b))""",
         rf"""\b(?={CAPITALISED})(?P<STREET>{STREET_WORD})
