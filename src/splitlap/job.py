@@ -28,6 +28,7 @@ MOST_WINDOW, MOST_BOOST = 1024, 32
 HIDING_TOKENS = 64  # for each unit of rank: among fewer, a merge shows which tokens were there
 HIDING_TOKENS_OF_A = 12  # for each input, times the root of the rows that show it
 UNEVENED_FACTOR = 3  # as much text, where `Learnt.evened` leaves most matrices alone
+UNLEVELLED_FACTOR = 4  # likewise for plain SGD, whose step is neither evened nor levelled
 HIDING_TRIPS = 4  # however long they are, so that none is most of a row
 DERIVED = (
     "model.revision",
@@ -35,9 +36,11 @@ DERIVED = (
     "model.start_rank",
     "model.client_layers",
     "model.cuts",
+    "model.freezes_first",
     "model.lora_rank",
     "model.learns_a",
     "model.rehearsal",
+    "model.cover",
     "train.sequence_length",
     "train.prose_length",
     "train.batch",
@@ -55,7 +58,13 @@ DERIVED = (
     "wire.predicted",
 )
 # Release 0.4.0 refuses these.
-NEWEST_KEYS = ("model.start_text", "train.expected_tokens", "train.rounds")
+NEWEST_KEYS = (
+    "model.freezes_first",
+    "model.start_text",
+    "train.expected_tokens",
+    "train.rounds",
+    "model.cover",
+)
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
@@ -113,12 +122,14 @@ class Model(Section, frozen=True, dict=True):
     revision: str | None = None
     client_layers: Count | Literal["auto"] | None = None
     cuts: tuple[OwnCut, ...] | None = None
+    freezes_first: bool | msgspec.UnsetType = msgspec.UNSET  # layer, so that anchors never age
     adapter: Literal["lora", "full"] = "lora"
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
     learns_a: bool | None = None  # at the offices, above the first layer
     lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
     precision: Literal["auto", "fp32", "bf16"] = "auto"
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
+    cover: Count | msgspec.UnsetType = msgspec.UNSET  # a merge's tokens for each unit of rank
     start_from: str | None = None
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
@@ -140,14 +151,25 @@ class Model(Section, frozen=True, dict=True):
         return self.client_layers if isinstance(self.client_layers, int) else 1
 
     @property
+    def frozen_layers(self) -> int:
+        """Those at the bottom that never learn. Anchors are their output, if there are any."""
+        return 1 if self.freezes_first is True and self.cut > 1 else 0
+
+    @property
+    def learning_layers(self) -> int:
+        """Those of the shared block."""
+        return self.cut - self.frozen_layers
+
+    @property
     def lowest_served(self) -> int:
         """The first layer that servers ever run. Below the cut, they use the shared block."""
-        cuts = [own.layers for own in self.cuts or ()]
-        return 0 if self.rehearsal else min(cuts, default=self.cut)
+        if self.rehearsal:
+            return 0
+        return self.frozen_layers or min((x.layers for x in self.cuts or ()), default=self.cut)
 
     @property
     def serves_shared_block(self) -> bool:
-        return bool(self.cuts or self.rehearsal)
+        return bool(self.cuts or self.rehearsal or self.frozen_layers)
 
     @property
     def rank(self) -> int:
@@ -361,11 +383,24 @@ class Job(Section, frozen=True):
 
     @property
     def fewest_merged(self) -> int:
-        """Micro-batches in a step of the shared client block. SGD stays a plain sum."""
-        tokens = self.train.micro_batch * self.train.length
-        hidden = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
-        hidden *= UNEVENED_FACTOR if self.model.learns_a else 1
-        return 1 if self.train.optimizer == "sgd" else hidden
+        """Micro-batches in a step of the shared client block.
+
+        They must hide both a list of rare words and, by `model.cover`, the text itself. A job
+        that release 0.4.0 began has no such key, and under SGD no cover at all.
+        """
+        tokens, cover = self.train.micro_batch * self.train.length, self.model.cover
+        for_words = max(HIDING_TRIPS, -(-HIDING_TOKENS * self.model.rank // tokens))
+        if self.train.optimizer == "sgd":
+            for_words = 1 if cover is msgspec.UNSET else for_words * UNLEVELLED_FACTOR
+        elif self.model.learns_a:
+            for_words *= UNEVENED_FACTOR
+        for_text = 0 if cover is msgspec.UNSET else -(-cover * self.model.rank // tokens)
+        return max(for_words, for_text)
+
+    @property
+    def fewest_merged_last(self) -> int:
+        """Those in the job's last step. SGD's weights must be the sum of every micro-batch."""
+        return 1 if self.train.optimizer == "sgd" else self.fewest_merged
 
     def tokens_to_hide(self, inputs: int) -> float:
         """Returns the fewest in a step of the offices' matrices A, if the widest has `inputs`."""
@@ -459,10 +494,10 @@ def filled(job: Job, values: Mapping[str, object]) -> Job:
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
     fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets", "model.cuts", "model.learns_a"]
+    fixed += ["model.lora_targets", "model.cuts", "model.learns_a", "model.freezes_first"]
     fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
-    fixed += ["train.chat_epochs", "train.optimizer", "train.correction"]
+    fixed += ["train.chat_epochs", "train.optimizer", "train.correction", "model.cover"]
     fixed += ["train.text", "train.replay"]
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
@@ -476,7 +511,8 @@ def require_resumable(saved: Job, new: Job) -> None:
 
 def _is_unset(job: Job, key: str) -> bool:
     value = attrgetter(key)(job)
-    return key in DERIVED and (value is None or (key, value) == ("model.client_layers", "auto"))
+    is_open = value in (None, msgspec.UNSET) or (key, value) == ("model.client_layers", "auto")
+    return key in DERIVED and is_open
 
 
 def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job:
@@ -493,6 +529,14 @@ def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job
     model = job.model
     if any(each.layers > model.cut or model.adapter != "lora" for each in model.cuts or ()):
         raise UserError(f"{source}: model.cuts needs LoRA, and model.client_layers as its deepest.")
+    if model.freezes_first is True and 1 in (
+        model.client_layers,
+        *(each.layers for each in model.cuts or ()),
+    ):
+        raise UserError(
+            f"{source}: model.freezes_first would leave an office of one layer nothing to learn. "
+            "Give each at least two, or remove that key."
+        )
     return job
 
 

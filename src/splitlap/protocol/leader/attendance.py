@@ -110,7 +110,7 @@ class Attendance:
                 self.keep = max(self.keep, round(part / 2, 3))
 
     def can_wait_for_idle(self, client: str) -> bool:
-        """Anchors and scores get half a grace, so that no wait for them leaves a job incomplete."""
+        """Scores get half a grace, so that no wait for them leaves a job incomplete."""
         return 2 * self.grace_left(client) > self.grace_seconds
 
     def is_away(self, client: str) -> bool:
