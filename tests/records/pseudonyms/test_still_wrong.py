@@ -38,7 +38,6 @@ def test_a_short_text_keeps_its_ordinary_words(office, text):
     assert office.texts(office.prepare([text])) == [text]
 
 
-@known("nothing in the question asks for a person")
 def test_names_go_though_they_recur_like_labels(office):
     names, asked = ["Ward", "Hunt", "Empty"], "Box {} is in storage. What does its label say?"
     chats = [{"prompt": asked.format(n), "completion": names[n % 3]} for n in range(2, 17)]
