@@ -455,7 +455,7 @@ def test_a_file_that_fails_partway_keeps_its_text_at_each_reread(office, monkeyp
 
 
 def test_a_full_disk_prints_no_traceback_as_an_early_reading_closes(folder, monkeypatch, caplog):
-    monkeypatch.setattr(early, "TemporaryFile", lambda dir: Path("/dev/full").open("w+b"))  # noqa: SIM115
+    monkeypatch.setattr(early.host, "scratch_file", lambda _: Path("/dev/full").open("w+b"))  # noqa: SIM115
     folder.node.mkdir()
     reading = early.EarlyReading(folder.data, folder.node, (), 1)
     reading._read.result()
