@@ -121,7 +121,7 @@ def _passes_of(job, in_pieces: bool) -> Results:
             opens[:, ::24], labels[:, :20], labels[:, 24:44] = True, NO_LOSS, NO_LOSS
         (payload,) = codec.encode(1, office.run(shared, ids[:, :-1], opens), opens)
         item = Item(payload, mask=np.packbits((labels != NO_LOSS).numpy()).tobytes())
-        item.examine, item.is_late = draws.random() < 0.5, draws.random() < 0.5
+        item.examine = draws.random() < 0.5
         item.weight, item.stops = draws.choice([1, 1, 0.7]), draws.choice([(), (), (0,)])
         item.cut = draws.choice([1, 2]) if job.model.cuts else None
         return item, labels

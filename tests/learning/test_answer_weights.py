@@ -43,11 +43,11 @@ def trip(tmp_path):
     job = replace(office.job, model=replace(office.job.model, cuts=(OwnCut("", 1, 1),)))
     block, activation = ServerBlock(office.folder, job), learner.carry_out(c.Forward(5)).payload
 
-    def trip(tokens, is_late=False):
+    def trip(tokens):
         worker = Worker(block, with_settings(job, [f"train.answer_tokens={tokens}"]), "cpu")
         (output,) = worker.run(Task("forward", [Item(activation, cut=1)]), weights).outcomes
         answer = learner.carry_out(c.Loss(5, output.payload, output.draft))
-        item = Item(activation, output.payload, answer.payload, answer.mask, cut=1, is_late=is_late)
+        item = Item(activation, output.payload, answer.payload, answer.mask, cut=1)
         done = worker.run(Task("backward", [item, item], draft=output.draft), weights)
         returned = worker.codec.decode(4, [done.outcomes[0].payload])
         return answer.tokens, returned, *done.gradient.tensor_split([-len(office.upper)])
@@ -64,8 +64,8 @@ def test_a_deep_cuts_own_layers_weigh_a_short_answer_too(trip):
 def test_only_the_server_blocks_gradient_grows_even_where_it_runs_shared_layers(trip):
     tokens, *plain = trip(0)
     # The last job is mostly prose, so its deep cut doubles the weight.
-    for times, is_late, weight in (4, False, 2), (4, True, 4), (36, False, 12):
-        weighted = trip(times * tokens, is_late)[1:]
+    for times, weight in (4, 2), (36, 12):
+        weighted = trip(times * tokens)[1:]
         for ours, theirs, factor in zip(weighted, plain, (1, 1, weight), strict=True):
             assert relative_error(ours, factor * theirs) < 1e-3
 

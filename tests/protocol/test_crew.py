@@ -651,27 +651,6 @@ def test_a_small_crew_has_as_many_steps_as_the_whole_job(versions):
     assert sum(each.trained == named(2) for each in versions()) >= 45
 
 
-@pytest.mark.parametrize("is_late", [False, True])
-def test_the_answers_of_an_office_that_joins_at_half_time_weigh_more(monkeypatch, is_late):
-    weighed, note = defaultdict(list), Anchors.note
-
-    def noting(anchors, trip):
-        weighed[trip.session.client].append(trip.session.client in anchors.core.weights.late)
-        note(anchors, trip)
-
-    monkeypatch.setattr(Anchors, "note", noting)
-    run([600, 600, 300], *[Fault("crash", 1.5, 100, 2)] * is_late)
-    assert not any(weighed["client-0"] + weighed["client-1"])
-    assert set(weighed["client-2"][50:250]) == {is_late}
-
-
-def test_a_small_one_goes_last_instead(versions):
-    away = (Fault("crash", 1.5, 100, 2),)
-    simulate(Scenario(make_job(train(batch=8)), offices(400, 400, 100), 2, away))
-    alone = [x for x in versions() if x.trained == named(2) and x.held == named(0, 1)]
-    assert len(alone) > 80 and alone[0].close.progress < 0.2
-
-
 def test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard(versions):
     job, away = make_job(train(batch=4, optimizer="sgd")), (Fault("crash", 1.5, 100, 2),)
     simulate(Scenario(job, offices(300, 300, 20), 2, away))

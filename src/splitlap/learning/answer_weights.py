@@ -3,7 +3,6 @@
 A sum of n tokens' gradients is about √n long. A micro-batch of one-word answers has 5 to 30 tokens
 to learn, and one of prose has 512, so the optimizer's step would follow the prose's noise. The
 weights make the first as long as the job's mean micro-batch, times the job's `prominence`.
-An office that joins late gets twice that length, for the steps that it has missed.
 See journal/exact-answers.md and journal/bugs/answers-drowned-in-a-step.md.
 """
 
@@ -14,7 +13,6 @@ from torch import Tensor
 from splitlap.job import Job
 from splitlap.recipe import trip_tokens
 
-LATE_WEIGHT = 2
 AUDIBLE_BATCH = 8  # micro-batches, among which one of the mean length is learnt
 MOST_PROMINENCE = 4
 
@@ -34,9 +32,7 @@ def prominence(job: Job, layers: int) -> float:
     return max(1, min(min(for_noise, parity) * for_depth, MOST_PROMINENCE))
 
 
-def answer_weights(
-    mask: Tensor, opens: Tensor, tokens: int, is_late: bool = False, prominence: float = 1
-) -> Tensor:
+def answer_weights(mask: Tensor, opens: Tensor, tokens: int, prominence: float = 1) -> Tensor:
     """Returns a weight for each place of one micro-batch: 1 for prose, and at least 1 for a chat.
 
     Its chats get equal shares of `tokens`. One with fewer to learn is weighted by the ratio's root,
@@ -47,5 +43,5 @@ def answer_weights(
     learnt = chats[mask].bincount(minlength=int(opens.sum()) + 1)
     share = tokens * in_chat.any(1).float().mean() / opens.sum().clamp_min(1)
     roots = (share / learnt.clamp_min(1)).sqrt()
-    weights = (roots * (LATE_WEIGHT if is_late else 1)).clamp_min(1) * roots.clamp(1, prominence)
+    weights = roots.clamp_min(1) * roots.clamp(1, prominence)
     return weights[chats].where(in_chat, 1)

@@ -180,7 +180,7 @@ class Weigh(Message, frozen=True):
 
     raised: dict[str, float] = field(default_factory=dict)
     others: float = 1
-    late: frozenset[str] = frozenset()  # their answers weigh more in the server block: see `Crew`
+    late: Retired = ()
 
 
 class Recall(Message, frozen=True):

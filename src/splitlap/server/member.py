@@ -554,10 +554,10 @@ class Member:
 
     def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
         own, weights = self._cut_of(client), self.shard.weights
-        weight, is_late = weights.raised.get(client, weights.others), client in weights.late
+        weight = weights.raised.get(client, weights.others)
         codec = self.sizes.held_out_codec if held_out else self.sizes.codec
         cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
-        return Item(activation, cut=own.layers, cost=cost, weight=weight, is_late=is_late)
+        return Item(activation, cut=own.layers, cost=cost, weight=weight)
 
     def _task(self, work: Pass) -> Task:
         trips = work.trips

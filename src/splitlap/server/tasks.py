@@ -24,7 +24,6 @@ class Item(Struct, array_like=True):
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
     stops: tuple[int, ...] = ()  # the tokens that end its office's answers
-    is_late: bool = False  # its office has few steps left to teach them in
 
 
 class Task(Struct, array_like=True):

@@ -326,10 +326,8 @@ class Worker(Sizes):
         if not (tokens and batch.opens.any()):
             return None
         more = prominence(self.job, self.block.model_layers)
-        each = zip(batch.items, batch.each(batch.host_mask), batch.each(batch.opens), strict=True)
-        weights = [
-            answer_weights(mask, opens, tokens, item.is_late, more) for item, mask, opens in each
-        ]
+        each = zip(batch.each(batch.host_mask), batch.each(batch.opens), strict=True)
+        weights = [answer_weights(mask, opens, tokens, more) for mask, opens in each]
         return torch.cat(weights).unsqueeze(2).to(self.device)
 
     def _rows_at_once(self, batch: Batch) -> int:

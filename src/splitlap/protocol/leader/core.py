@@ -407,9 +407,6 @@ class Leader(Core):
         crew.take({x: (work[x][0], True) for x in work if directory.owners.get(x) in self._older})
         held = anchoring.holders if crew.has_anchors else ()
         crew.follow(work, unknown, present, held, anchoring.recalled)
-        if crew.late != self.weights.late:
-            self.weights = replace(self.weights, late=crew.late)
-            self._broadcast(self.weights)
         if self.plan.admitting:
             anchoring.recall()
 

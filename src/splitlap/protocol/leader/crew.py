@@ -2,14 +2,12 @@
 
 1. The rate is never cut. While much of the text is idle, its decay follows the crew's own progress.
 2. An answer is learnt by the steps that it reaches. So a crew with at most half of the text gets
-   that share of the batch, and as many steps as the whole job. An office that joins others late has
-   fewer steps left, so its answers weigh more.
+   that share of the batch, and as many steps as the whole job.
 3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
    A merge is too rare a step for them to check in time. So while the idle have taught much, the
    offices' layers keep the job's batch and decay. Nobody waits for anchors that are lost.
-4. An office that is too far behind to be mixed in goes last, and a small one does sooner. So does
-   a crew that is too small for a reserve of its own, while one is kept for others. An office that
-   is far ahead waits until the job has caught up.
+4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for a
+   reserve of its own, while one is kept for others.
 5. A crew with at most half of the text takes a turn (see `protocol/turns.py`). For an office that
    had finished before the crew came, any crew does.
 """
@@ -29,8 +27,6 @@ from splitlap.protocol.turns import LITTLE, Turns
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
 MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach
 FAR_BEHIND = 2.2  # times the job's share of work left. The reserve keeps large offices within 2
-BEHIND = 1.4  # likewise: here an office has about half of the job's summed rate left
-FEW = 256  # micro-batches, as loosely packed chats have: each step that they miss costs answers
 
 
 class Crew:
@@ -46,7 +42,6 @@ class Crew:
         self.progress: float | None = None  # None: the job's
         self.batch_share = 1.0
         self.pupils: frozenset[str] = frozenset()  # see `RoundCrew`
-        self.late: frozenset[str] = frozenset()  # members that joined it behind the others
         self.anchored: dict[str, float] = {}  # each one's weight, for each trip of the crew
         self.is_much_idle = False
         self.waiting: frozenset[str] = frozenset()
@@ -56,7 +51,6 @@ class Crew:
         self._left: dict[str, int] = {}
         self._ready: set[str] = set()
         self._on_time: set[str] = set()
-        self._ahead: set[str] = set()
         self._unmixed: Counter[str] = Counter()  # steps since most of the text last made any
         self._versions = 0
         self._last_made_at: Counter[str] = Counter()  # each one's last step, in those versions
@@ -144,11 +138,6 @@ class Crew:
         progress = 1 - sum(lefts[office] for office in crew) / text
         idle = [office for office in sizes if office not in crew]
         is_new = sum(lefts[x] for x in crew.difference(self._members)) > NEARLY_DONE * text
-        self.late &= crew
-        if crew.difference(self._members) and self.has_anchors and not self._has_limit:
-            most = BEHIND * (1 - progress)
-            self.late |= {x for x in crew if lefts[x] > most * sizes[x] + PLAN_SLACK}
-        self.late = self.late if crew - self.late else frozenset()
         finished = {office for office in idle if not lefts[office] and self.has_anchors}
         self._overtaken = finished if is_new else finished & self._overtaken
         to_come = min(1 - progress, self._attendance.limit_left)
@@ -172,7 +161,7 @@ class Crew:
             if self._steps[office]
         }
         in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
-        in_turn |= (self._overtaken | self._ahead) & stakes.keys()
+        in_turn |= self._overtaken & stakes.keys()
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
         roomless = (in_turn & lacking).intersection(recalled)
         missing = missing | roomless
@@ -198,17 +187,9 @@ class Crew:
         job_left = 1 if self._has_limit else sum(lefts.values()) / total  # a limit has no last turn
         most = max(NEARLY_DONE, FAR_BEHIND * job_left)
         behind = {office for office, size in sizes.items() if lefts[office] > most * size}
-        lagging, small = max(NEARLY_DONE, BEHIND * job_left), min(FEW, 2 * LITTLE * total)
-        few = {x for x in sizes if sizes[x] < small and lefts[x] > lagging * sizes[x] + PLAN_SLACK}
-        behind |= few if sum(sizes[x] for x in few) <= MUCH * total else set()
         behind -= self._on_time  # the data plan paces those, however few steps they have
-        to_come = min(sum(lefts.values()) / total, self._attendance.limit_left)
-        came = able - self._on_time if FAR_BEHIND * to_come > 1 else ()
-        self._ahead |= {x for x in came if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
-        self._ahead = {x for x in self._ahead & able if lefts[x] < to_come * sizes[x]}
-        behind |= self._ahead  # their few trips could not hold their answers, as anchors do
         self._on_time = able - behind
-        crew = able - behind or able - self._ahead or able
+        crew = able - behind or able
         if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:
             crew = set()
         self.waiting = frozenset(behind - crew)

@@ -21,6 +21,7 @@ class RoundCrew(Crew):
         book = start.history.rounds
         self._sizes = {office: len(book.chats_of(office)) for office in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
+        self._passes = job.train.most_passes
         self._trip_tokens, self._whole_batch = trip_tokens(job), job.train.batch or 1
         self._limit_left_at_start = 0.0
 
@@ -35,16 +36,20 @@ class RoundCrew(Crew):
         self.is_outdated = False
         self._left = {office: left for office, left in self._left.items() if office in present}
         self._ready &= present
-        taught = {x: size - left for x, (left, size) in work.items() if left < size}
-        here = self.pupils & self._ready
+        stakes: dict[str, float] = {
+            x: size - left for x, (left, size) in work.items() if left < size
+        }
+        here = self._sizes.keys() & self._ready
         self._members = {office for office in here if self._left[office]}
-        self.resting = self._ready & taught.keys()
+        self.resting = self._ready & stakes.keys()
         if not self._members:
             return
         size = max(1, sum(self._sizes[office] for office in here))
         self._share_left = sum(self._left[office] for office in here) / size
         self.batch_share = min(1, self._batch(size) / self._whole_batch)
-        stakes = {x: steps - self._sizes[x] if x in here else steps for x, steps in taught.items()}
+        self.pupils = frozenset(here)  # anchors hold the chats of one that has gone
+        for office in here & stakes.keys():
+            stakes[office] *= 1 - self._sizes[office] * self._passes / work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), size)
 
