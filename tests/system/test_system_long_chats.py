@@ -17,7 +17,7 @@ def test_long_chats_are_learnt_however_few_they_are(lab):
         (lab.data / office).mkdir()
         rows = ({"prompt": f"{n}" + "?" * n, "completion": "Upheld."} for n in sizes)
         (lab.data / office / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    job = lab.job("train.chat_epochs=2")
+    job = lab.job("train.chat_epochs=2", "train.rounds=0")
     job = replace(job, train=replace(job.train, sequence_length=None))
     first = lab.complete(job)
 

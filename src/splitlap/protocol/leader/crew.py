@@ -7,7 +7,8 @@
    A merge is too rare a step for them to check in time. So while the idle have taught much, the
    offices' layers keep the job's batch and decay. Nobody waits for anchors that are lost.
 4. An office that is too far behind to be mixed in goes last. So does a crew that is too small for a
-   reserve of its own, while one is kept for others.
+   reserve of its own, while one is kept for others. An office that is far ahead waits until the
+   job has caught up.
 5. A crew with at most half of the text takes a turn (see `protocol/turns.py`). For an office that
    had finished before the crew came, any crew does.
 """
@@ -51,6 +52,7 @@ class Crew:
         self._left: dict[str, int] = {}
         self._ready: set[str] = set()
         self._on_time: set[str] = set()
+        self._ahead: set[str] = set()
         self._unmixed: Counter[str] = Counter()  # steps since most of the text last made any
         self._versions = 0
         self._last_made_at: Counter[str] = Counter()  # each one's last step, in those versions
@@ -161,7 +163,7 @@ class Crew:
             if self._steps[office]
         }
         in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
-        in_turn |= self._overtaken & stakes.keys()
+        in_turn |= (self._overtaken | self._ahead) & stakes.keys()
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
         roomless = (in_turn & lacking).intersection(recalled)
         missing = missing | roomless
@@ -188,8 +190,13 @@ class Crew:
         most = max(NEARLY_DONE, FAR_BEHIND * job_left)
         behind = {office for office, size in sizes.items() if lefts[office] > most * size}
         behind -= self._on_time  # the data plan paces those, however few steps they have
+        to_come = min(sum(lefts.values()) / total, self._attendance.limit_left)
+        came = able - self._on_time if FAR_BEHIND * to_come > 1 else ()
+        self._ahead |= {x for x in came if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
+        self._ahead = {x for x in self._ahead & able if lefts[x] < to_come * sizes[x]}
+        behind |= self._ahead  # their few trips could not hold what they taught, as anchors do
         self._on_time = able - behind
-        crew = able - behind or able
+        crew = able - behind or able - self._ahead or able
         if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:
             crew = set()
         self.waiting = frozenset(behind - crew)
