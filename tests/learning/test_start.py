@@ -139,3 +139,9 @@ def test_an_adapter_with_tokens_of_its_own_is_refused_unless_they_only_pad(job, 
     give_text(tmp_path, change=lambda each: each.add_tokens(["easement"]))
     with pytest.raises(UserError, match="easement"):
         check_new_job(job)
+
+
+def test_a_template_that_fails_is_refused_in_the_adapters_name(job, tmp_path):
+    give_text(tmp_path, "{{ raise_exception('no') }}")
+    with pytest.raises(UserError, match=f"chat template in {tmp_path}/start cannot"):
+        check_new_job(job)

@@ -259,3 +259,20 @@ def test_a_job_file_takes_all_that_the_plan_has_chosen():
     settings = [f"{key}={json.dumps(value)}" for key, value in planned.chosen.items()]
     assert with_settings(Job(Model("any")), settings).train.merge_every == 10**9
     assert planned.by_office == {"predicting_offices": 1}
+
+
+def test_it_plans_an_assistants_chats_and_names_their_rounds(tmp_path, capsys, monkeypatch):
+    write_builtin_model(tmp_path / "model", layers=3, width=32)
+    template = "{% for m in messages %}{{ m.role }}: {{ m.content }}{{ eos_token }}{% endfor %}"
+    template += "{% if add_generation_prompt %}assistant: {% endif %}"
+    (tmp_path / "model/chat_template.jinja").write_text(template)
+    (office := tmp_path / "offices/a").mkdir(parents=True)
+    pairs = ({"prompt": f"Fee {n}?", "completion": f"It is {n}."} for n in range(40))
+    (office / "pairs.jsonl").write_text("\n".join(map(json.dumps, pairs)))
+    monkeypatch.setattr(timing, "TIMING_SECONDS", 0)
+    (tmp_path / "job.toml").write_text('model.name = "model"\nlocal.data = "offices"\n')
+    words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
+    assert main([*words, "--set=train.sequence_length=64", "--json"]) == 0
+    plan = json.loads(capsys.readouterr().out)
+    assert all(each["chosen"]["model.rehearsal"] for each in plan["forecasts"])
+    assert plan["most_rounds"] and plan["round_micro_batches"] and plan["round_seconds"] > 0

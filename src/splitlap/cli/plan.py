@@ -16,7 +16,7 @@ from splitlap.client.hours import Hours
 from splitlap.job import load_job
 from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
 from splitlap.operator.monitoring.words import ADVICE, duration
-from splitlap.text import printable
+from splitlap.text import counted, printable
 
 OFFICES_SHOWN = 12
 AT_AN_OFFICE = ("client compute", "upload", "download", "round trips")
@@ -55,6 +55,14 @@ def run(arguments: argparse.Namespace) -> int:
     if lockstep:
         console.print(f"Overlap is {overlapped / lockstep:.1f} times as fast as lockstep.")
     console.print(f"When overlapped: {ADVICE[plan.forecasts[1].bottleneck]}")
+    if plan.most_rounds and plan.round_micro_batches:
+        console.print(
+            "Offices whose answers are still wrong then teach their chats again, up to "
+            f"{counted(plan.most_rounds, 'time')}. If all need it, each round adds "
+            f"{plan.round_micro_batches:,} micro-batches and about {duration(plan.round_seconds)}."
+        )
+    elif plan.most_rounds and (arguments.tokens or not job.local.data):
+        console.print("The text is taken for prose. Chats may add rounds of answers.")
     if plan.pseudonym_seconds:
         console.print(
             f"The largest office needs about {duration(plan.pseudonym_seconds)} for its "

@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 from msgspec import UNSET
 
+from splitlap.errors import UserError
 from splitlap.job import SHORT_DIGEST, Job, StartText, with_text
 from splitlap.learning.model_files import (
     NAMED_TEMPLATES,
@@ -76,7 +77,14 @@ def taught_folder(job: Job, digest: str, base: Path, view: Path) -> Path:
 def text_folder(job: Job, base: Path, digest: str = "") -> Iterator[Path]:
     """A `taught_folder` for a command that keeps none."""
     with TemporaryDirectory(prefix="splitlap-text-") as scratch:
-        yield taught_folder(job, digest, base, Path(scratch, "text"))
+        folder = taught_folder(job, digest, base, Path(scratch, "text"))
+        try:
+            yield folder
+        except UserError as error:  # which must name the folder that the user can mend
+            source = (job.model.start_text and job.model.start_from) or base
+            if folder == base or str(folder) not in str(error):
+                raise
+            raise UserError(str(error).replace(str(folder), str(source))) from error
 
 
 def probe_ids(tokenizer: ModelTokenizer) -> list[int]:

@@ -135,7 +135,8 @@ class TellKnown(Message, frozen=True):
     job: str = ""
     generation: int = 0  # that job's newest, as the registry has it
     sees_mark: bool | None = None  # if it can tell
-    revocations: list[Revocation] = []  # that no member's entry may have: see revocations.py
+    # Those that no member's entry may have: see revocations.py.
+    revocations: list[Revocation] = msgspec.field(default_factory=list)
 
     @property
     def all_revocations(self) -> list[Revocation]:

@@ -66,6 +66,7 @@ class Holding:
     micro_batches: int
     tokens: float
     held_out: int  # micro-batches
+    chats: int = 0  # the micro-batches that a round of answers teaches again
 
 
 class Traffic(Struct):
@@ -112,7 +113,10 @@ class Plan(Struct):
     timed_server_cores: int  # with fewer than those above, the times are scaled
     timed_office_cores: int
     pseudonym_seconds: float  # at the largest office, unless it has prepared ahead
-    forecasts: list[Forecast]
+    forecasts: list[Forecast]  # which leave out the rounds of answers
+    most_rounds: int = 0
+    round_micro_batches: int = 0  # if every office with chats needs one
+    round_seconds: float = 0
 
 
 def plan_job(
@@ -160,9 +164,12 @@ def plan_job(
     size = job.train.micro_batch * job.train.length * job.local.pseudonymise
     largest = size * max(each.micro_batches for each in holdings.values())
     finding_names = largest / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
-    return Plan(
-        of_server.wanted, office_cores, of_server.timed, of_office.timed, finding_names, forecasts
-    )
+    cores_used = of_server.wanted, office_cores, of_server.timed, of_office.timed
+    # A round has small steps and no lag, so it is given lockstep's pace.
+    chats, lockstep = sum(each.chats for each in holdings.values()), forecasts[0]
+    trips = job.train.epochs * lockstep.share * sum(x.micro_batches for x in holdings.values())
+    rounds = jobs[1].train.most_rounds, chats, chats * lockstep.seconds / max(1, trips)
+    return Plan(*cores_used, finding_names, forecasts, *rounds)
 
 
 def forecast(
@@ -308,8 +315,8 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             # Pseudonyms take hours to find, and hardly change the count.
             own = job.for_client(name)
             text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
-            per_epoch, tokens = text.measure()
-            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out)
+            (per_epoch, tokens), chats = text.measure(), len(text.manifest.chats)
+            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, chats)
             is_new[name] = tokens and text.report.has_new_text
     if not any(among(job, is_new).values()):
         raise UserError(NO_NEW_TEXT)
