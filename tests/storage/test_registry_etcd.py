@@ -332,16 +332,16 @@ def test_a_scan_of_many_pages_shows_one_instant(registry, etcd_settings, monkeyp
     values = {f"key/{n:04}": b"old" for n in range(2 * PAGE_KEYS + 100)}
     for first in range(0, len(values), 100):
         put_plain(etcd_settings, list(values.items())[first : first + 100])
-    rival, call, sizes = open_registry(etcd_settings), registry._call, []
+    rival, call, sizes = open_registry(etcd_settings), registry._gateway.call, []
     rival.put("key/large", large(1))
 
-    def overtaken(method, **request):
-        sizes.append(len((answer := call(method, **request)).kvs))
+    def overtaken(*request):
+        sizes.append(len((answer := call(*request)).kvs))
         rival.put("key/large", large(2))
         rival.delete(max(values))
         return answer
 
-    monkeypatch.setattr(registry, "_call", overtaken)
+    monkeypatch.setattr(registry._gateway, "call", overtaken)
     found = {key: entry.value for key, entry in registry.scan("key/").items()}
     assert found == values | {"key/large": large(1)} and max(sizes) == PAGE_KEYS
 
