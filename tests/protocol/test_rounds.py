@@ -128,6 +128,16 @@ def test_a_round_ends_without_a_pupil_that_has_gone_and_the_ending_waits_for_it(
     assert states(result) == ["learnt", "learnt"]
 
 
+def test_a_pupil_whose_hours_end_goes_on_with_its_one_round():
+    drawn = scenario("slow", most_rounds=1)
+    offices = [dataclasses.replace(each, compute=0.3) for each in drawn.offices]
+    world = World(dataclasses.replace(drawn, offices=tuple(offices)))
+    at_first_round(world, lambda: world._hit_office(Fault("crash", 0, 60, 1)), 8)
+    result = run_with_rounds(world)
+    assert [each["round"] for each in events(result, "round")] == [1, 1]
+    assert result.status.saved == 80 + CHATS
+
+
 def test_one_that_vanishes_unlearnt_is_named_and_leaves_the_job_incomplete():
     world = World(scenario("slow"))
     at_first_round(world, lambda: world._hit_office(Fault("vanish", 0, 0, 1)), 0.1)

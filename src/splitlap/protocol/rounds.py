@@ -3,6 +3,7 @@
 `leader/rounds.py` decides who is called to one, and `ledger.round_numbers` numbers its trips.
 """
 
+from collections.abc import Mapping
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -28,13 +29,18 @@ class Offer(Struct, frozen=True, array_like=True):
 class RoundBook(Struct, frozen=True, omit_defaults=True):
     offers: dict[str, Offer] = {}  # of each office with chats, when it last came
     calls: dict[str, int] = {}  # the rounds to which each has been called, finished or not
+    sizes: dict[str, int] = {}  # the micro-batches that each had to send, at its last call
     pupils: tuple[str, ...] = ()  # of the round that is open. With none, the main pass is
     marks: int = 0  # of those at which a job with a lag looks for pupils, the ones behind it
 
-    def calling(self, pupils: set[str]) -> "RoundBook":
-        """Closes the open round, and opens one for these offices, if there are any."""
-        calls = self.calls | {office: self.calls.get(office, 0) + 1 for office in pupils}
-        return replace(self, calls=calls, pupils=tuple(sorted(pupils)))
+    def calling(self, pupils: Mapping[str, int]) -> "RoundBook":
+        """Closes the open round, and opens one for these offices, if there are any.
+
+        Each comes with the micro-batches of its last round that it goes on with, or 0 for its next.
+        """
+        calls = self.calls | {x: self.calls.get(x, 0) + 1 for x, rest in pupils.items() if not rest}
+        sizes = self.sizes | {x: rest or len(self.chats_of(x)) for x, rest in pupils.items()}
+        return replace(self, calls=calls, sizes=sizes, pupils=tuple(sorted(pupils)))
 
     def with_offer(self, office: str, offer: Offer) -> "RoundBook":
         others = {name: each for name, each in self.offers.items() if name != office}

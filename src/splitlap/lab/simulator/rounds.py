@@ -15,7 +15,8 @@ from splitlap.lab.simulator.answers import Answers
 from splitlap.lab.simulator.referee import require
 from splitlap.lab.simulator.scenario import OfficeSpec, Scenario, draw, draw_with_lag
 from splitlap.lab.simulator.world import Result, World
-from splitlap.protocol.ledger import ROUND_EPOCHS
+from splitlap.protocol.ledger import ROUND_EPOCHS, round_numbers
+from splitlap.protocol.ranges import Ranges
 
 LONGEST_IGNORED_SECONDS = 30  # from an awaited office's return to the end of that wait
 
@@ -55,13 +56,16 @@ class _Waits:
         tier.process.after(1, self.check)
         if tier.generation is None or not hasattr(tier.generation, "leader"):
             return
-        leader = tier.generation.leader
+        leader, saved = tier.generation.leader, self._world.referee.newest.client
         for spec in self._world.scenario.offices:
             if leader.finished or spec.name not in leader.measures.owing_rounds:
                 del self._ignored[spec.name]
                 continue
             calls = leader.history.rounds.calls.get(spec.name, 0)
-            can_gain = spec.chats and spec.answers != "free-form" and calls < spec.most_rounds
+            last = round_numbers(Ranges.below(spec.chats), calls, calls)
+            is_cut_short = calls and any((spec.name, seq) not in saved for seq in last)
+            has_turn = calls < spec.most_rounds or is_cut_short
+            can_gain = spec.chats and spec.answers != "free-form" and has_turn
             require(can_gain, "progress", "{} is awaited for a round in vain", spec.name)
             is_seen = tier.generation.is_running and spec.name in leader.directory.owners
             self._ignored[spec.name] += is_seen and not self._world.scenario.faults

@@ -14,13 +14,22 @@ from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.claims import believed_left
 from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.leader.round_crew import RoundCrew
-from splitlap.protocol.ledger import Account, Record, Rereads, count_in_rounds, count_unsent
+from splitlap.protocol.ledger import (
+    Account,
+    Record,
+    Rereads,
+    count_in_rounds,
+    count_unsent,
+    round_numbers,
+    unsent_in,
+)
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
 from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
 
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
+PART = 1 / 8  # of a round: any less counts for nothing, whether it is sent or left
 COST_WITHOUT_GRAPHS = 1.5  # a second forward pass
 
 
@@ -196,7 +205,7 @@ class Measures:
         """Counts the whole passes over each office's chats that this checkpoint has."""
         epochs, passes = self.job.train.epochs, {}
         for office, own in record.accounts.items():
-            rounds = count_in_rounds(own) // max(1, len(self.rounds.chats_of(office)))
+            rounds = int(count_in_rounds(own) / max(1, len(self.rounds.chats_of(office))) + PART)
             passes[office] = rounds if count_unsent(own, epochs) else 1 + rounds
         return passes
 
@@ -204,7 +213,19 @@ class Measures:
         """Tells whether it may yet teach its chats again."""
         is_in_job = office in self.roster and not self.attendance.has_departed(office)
         left = self.rounds.rounds_left(office, self.job.train.most_rounds)
-        return is_in_job and left > 0 and not self._is_spent
+        return is_in_job and not self._is_spent and bool(left or self.rest_of_round(office))
+
+    def rest_of_round(self, office: str) -> int:
+        """Counts what is left of its last round, if it is to go on with that.
+
+        It must have sent a part since it was called, or it could be called for ever.
+        """
+        book, account = self.rounds, self.record.accounts.get(office)
+        if account is None or office not in book.calls:
+            return 0
+        chats, call = book.chats_of(office), book.calls[office]
+        rest, part = len(unsent_in(account, round_numbers(chats, call, call))), PART * len(chats)
+        return rest if part < rest <= book.sizes.get(office, 0) - part else 0
 
     def with_doubt(
         self, history: History, accounts: Mapping[str, Account], scored: int = -1

@@ -3,12 +3,13 @@
 1. A round is a generation of its own. Its *pupils* send all of their chats once, under new numbers,
    with no lag, and nobody else trains. `round_crew.py` says at what pace.
 2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
-   Each call counts against the office's terms and `train.rounds`, whatever it then sends.
+   Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
    A lag slows the learning of answers, which would cost an office that vanishes. So at two *marks*
    of such a job, those with most of their answers wrong get a round.
-4. A round is over when each pupil has saved its part, or has gone. What is left of it is not owed.
+4. A round is over when each pupil has saved its part, or has gone. The rest is not owed, but
+   one that is called again goes on with it.
 5. The ending waits, for up to half a grace, for an absent office that wants a round.
    If most of its answers are wrong, the job is incomplete without it.
 
@@ -114,9 +115,10 @@ class Rounds:
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
         if has_diverged:
-            self._keep(self._book.calling(set()))
+            self._keep(self._book.calling({}))
         elif not self._measures.is_in_round:
-            self._keep(self._book.calling(self._called))
+            rests = {office: self._measures.rest_of_round(office) for office in self._called}
+            self._keep(self._book.calling(rests))
         if self._called:
             self._pass_marks()
 
