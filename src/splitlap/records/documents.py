@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 LONGEST_DOCUMENT = 1_000_000  # characters; bounds the tokenizer's memory
+LONGEST_VALUE = 100  # characters of a field that is not prose
 UNSEEN = re.compile("[\0\xad\u200b\u2060\ufeff]")  # soft hyphens, and spaces of no width
 CUT = "\v"  # in a cell, after a word that filled its line and so may go on in the next
 TABLES = "splitlap_tables"  # their field in JSON, as a local run deals a document
@@ -22,12 +23,13 @@ class Unusable(Exception):
 
 
 class Table(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """Cells as a reader saw them. An empty one keeps its place, and a form's field is a row.
+    """Cells as a reader saw them. An empty one keeps its place.
 
     Within a cell a line break parts two paragraphs, and `CUT` marks where a word may be cut.
     """
 
     rows: tuple[tuple[str, ...], ...]
+    label: str = ""  # of a field, which is one cell whose heading is not in the text
 
 
 class Text(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -164,6 +166,13 @@ def tidy(text: str) -> str:
 
 def table_of(rows: Iterable[Iterable[str]]) -> Table:
     return Table(tuple(tuple(_plain(cell).strip() for cell in row) for row in rows))
+
+
+def labelled(fields: list[tuple[str, str]]) -> Text:
+    """The values as paragraphs. Those that may be a number or a date keep their labels."""
+    short = ((name, x) for name, x in fields if len(x) <= LONGEST_VALUE)
+    tables = (Table(((x,),), name) for name, x in short if any(map(str.isdigit, x)))
+    return Text("\n\n".join(x for _, x in fields if x), tuple(tables))
 
 
 def cut_text(stream: TextIO) -> Iterator[Text]:

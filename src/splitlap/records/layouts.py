@@ -25,6 +25,7 @@ from splitlap.records.documents import (
     ToolCall,
     Unusable,
     field_name,
+    labelled,
     tidy,
 )
 from splitlap.records.excerpts import EXCERPTS, excerpts_in
@@ -257,8 +258,8 @@ def _from_columns(columns: list[str], row: Row) -> Document | None:
     fields = named(row)
     if not fields.keys() & columns:
         raise Unusable(f"has no `{columns[0][:30]}`; rename the field that holds the text")
-    text = "\n\n".join(filter(None, (text_of(fields.get(name), name[:30]) for name in columns)))
-    return Text(text) if text else None
+    document = labelled([(name, text_of(fields.get(name), name[:30])) for name in columns])
+    return document if document.text else None
 
 
 def _cells(rows: list[dict[str, Any]]) -> list[Any]:

@@ -30,6 +30,8 @@ FORMS = {
     "label below in the cell": "Nurse\\nWork|{06/16/1971}\\nDate of birth",
     "second value": "Date of birth|not known|{02/25/1969}|Hearing|<04/18/2024>",
     "second row of labels": "Work|Town\nNurse|Leeds\nBank|Account no.\nFirst|{6618}",
+    "in parts": "Name|Birth day|Birth month|Birth year|Joined\nEldest|17|August|{1879}|<2021>",
+    "chronology": "Date|Event\n{03/02/2014}|First child born\n<08/08/2022>|Parties separated",
     "another caption": "Visits since birth\nDate|Doctor\n<06/16/2023>|Duty",
 }
 KINDS = ["table.docx", "table.html", "grid.html"]
@@ -108,6 +110,19 @@ def test_a_plain_copy_does_not_cost_a_document_its_cells(tagged, forms, office, 
     ((_, read),) = readers.read("m.docx", io.BytesIO(content))
     learnt = prepared(office, {"m.docx": content, plain: read.text.encode()})
     assert "PIN" in learnt and "7302" not in learnt
+
+
+def test_a_chosen_column_keeps_its_heading(tagged, office):
+    (data := office.folder / "data").mkdir()
+    rows = "date_of_birth,Hearing,PIN,Fee,Notes\n28/02/1990,19/01/2024,7302,1200,She came in."
+    (data / "a.csv").write_text(rows)
+    columns, node = rows.split("\n")[0].split(","), office.folder / "node"
+    (learnt,) = office.texts(
+        open_snapshot(data, node, office.model, office.job, 1, columns=columns)
+    )
+    birth, hearing, pin, *rest = learnt.split("\n\n")
+    assert birth != "28/02/1990" and pin != "7302"
+    assert [hearing, *rest] == ["19/01/2024", "1200", "She came in."]
 
 
 def test_cells_survive_dealing_and_do_not_change_what_a_document_is_known_by(forms):

@@ -31,7 +31,9 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
             yield place, row
 
     for place, found in rows.documents(without_tables(), columns):
-        yield place, Text(found.text, tables.pop(place, ())) if isinstance(found, Text) else found
+        if isinstance(found, Text):
+            found = Text(found.text, tables.pop(place, found.tables))
+        yield place, found
 
 
 def _objects(file: IO[bytes]) -> Iterator[rows.Placed]:

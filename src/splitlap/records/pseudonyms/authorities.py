@@ -107,7 +107,7 @@ TERMS = re.compile(
     |tomlin\ order|totten\ trust|(?:john|jane)\ doe|(?:king|queen)['\u2019]s\ bench
     |(?:inter|et)\salia|inter\svivos|contra\sproferentem|forma\spauperis|pro\sforma|res\sipsa
     |nolle\sprosequi|duces\stecum|nunc\spro\stunc
-    |lloyd['\u2019]s\ rep
+    |(?-i:born)|birthdates?|lloyd['\u2019]s\ rep
     |(?:best|kind(?:est)?|warm(?:est)?)\ (?:regards|wishes)(?=[,.!]?\ *(?m:$)))\b""",
     re.VERBOSE | re.IGNORECASE,
 )

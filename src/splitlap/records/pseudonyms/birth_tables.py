@@ -1,7 +1,8 @@
 """Dates of birth in tables and forms. A date goes if any of its labels speaks of birth.
 
-Its labels are its column's heading, the cell before it, its table's caption, and a form's caption
-under it. A table that was typed with only spaces has no cells, so there the rules are rougher.
+Its labels are its column's heading, the cell before it, its table's caption, a form's caption under
+it, and its event in a chronology. A table that was typed with only spaces has no cells, so there
+the rules are rougher.
 """
 
 import re
@@ -10,10 +11,20 @@ from itertools import pairwise
 
 from splitlap.records.pseudonyms.births import ANY_DATE, is_name
 from splitlap.records.pseudonyms.cells import BORDER, LINE, Cell, Layout, Row, paired
-from splitlap.records.pseudonyms.patterns import BORN, DASHES, DATE, YEAR, Kind, Span, compiled
+from splitlap.records.pseudonyms.patterns import (
+    BORN,
+    DASHES,
+    DATE,
+    MONTH,
+    YEAR,
+    Kind,
+    Span,
+    compiled,
+)
 from splitlap.records.pseudonyms.tables import Reading, along_rows
 
-BIRTH_HEADING = compiled(rf"""(?<![a-z])(?:{BORN})s?(?:\ on)?\W{{0,9}}(?:[(/].{{0,30}})?\Z
+BIRTH_HEADING = compiled(rf"""(?<![a-z])(?:{BORN})s?(?:\ (?:on|year|month))?
+        \W{{0,9}}(?:[(/].{{0,30}})?\Z
     |\A(?:\S+\ )?(?:date\ of\ birth|birth\ ?date|d\.?o\.?b\.?)[,;:]?
         \ (?:(?:if|and|or|mm?|dd?|yyyy|month|day)\b|&).{{0,30}}\Z""")
 NAMES_BIRTH = compiled(rf"(?<![a-z])(?:{BORN})s?(?![a-z])")
@@ -39,15 +50,19 @@ ENDS_ROWS = compiled(r"\A\s*\Z|[.?!]\Z|:|\A\D*\bdate\b\D*\Z")
 LEADS_TO_EVENT = re.compile(r"\D*\b(?:on|for|until|by|from|since|of) ")
 # Prose too may stand under "Children Born Of The Marriage".
 OPENS_WITH_NAME = re.compile(r"\W*(?:\w{1,2}[.)]\s+)?(?!(?:On|In|By|From|Since|Until) )[A-Z]")
-# Not one of prose, or of a quoted sum.
-BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 OTHER_LABEL = compiled(r"""(?!.*\b(?:birth|born)\b)(?:date\ of\ [a-z ]+
     |date\ (?:signed|filed|issued|received|served|hired|married|separated|divorced)
     |[a-z ]*\b(?:deadline|expires)
     |(?:accident|arrest|closing|court|effective|end|expiration|expiry|filing|hearing|hire|incident
         |injury|issue|marriage|separation|start|termination|today['\u2019]?s|trial)\ date)
     (?:\ \([mdy/.-]+\))?:?""")
-IN_THREE_CELLS = compiled(rf"\d\d?[ \t|]{{1,3}}\d\d?[ \t|]{{1,3}}{YEAR}\b")
+# A year alone, or a date with a cell for each of its parts.
+IN_PARTS = compiled(rf"(?:(?:\d\d?|{MONTH})[\s|]{{1,20}}){{2}}{YEAR}\b|{YEAR}(?=\ *(?:[\t|\n]|\Z))")
+TELLS_OF_BIRTH = compiled(r"\bborn\b(?!\ (?:before|after))|\bbirth\ of\b")
+# Not "Birth certificate".
+MAY_LABEL_BIRTH = compiled(
+    r"(?<![a-z])(?:born|of\ birth|birth(?!\ (?!date|day|of\b)\w)|d[./]?o[./]?b)"
+)
 FULL_NAME = re.compile(r"[A-Z][\w'\u2019.-]*,?(?: [A-Z][\w'\u2019.-]*){1,4} ")
 SECOND_HEADING = compiled(r"(?:\w+\ )?name\ date(?:\ age|\ sex)*")
 HEADINGS = re.compile(
@@ -57,14 +72,18 @@ HEADINGS = re.compile(
 
 def in_tables(layout: Layout) -> Iterator[Span]:
     text = layout.text.translate(DASHES)
+    for label, value in layout.fields:
+        if _is_label(Cell(0, 0, label)):
+            yield from _values_in(text, value)
     if not NAMES_BIRTH.search(text):
         return
-    for rows in layout.rows, Layout(BARE_COMMA.sub("\t", BORDER.sub(" ", text))).rows:
-        yield from _under_headings(text, rows)
-    for value in (*_after_labels(layout.rows), *_above_captions(layout.rows)):
-        yield from _dates_in(text, value)
-    for each in dict.fromkeys([text, _unstacked(text)]):
-        yield from spaced_columns(each)
+    for each in layout, layout.by_commas:
+        rows, own = each.rows, each.text.translate(DASHES)
+        yield from _under_headings(own, rows)
+        for value in (*_after_labels(rows), *_above_captions(rows), *_before_events(rows)):
+            yield from _dates_in(own, value)
+    for lines in dict.fromkeys([text, _unstacked(text)]):
+        yield from spaced_columns(lines)
     yield from _above_labels(text)
     if layout.has_cells:
         spaced = Reading(text, along_rows(layout))
@@ -75,8 +94,35 @@ def in_tables(layout: Layout) -> Iterator[Span]:
                 yield span
 
 
+def other_events(layout: Layout, births: Sequence[Span]) -> set[tuple[int, int]]:
+    """The cells of one date that no label makes a birth, though a word of birth is just before.
+
+    Each is under another event's heading, or follows a birth in a chronology.
+    """
+    found = set[tuple[int, int]]()
+    if not (layout.has_cells and NAMES_BIRTH.search(layout.text)):
+        return found
+    rows, headings = layout.rows, dict[int, str]()
+    for at, row in enumerate(rows):
+        if not row.is_tabular or _opens(rows, at):
+            headings = _said(rows, at) if row.is_tabular else {}
+        elif not MAY_LABEL_BIRTH.search("\t".join(_said(rows, at).values())):
+            follows_birth = any(_before_events([rows[at - 1]]))
+            for column, cell in row.cells.items():
+                is_other = follows_birth or OTHER_LABEL.fullmatch(headings.get(column, "")[:40])
+                if is_other and ANY_DATE.fullmatch(cell.text):
+                    found.add(cell[:2])
+    return found - {span[:2] for span in births}
+
+
 def _dates_in(text: str, cell: Cell) -> Iterator[Span]:
     return (Span(*x.span(), Kind.BIRTH) for x in ANY_DATE.finditer(text, cell.start, cell.end))
+
+
+def _values_in(text: str, cell: Cell) -> Iterator[Span]:
+    yield from _dates_in(text, cell)
+    if parts := IN_PARTS.match(text, cell.start):
+        yield Span(*parts.span(), Kind.BIRTH)
 
 
 def _has_date(*cells: Cell) -> bool:
@@ -115,9 +161,7 @@ def _under_headings(text: str, rows: Sequence[Row]) -> Iterator[Span]:
             others = set()
         if others is not None:
             for column in sorted(row.cells.keys() - others - _relabelled(rows, at)):
-                yield from _dates_in(text, row.cells[column])
-                if parts := IN_THREE_CELLS.match(text, row.cells[column].start):
-                    yield Span(*parts.span(), Kind.BIRTH)
+                yield from _values_in(text, row.cells[column])
         if not has_date and (headed := _birth_columns(_said(rows, at), caption)):
             others = row.cells.keys() - headed
         elif _opens(rows, at) and not _has_digit(row):
@@ -163,10 +207,27 @@ def _after_labels(rows: Sequence[Row]) -> Iterator[Cell]:
     for row in rows:
         label = None
         for cell in row.cells.values():
-            if label and _has_date(cell):
-                yield from (value for x, value in paired(label, cell) if _labels_next(x))
-            elif not NO_VALUE.fullmatch(cell.text):
-                label = None if _has_date(cell) and not NAMES_BIRTH.search(cell.text) else cell
+            has_date = _has_date(cell)
+            if label and has_date:
+                yield from (value for own, value in paired(label, cell) if _labels_next(own))
+            if NAMES_BIRTH.search(cell.text):
+                label = cell if not has_date or LABEL_AND_DATE.search(cell.text) else label
+            elif not (has_date or NO_VALUE.fullmatch(cell.text) or _is_person(cell)):
+                label = None
+
+
+def _is_person(cell: Cell) -> bool:
+    return bool(FULL_NAME.fullmatch(f"{cell.text} ")) and is_name(cell.text)
+
+
+def _before_events(rows: Sequence[Row]) -> Iterator[Cell]:
+    """A chronology has the date first, and then what happened."""
+    for date, *rest in (row.cells.values() for row in rows if row.cells):
+        is_born = any(
+            len(x.text) <= LONGEST_CAPTION and TELLS_OF_BIRTH.search(x.text) for x in rest
+        )
+        if is_born and ANY_DATE.fullmatch(date.text) and not _has_date(*rest):
+            yield date
 
 
 def _labels_next(cell: Cell) -> bool:

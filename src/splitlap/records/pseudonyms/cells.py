@@ -16,6 +16,9 @@ LINE = re.compile(r"(?m)^.*")
 BORDER = re.compile(r"[\t|]")
 TYPED_CELL = re.compile(r"(?:^|(?<=[\t|]))[^\t|\n]*", re.MULTILINE)
 CONTENT = re.compile(r"[^\s|](?:[^\t|\n]*[^\s|])?")
+RULE = re.compile(r"[\s|:]*-{3}[-\s|:]*")  # under a heading, in Markdown
+# Not one of prose, or of a quoted sum.
+BARE_COMMA = re.compile(r',(?!\W?\s|\d{3}(?:,\d{3}){0,3}(?:\.\d\d)?")')
 # All but what a reader may add or drop when it sets a row on one line.
 KEPT = re.compile(r"[^\s\0-\x1f;>\-\u2010\u2011\ue000-\uf8ff]")
 
@@ -43,6 +46,7 @@ class Layout:
     def __init__(self, text: str, tables: Sequence[Table] = ()) -> None:
         self.text = text
         self.cuts: set[int] = set()  # the spaces that may be inside a word
+        self.fields: list[tuple[str, Cell]] = []  # each after a label that is not in the text
         self._seams: set[int] = set()  # those that stand for the end of a cell's paragraph
         self._known: list[tuple[int, int, list[Row]]] = []  # the lines that each table covers
         self._places = [each.start() for each in KEPT.finditer(text)] if tables else []
@@ -50,7 +54,7 @@ class Layout:
 
     @property
     def has_cells(self) -> bool:
-        return bool(self._known or BORDER.search(self.text))
+        return bool(self._known or self.fields or BORDER.search(self.text))
 
     @cached_property
     def rows(self) -> list[Row]:
@@ -60,6 +64,11 @@ class Layout:
             found += own
             done = end + 1
         return [*found, *typed_rows(self.text, done, len(self.text))]
+
+    @cached_property
+    def by_commas(self) -> "Layout":
+        """As if it were pasted from a CSV file."""
+        return Layout(BARE_COMMA.sub("\t", BORDER.sub(" ", self.text)))
 
     @cached_property
     def in_lines(self) -> str:
@@ -84,7 +93,7 @@ class Layout:
         """A table counts wherever it fills whole lines. One that was edited is read as typed."""
         squeezed, places = "".join(self.text[at] for at in self._places), self._places
         found = []
-        for table in (x for x in dict.fromkeys(tables) if any(len(row) > 1 for row in x.rows)):
+        for table in (x for x in tables if x.label or any(len(row) > 1 for row in x.rows)):
             sought = _squeezed(" ".join(cell for row in table.rows for cell in row))
             for first in _occurrences(sought, squeezed):
                 last = first + len(sought) - 1
@@ -92,7 +101,11 @@ class Layout:
                     found.append((first, -last, table))
         done = -1
         for first, negated_last, table in sorted(found):
-            if first > done:
+            if table.label:
+                start, end = places[first], places[-negated_last] + 1
+                label = table.label.replace("_", " ")
+                self.fields.append((label, Cell(start, end, self.text[start:end])))
+            elif first > done:
                 done = -negated_last
                 rows = list(self._placed(table, first))
                 self._known.append((*self._lines_of(places[first], places[done]), rows))
@@ -139,7 +152,8 @@ def typed_rows(text: str, start: int, end: int) -> Iterator[Row]:
     for line in LINE.finditer(text, start, end) if start <= end else ():
         places = [CONTENT.search(text, *x.span()) for x in TYPED_CELL.finditer(text, *line.span())]
         cells = {column: Cell(*x.span(), x[0]) for column, x in enumerate(places) if x}
-        yield Row(cells, len(places) > 1)
+        if len(places) == 1 or not RULE.fullmatch(line[0]):
+            yield Row(cells, len(places) > 1)
 
 
 def paired(labels: Cell, values: Cell) -> Iterable[tuple[Cell, Cell]]:

@@ -4,13 +4,14 @@ import re
 from collections.abc import Iterable, Iterator
 
 from splitlap.records.pseudonyms import authorities, birth_tables, births, patterns
-from splitlap.records.pseudonyms.cells import CONTENT, Layout
+from splitlap.records.pseudonyms.cells import CONTENT, LINE, Layout
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.running_text import running
 from splitlap.records.pseudonyms.tables import Reading, after_labels, along_rows, uncut
 
 FREE, CITED, TAKEN, INNOCENT, INSTITUTION = range(5)
 DIGIT = re.compile(r"\d")
+WORD_AT_COMMA = re.compile(r"[^\W\d],\w|\w,[^\W\d]")  # in a row of a CSV file
 SPEAKER = re.compile(r"(?:^[ \t\d]{0,12}|\?\s)([QA])[.\s]", re.M)  # in a transcript, no initial
 
 
@@ -42,6 +43,13 @@ class Claims:
             self.protect([(end, span.end)], TAKEN)
             self._ends[span.end] = at
 
+    def spare_births(self, dates: set[tuple[int, int]]) -> None:
+        for span in self.spans:
+            if span.kind is Kind.BIRTH and span[:2] in dates:
+                self.states[span.start : span.end] = bytes([INNOCENT]) * (span.end - span.start)
+        self.spans = [span for span in self.spans if self.states[span.start] == TAKEN]
+        self._ends = {span.end: at for at, span in enumerate(self.spans)}
+
     def is_taken(self, start: int, end: int) -> bool:
         return TAKEN in self.states[start:end]
 
@@ -53,7 +61,8 @@ class Claims:
 def claims_on(layout: Layout, previous: str) -> Claims:
     """Finds the identifiers that need no detector. `previous` is the message before."""
     text = layout.text
-    claims = _numbers(text, previous, birth_tables.in_tables(layout))
+    in_tables = list(birth_tables.in_tables(layout))
+    claims = _numbers(text, previous, in_tables)
     for read, question in _other_readings(layout, previous):
         for start, end, kind in read.restored(_numbers(read.text, question, ()).spans):
             left = (
@@ -68,6 +77,7 @@ def claims_on(layout: Layout, previous: str) -> Claims:
                 span = Span(start + part.start(), start + part.end(), kind)
                 claims.states[span.start : span.end] = bytes(len(part[0]))
                 claims.take([span])
+    claims.spare_births(birth_tables.other_events(layout, in_tables))
     claims.protect(authorities.laws_and_terms(text), INNOCENT)
     if any(mark[1] == "Q" for mark in SPEAKER.finditer(text)):
         claims.protect((mark.span(1) for mark in SPEAKER.finditer(text)), INNOCENT)
@@ -85,6 +95,12 @@ def _other_readings(layout: Layout, previous: str) -> Iterator[tuple[Reading, st
     if layout.has_cells:
         yield Reading(text, after_labels(layout)), ""
         yield Reading(text.replace("\n", " "), along_rows(layout)), previous
+    if WORD_AT_COMMA.search(text):
+        lines = LINE.finditer(layout.by_commas.text)
+        listed = (x[0] if WORD_AT_COMMA.search(text, *x.span()) else " " * len(x[0]) for x in lines)
+        pasted = Layout("\n".join(listed))
+        yield Reading(text, after_labels(pasted)), ""
+        yield Reading(text, along_rows(pasted)), ""
     if (unwrapped := Reading(text, running(text))).text != text:
         yield unwrapped, previous
 

@@ -54,7 +54,8 @@ class Reading:
 def uncut(layout: Layout) -> Iterator[Lead]:
     """Joins what may have been cut for want of room, unless its start is a date or a sum."""
     text = layout.text
-    cuts = (at for at in sorted(layout.cuts) if not INNOCENT.fullmatch(text[:at][-40:].split()[-1]))
+    starts = {at: text[max(0, at - LONGEST_LABEL) : at].split()[-1] for at in sorted(layout.cuts)}
+    cuts = (at for at, start in starts.items() if not INNOCENT.fullmatch(start))
     return (("", (start + 1, end)) for start, end in pairwise([-1, *cuts, len(text)]))
 
 
@@ -90,6 +91,7 @@ def after_labels(layout: Layout) -> Iterator[Lead]:
 
 def _labelled(layout: Layout) -> Iterator[tuple[str, Cell]]:
     """Each paragraph of a cell with its column's heading, and with its row's and field's labels."""
+    yield from layout.fields
     above: dict[int, Cell] = {}
     for cells, headings in _headed(layout):
         said = [cell.text for cell in cells.values()]
