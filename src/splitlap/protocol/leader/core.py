@@ -587,6 +587,7 @@ class Leader(Core):
             waiting=measures.crew.waiting,
             is_at_limit=self._is_at_limit(),
             is_round=is_round,
+            calmest=self.placement.calmest,
         )
         self._plan_at = now
         renews = admitting and plan.most_credit  # each plan does
