@@ -70,12 +70,13 @@ def test_an_identifier_over_a_cells_lines_still_goes(mistakes, name):
 
 
 @needs_libreoffice
-def test_no_piece_stays_of_a_number_or_name_that_is_too_wide_for_its_cell(forms, tmp_path):
+@pytest.mark.parametrize("heading", ["H", "Tenant"])
+def test_no_piece_stays_of_what_is_too_wide_for_its_cell(forms, tmp_path, heading):
     wholes = ["7302661845", "Witherspoon", "VANDENBERGHE"]
-    form = "\n".join(["A|B|C|D|E|F|G|H", *(f"a|b|c|d|e|f|g|{whole}" for whole in wholes)])
+    form = "\n".join([f"A|B|C|D|E|F|G|{heading}", *(f"a|b|c|d|e|f|g|{whole}" for whole in wholes)])
     content = forms.FILES["ruled.pdf"](form)
     ((_, read),) = readers.read("a.pdf", io.BytesIO(content))
-    pieces = re.findall(r"\w\w+", read.text)
+    pieces = re.findall(r"\w\w+", read.text.partition("\n")[2])
     assert len(pieces) > len(wholes) and "".join(pieces) == "".join(wholes)
     assert set(pieces).isdisjoint(re.findall(r"\w+", forms.learnt("a.pdf", content, tmp_path)))
 

@@ -484,7 +484,7 @@ def _continues(named: Word, word: Word, casual: bool) -> bool:
 
 
 def _mark_pieces(everything: list[Word], known: Known) -> None:
-    """The pieces of a word that may be cut all go, if it is a name when they are joined."""
+    """The pieces of a word that may be cut all go, if it or any of them is a name."""
     names = known.words | {word.key: word.kind for word in everything if word.kind}
     for last in (word for word in everything if word.may_be_piece):
         pieces = [last]
@@ -492,10 +492,11 @@ def _mark_pieces(everything: list[Word], known: Known) -> None:
             pieces.insert(0, pieces[0].before)
             whole = "".join(word.text for word in pieces)
             key = fold(whole)
-            is_name = key in names or (is_known_name(key) and not is_common(key))
+            kind = names.get(key) or next((word.kind for word in pieces if word.kind), None)
+            is_name = kind or (is_known_name(key) and not is_common(key))
             if is_name and (whole.istitle() or whole.isupper()):
                 for word in (each for each in pieces if each.state != TAKEN):
-                    word.kind = names.get(key, Kind.PERSON)
+                    word.kind = kind or Kind.PERSON
 
 
 def _mark_families(everything: list[Word], known: Known) -> None:
