@@ -37,8 +37,8 @@ def test_the_model_that_is_handed_over_gives_every_offices_answer(lab, entry, fa
     job = job_of_answers(lab, draws := Random(0))
     summary = lab.complete(job, *faults, entry=f"taking_turns:{entry}")
     assert summary.succeeded and not summary.is_doubted
-    recalled = {each["client"] for each in lab.events("server-*", "recall") if each["anchors"]}
-    assert "client-0" in recalled or entry == "start"
+    later = {each["client"] for each in lab.events("server-*", "anchor") if each["generation"] > 1}
+    assert later >= {"client-1", "client-2"}
     assert answers_of(lab.out / "model", draws) == [*ANSWERS.values()]
 
 

@@ -21,7 +21,7 @@ def job_of_turns(lab, *settings):
 def test_an_idle_office_is_anchored_while_the_others_train(lab):
     job = job_of_turns(lab, "train.batch=4")
     assert lab.complete(job, entry="taking_turns:start_and_forget").succeeded
-    assert any(each["anchors"] for each in lab.events("server-*", "recall"))
+    assert any(each["generation"] > 1 for each in lab.events("server-*", "anchor"))
 
 
 @pytest.mark.parametrize("setting", ["train.max_lag=0", "train.max_lag=2", "train.mode=sync"])
