@@ -21,3 +21,9 @@ Comparing logits alone would miss a wrong rotary scale, which 16 tokens hardly f
 The exports' figures are whole, with their checks. A job that has begun is not tried again, so that it can always finish.
 
 **Tests.** `tests/learning/test_export.py` and `test_every_family.py`.
+
+## Every family
+
+`test_every_family.py` shrinks each of the 294 families that `transformers` 5.27 lists for text, or for images and text, from its own defaults. Each is refused in words, or is planned, started from an adapter that stock `peft` made, exported both ways and loaded. It takes about four minutes of one core.
+The trial export refuses two that used to train: GLM-4V-MoE and Qwen3-Omni's thinker, where `peft` adapts other matrices than were trained.
+21 families are named and left out, since their settings depend on each other or their towers stay large. For those, only the trial and the check of each export stand.

@@ -57,10 +57,10 @@ class Refused(Exception):
 
 
 class ModelTokenizer:
-    def __init__(self, folder: Path, without_processor: bool = False) -> None:
+    def __init__(self, folder: Path) -> None:
         self.folder = folder
         self.stock = _load(folder)
-        if not without_processor and (template := processor_template(folder)):
+        if template := processor_template(folder):
             self.stock.chat_template = template
         self.added: dict[str, int] = self.stock.get_added_vocab()
         self.end_of_text = self._find_end_of_text()

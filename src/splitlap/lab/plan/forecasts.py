@@ -168,7 +168,7 @@ def plan_job(
     # A round has small steps and no lag, so it is given lockstep's pace.
     chats, lockstep = sum(each.chats for each in holdings.values()), forecasts[0]
     trips = job.train.epochs * lockstep.share * sum(x.micro_batches for x in holdings.values())
-    rounds = jobs[1].train.most_rounds, chats, chats * lockstep.seconds / max(1, trips)
+    rounds = jobs[-1].train.most_rounds, chats, chats * lockstep.seconds / max(1, trips)
     return Plan(*cores_used, finding_names, forecasts, *rounds)
 
 
