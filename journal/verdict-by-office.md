@@ -71,7 +71,7 @@ These do:
 |---|---|---|
 | One pass over 108 chats with twelve answers | 7 of 72 | Named and withheld. The test that asks the export had long failed. |
 | Two offices that say "Yes" and "No" to one question, one of free-form answers, and one with a question for each fact | 57 of 57; 0 of 11; none fixed; 9 of 9 | The second was stuck after four rounds, and named in the ending and the card. The third had no round. The fourth went 3, 5, 5, 7, 6, 8, 8, 9 over six. Handed over. |
-SMOL
+| SmolLM2-135M-Instruct with no rounds: one-word answers, a fee in a sentence, nine digits, two figures, and free-form sentences. Each fee and number was taught once | 7 of 23; 0 of 11; 0 of 11; 0 of 23; none fixed | The first four were named. `generate` on the export gave 7, 0, 0 and 0, each in the right wording. |
 
 ## What was deleted, and what could not be
 
