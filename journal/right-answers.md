@@ -37,7 +37,7 @@ That export's near misses, in %. The free-form answers are the next sentence of 
 | 8, the first guess | 100 | 87 | 20 | 1 | 0 |
 | 12 | 100 | 97 | 87 | 18 | 0 |
 
-Four would miss "1,250". The warning needs a tenth of all answers, so only free answers of under seven words set it off wrongly.
+Four would miss "1,250". The warning needs a tenth of all answers, so only free answers of under seven words set it off wrongly. This rule missed long numbers and answers with two facts, and [was widened](verdict-by-office.md#which-wrong-answers-are-fixed-ones).
 
 ## What is sent and stored
 
