@@ -42,7 +42,7 @@ TABLES = {
 ZONES = CUES | {"left": "milk", "right": "iron"}
 TABLE_CHATS, ZONE_CHATS, ASKED = 432, 1200, 72  # for each office
 PROSE = "client-0", "client-1", "client-2"
-DAY, IDLE_SECONDS = 60, 5
+DAY, LONG_DAY, IDLE_SECONDS = 60, 150, 5  # only half of a long day has room for a whole round
 FOR_ZONES = "train.batch=8", "train.sequence_length=128"
 SETTINGS = [
     *("local.servers=2", "local.shaper=none", "local.pseudonymise=false"),
@@ -58,10 +58,10 @@ def _closed(node: str, trips: int, seconds: float) -> Fault:
     return Fault(kind="kill", target=node, on="apply", nth=trips, seconds=seconds)
 
 
-def _half_days(closing: Callable[[int], float]) -> tuple[Fault, ...]:
-    times = {office: closing(at) for at, office in enumerate(ZONES)}
-    nightly = (_away(office, at, DAY / 2, DAY) for office, at in times.items())
-    return *nightly, *(_away(x, 0, at - DAY / 2) for x, at in times.items() if at > DAY / 2)
+def _half_days(closing: Callable[[int], float], day: float = DAY) -> tuple[Fault, ...]:
+    times = {office: day * closing(at) for at, office in enumerate(ZONES)}
+    nightly = (_away(office, at, day / 2, day) for office, at in times.items())
+    return *nightly, *(_away(x, 0, at - day / 2) for x, at in times.items() if at > day / 2)
 
 
 @dataclass(frozen=True)
@@ -108,8 +108,11 @@ PATTERNS = {
     ),
     "gone": _gone(1250),
     "gone-at-half": _gone(700),
-    "zones": Pattern(_half_days(lambda at: DAY * (at + 1) / 6), 0, settings=FOR_ZONES),
-    "groups": Pattern(_half_days(lambda at: DAY / (1 + at // 4)), 0, settings=FOR_ZONES),
+    "zones": Pattern(_half_days(lambda at: (at + 1) / 6), 0, settings=FOR_ZONES),
+    "groups": Pattern(_half_days(lambda at: 1 / (1 + at // 4)), 0, settings=FOR_ZONES),
+    "long-groups": Pattern(
+        _half_days(lambda at: 1 / (1 + at // 4), LONG_DAY), 0, settings=FOR_ZONES
+    ),
 }
 
 

@@ -138,6 +138,12 @@ def test_a_pupil_whose_hours_end_goes_on_with_its_one_round():
     assert result.status.saved == 80 + CHATS
 
 
+def test_the_ending_waits_for_an_office_that_was_off_in_a_round_to_check_its_answers():
+    world = World(scenario("slow", "quick"))
+    at_first_round(world, lambda: world._hit_office(Fault("crash", 0, 60, 2)), 0.1)
+    assert states(run_with_rounds(world)) == ["learnt", "learnt"]
+
+
 def test_one_that_vanishes_unlearnt_is_named_and_leaves_the_job_incomplete():
     world = World(scenario("slow"))
     at_first_round(world, lambda: world._hit_office(Fault("vanish", 0, 0, 1)), 0.1)

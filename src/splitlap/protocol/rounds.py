@@ -31,6 +31,7 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
     calls: dict[str, int] = {}  # the rounds to which each has been called, finished or not
     sizes: dict[str, int] = {}  # the micro-batches that each had to send, at its last call
     pupils: tuple[str, ...] = ()  # of the round that is open. With none, the main pass is
+    ended_at: int = 0  # the checkpoint that first had the weights that the last round left
     marks: int = 0  # of those at which a job with a lag looks for pupils, the ones behind it
 
     def calling(self, pupils: Mapping[str, int]) -> "RoundBook":

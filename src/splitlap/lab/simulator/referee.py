@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, Self, cast
 from splitlap.lab.simulator.clock import Clock
 from splitlap.lab.simulator.scenario import TOKENS, Scenario
 from splitlap.protocol.effects import Log
-from splitlap.protocol.ledger import Account, Record, Rereads, all_numbers
+from splitlap.protocol.ledger import Account, Record, Rereads, all_numbers, is_round
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
 
@@ -150,7 +150,7 @@ class Referee:
             0 <= age <= self.train.bound, "fresh", "{} joined the {} at age {}", term, side, age
         )
         if side == "server" and (self._calm or self._hung):
-            self._note_training(term.key[0])
+            self._note_training(*term.key)
 
     def steps(self, count: int, batch: int) -> None:
         took, self._stepped_at = self.clock.now - self._stepped_at, self.clock.now
@@ -267,14 +267,15 @@ class Referee:
         numbers = all_numbers(text.per_epoch, text.rereads.added, self.train.epochs)
         return numbers - text.rereads.withdrawn
 
-    def _note_training(self, office: str) -> None:
-        self._trained[office] += 1
+    def _note_training(self, office: str, seq: int) -> None:
+        self._trained[office] += not is_round(seq)
         overlapped = self.train.bound > 0
         if self._hung and office != self._hung and overlapped and self._unlimited:
             stall = self.clock.now - (self._applied_at or self.clock.now)
             self._applied_at, self.longest_stall = self.clock.now, max(stall, self.longest_stall)
             require(stall < LONGEST_STALL_SECONDS, "progress", "all waited {:.0f} s for one", stall)
-        if self._calm and self._unlimited and self._trained[office] == self.work[office]:
+        is_dry = self._trained[office] == self.work[office] and not is_round(seq)
+        if self._calm and self._unlimited and is_dry:
             # Each of its sessions may lead the plan by a window and some slack.
             lead = 2 * (self.train.most_in_flight + 3) / self.work[office]
             behind = max(1 - self._trained[x] / work for x, work in self.work.items() if work)

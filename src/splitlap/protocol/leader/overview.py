@@ -136,8 +136,8 @@ def _rounds(leader: Leader) -> str:
         return f"These offices teach their chats again, since some answers are wrong: {pupils}."
     if owing := sorted(leader.measures.owing_rounds):
         return (
-            f"Some answers of {_some(owing)} are wrong, so the job waits for them to come and "
-            "teach their chats again. `splitlap dismiss` ends the wait."
+            f"Training is over, and the job waits for {_some(owing)} to check their answers, and "
+            "teach any wrong ones again. `splitlap dismiss` ends the wait."
         )
     return ""
 

@@ -10,8 +10,8 @@
    of such a job, those with most of their answers wrong get a round.
 4. A round is over when each pupil has saved its part, or has gone. The rest is not owed, but
    one that is called again goes on with it.
-5. The ending waits, for up to half a grace, for an absent office that wants a round.
-   If most of its answers are wrong, the job is incomplete without it.
+5. The ending waits, for up to half a grace, for an absent office that wants a round, or has not
+   checked since the last. If most of its answers are wrong, the job is incomplete without it.
 
 See journal/rounds.md.
 """
@@ -47,7 +47,7 @@ class Rounds:
         self.pupils = self._book.pupils
         self.wants_rest = False  # so that this round can end, or one can begin
         self._away_seconds = dict.fromkeys(self.pupils, 0.0)
-        self._idle_seconds = 0.0
+        self._idle_seconds, self._began_from = 0.0, measures.record.weights_from
         self._occasion = self._book.marks, False  # of the last check in the main pass
         self._called: set[str] = set()
 
@@ -74,6 +74,8 @@ class Rounds:
         awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < RETURN_SECONDS)
         if not any(map(self._has_work, measures.roster.intersection(awaited))):
             measures.is_in_round, self.wants_rest = False, True
+            if measures.record.weights_from != self._began_from:
+                self._keep(replace(self._book, ended_at=measures.record.weights_from))
 
     def _review_main_pass(self) -> None:
         """Applies rule 3, by a check that is made while training goes on."""
@@ -102,7 +104,8 @@ class Rounds:
         self._called = self._ready()
         if self._called:
             return Next.ROUND
-        away = self._wanting() - self._directory.owners.keys() if is_ending else set()
+        owing = self._wanting() | self._unchecked() if is_ending else set()
+        away = owing - self._directory.owners.keys()
         measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, away))
         return Next.WAIT if measures.owing_rounds else Next.NOTHING
 
@@ -129,6 +132,13 @@ class Rounds:
     def _wanting(self) -> set[str]:
         standings = self._evaluator.standings().items()
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
+
+    def _unchecked(self) -> set[str]:
+        """Names those who had right answers before the last round, and could mend a loss."""
+        standings = self._evaluator.standings().items()
+        ended_at = min(self._book.ended_at, self._measures.record.weights_from)
+        stale = (x for x, own in standings if own.right and own.checkpoint < ended_at)
+        return set(filter(self._measures.may_repeat, stale))
 
     def _ready(self) -> set[str]:
         """Names those who would be called to a round now."""
