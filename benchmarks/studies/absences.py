@@ -19,7 +19,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from benchmarks.exact_tasks import SERVICES, Chat, exact_shares, write_chats
-from benchmarks.kinds import TRAINING_TOKENS, gains, write_kinds
+from benchmarks.kinds import CHARACTERS, TRAINING_TOKENS, gains, write_kinds
 from benchmarks.lone_answer import CUES, MISLEADING, OTHER_WORDS, question
 from benchmarks.paced import started_by
 from splitlap.cli.main import main
@@ -74,6 +74,7 @@ class Pattern:
     returns: tuple[set[str], ...] = ()
     back_at: float = 2  # or at this progress
     chats: int = TABLE_CHATS
+    characters: int = CHARACTERS  # of each document
     is_mixed: bool = False
     resumes: bool = True  # if the job ends as incomplete
 
@@ -96,7 +97,7 @@ PATTERNS = {
     "apart": Pattern(tables=4, returns=({"fees"}, {"rooms"}, {"forms"})),
     "hundredth": Pattern(prose_tokens=900_000, returns=({"fees"},)),
     "deep": Pattern(tables=4, settings=("model.client_layers=4",)),
-    "drowned": Pattern(prose_tokens=3_000_000, chats=102),
+    "drowned": Pattern(prose_tokens=3_000_000, chats=102, characters=16_000),
     "few": Pattern(chats=102),
     "mixed": Pattern(tables=3, chats=102, is_mixed=True),
     "limit": Pattern(chats=102, settings=("train.max_tokens=200000",)),
@@ -169,7 +170,8 @@ def _write(job: Job, corpus: Path, folder: Path, pattern: Pattern) -> None:
     draws, tables = random.Random(0), [*TABLES][: pattern.tables]
     if tables:
         share = pattern.prose_tokens / TRAINING_TOKENS / len(PROSE)
-        write_kinds(job, corpus, folder, [("prose", share)] * len(PROSE))
+        with patch("benchmarks.kinds.CHARACTERS", pattern.characters):
+            write_kinds(job, corpus, folder, [("prose", share)] * len(PROSE))
     asked: list[Chat] = []
     for x in tables or ZONES:
         chats = (
