@@ -167,7 +167,7 @@ def joined(
             offices.append(office)
         else:
             server = known_servers.get(name) or ServerStatus(name, 0, False, ServerLoad())
-            server = replace(server, seen=seen.get(name))
+            server = replace(server, seen=seen.get(name), clients=server.clients if current else 0)
             if not (current and name in known_servers and name in alive):
                 _explain_server(server, member, name in alive, now)
             elif server.seen:
