@@ -29,6 +29,10 @@ class Wine:
             "WINEPATH": on_windows(home / "python/Library/bin"),
             "PYTHONPATH": on_windows(ROOT / "src"),
             "PYTHONUNBUFFERED": "1",
+            "PYTHONDONTWRITEBYTECODE": "",
+            "PYTHONPYCACHEPREFIX": on_windows(home / "bytecode"),
+            "HF_HUB_ETAG_TIMEOUT": "300",  # Linux's own setting may be more than Windows takes
+            "HF_HUB_DISABLE_SYMLINKS": "1",  # Wine says that it made one, where Windows refuses
             "KMP_AFFINITY": "disabled",  # Intel's OpenMP cannot read Wine's processors
         }
 

@@ -14,7 +14,6 @@ import logging
 import shutil
 from contextlib import suppress
 from copy import copy
-from datetime import date
 from functools import cached_property
 from itertools import takewhile
 from pathlib import Path
@@ -40,10 +39,14 @@ Tools: {{ tools | tojson }}
 {% if add_generation_prompt %}Assistant:{% endif %}"""
 
 # Some templates print today's date, which would give a rebuilt snapshot another digest.
-_DATE_PARTS = "".join(
-    f" | replace('%{code}', '{date(2025, 1, 1).strftime(f'%{code}')}')"
-    for code in [*"aAbBcdDeFHIjmMpSTxXyY", "-d", "-m"]
-)
+# It is written out, since each system's strftime has other codes and other results.
+_NEW_YEAR = {
+    **{"a": "Wed", "A": "Wednesday", "b": "Jan", "B": "January", "c": "Wed Jan  1 00:00:00 2025"},
+    **{"d": "01", "D": "01/01/25", "e": " 1", "F": "2025-01-01", "H": "00", "I": "12", "j": "001"},
+    **{"m": "01", "M": "00", "p": "AM", "S": "00", "T": "00:00:00", "x": "01/01/25"},
+    **{"X": "00:00:00", "y": "25", "Y": "2025", "-d": "1", "-m": "1"},
+}
+_DATE_PARTS = "".join(f" | replace('%{code}', '{text}')" for code, text in _NEW_YEAR.items())
 FIXED_DATE = "{% macro strftime_now(f) %}{{ f" + _DATE_PARTS + " }}{% endmacro %}"
 QUESTION: Turn = {"role": "user", "content": "probe-question"}
 ANSWER: Turn = {"role": "assistant", "content": "probe-answer"}
