@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitlap.protocol.answers import Check, Count, Standing, has_gained, standing, with_check
 from splitlap.protocol.marks import MarkBook, OfficeMarks, worse_at_taught, worse_at_tests
 from splitlap.protocol.ranking import Ranking
+from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.scores import (
     CHANCE_NATS,
     DIVERGED_NATS,
@@ -68,6 +69,7 @@ class History(Ranking, frozen=True):
     waited_seconds: float = 0  # in the last scoring, for offices that have left
     checkers: tuple[str, ...] = ()  # they score taught text, for want of held-out scores
     checked_at: int = 0  # the last checkpoint that any of them compared with the job's start
+    rounds: RoundBook = RoundBook()
     checks: dict[str, tuple[Check, ...]] = field(default_factory=dict)  # by each teacher of chats
     without_rounds: tuple[str, ...] = ()  # those of them that cannot teach their chats again
 

@@ -13,12 +13,14 @@ from itertools import pairwise, repeat, zip_longest
 
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.authorities import names_case, names_person
+from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.shapes import CITED, FREE, INNOCENT, INSTITUTION, TAKEN, claims_on
 from splitlap.records.pseudonyms.words import SPELLING_GAP, fold, is_common, is_known_name
 
 SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
+MOST_PIECES = 4  # of a word that is too wide for its cell
 NO_TAG = Tag(0, 0, 0, 0, 0, False)
 JOINED = re.compile(r"[-'\u2019]|[ \n]| {2}")
 AFTER_SHORT_FORM = re.compile(r"\.?[ \n]?")
@@ -64,6 +66,7 @@ class Word:
     before: "Word | None"
     kind: Kind | None = None
     names_case: bool = False  # as the short name of one that the document cites
+    may_be_piece: bool = False  # of one word with the one before, which filled its cell's line
 
     @property
     def end(self) -> int:
@@ -112,9 +115,10 @@ class Word:
         return bool(before and before.key in keys and AFTER_SHORT_FORM.fullmatch(self.gap))
 
 
-def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
+def find(layouts: list[Layout], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
     """The identifiers in each of a document's strings, in order and apart."""
-    spans, strings = zip(*map(_read, texts, tags, ["", *texts], repeat(known)), strict=True)
+    texts = [layout.text for layout in layouts]
+    spans, strings = zip(*map(_read, layouts, tags, ["", *texts], repeat(known)), strict=True)
     everything = [word for string in strings for word in string]
     _note_short_names(texts, strings)
     no_capitals = not any(word.stands_out for word in everything)
@@ -146,6 +150,7 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
                 word.kind = kind
         for string in strings:
             _extend_people(string, casual)
+    _mark_pieces(everything, known)
     _mark_families(everything, known)
     _mark_initials(everything)
     names = {word.key for word in everything if word.kind}
@@ -155,10 +160,10 @@ def find(texts: list[str], tags: list[dict[int, Tag]], known: Known) -> list[lis
 
 
 def _read(
-    text: str, tags: dict[int, Tag], previous: str, known: Known
+    layout: Layout, tags: dict[int, Tag], previous: str, known: Known
 ) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
-    claims = claims_on(text, previous)
+    claims, text = claims_on(layout, previous), layout.in_lines
     claims.take(known.codes_in(text))
     states = claims.states
     string: list[Word] = []
@@ -167,6 +172,7 @@ def _read(
         gap, tag = text[before.end if before else 0 : start], tags.get(start, NO_TAG)
         state = FREE if states[start] == INSTITUTION and tag.person >= LIKELY else states[start]
         string.append(Word(start, match[0], fold(match[0]), gap, tag, state, before))
+        string[-1].may_be_piece = gap == " " and start - 1 in layout.cuts
     return claims.spans, string
 
 
@@ -475,6 +481,21 @@ def _continues(named: Word, word: Word, casual: bool) -> bool:
     return surely and (
         word.stands_out or likely or (leads and word.capital and word.entity >= POSSIBLE)
     )
+
+
+def _mark_pieces(everything: list[Word], known: Known) -> None:
+    """The pieces of a word that may be cut all go, if it is a name when they are joined."""
+    names = known.words | {word.key: word.kind for word in everything if word.kind}
+    for last in (word for word in everything if word.may_be_piece):
+        pieces = [last]
+        while pieces[0].may_be_piece and pieces[0].before and len(pieces) < MOST_PIECES:
+            pieces.insert(0, pieces[0].before)
+            whole = "".join(word.text for word in pieces)
+            key = fold(whole)
+            is_name = key in names or (is_known_name(key) and not is_common(key))
+            if is_name and (whole.istitle() or whole.isupper()):
+                for word in (each for each in pieces if each.state != TAKEN):
+                    word.kind = names.get(key, Kind.PERSON)
 
 
 def _mark_families(everything: list[Word], known: Known) -> None:

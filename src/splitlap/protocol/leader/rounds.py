@@ -1,0 +1,136 @@
+"""Has offices teach their chats again, in *rounds*, until each passes its own check.
+
+1. A round is a generation of its own. Its *pupils* send all of their chats once, under new numbers,
+   with no lag, and nobody else trains. `round_crew.py` says at what pace.
+2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
+   Each call counts against the office's terms and `train.rounds`, whatever it then sends.
+3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
+   the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
+4. A round is over when each pupil has saved its part, or has gone. What is left of it is not owed.
+5. The ending waits, for up to half a grace, for an absent office that wants a round.
+
+See journal/rounds.md.
+"""
+
+from enum import Enum, auto
+
+from msgspec.structs import replace
+
+from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
+from splitlap.protocol.leader.measures import Measures
+from splitlap.protocol.ledger import Account, count_unsent, unsent_in
+from splitlap.protocol.rounds import RoundBook
+
+LAST_SHARE = 0.1  # of a limit
+IDLE_SECONDS = 3  # any less may be a regrouping's
+
+
+class Next(Enum):
+    """What follows, once training has come to rest."""
+
+    CHECK = auto()  # those who are here count their right answers
+    ROUND = auto()
+    WAIT = auto()  # for an absent office
+    NOTHING = auto()
+
+
+class Rounds:
+    def __init__(self, directory: Directory, measures: Measures, evaluator: Evaluator) -> None:
+        self._directory, self._measures, self._evaluator = directory, measures, evaluator
+        self.pupils = self._book.pupils
+        self.wants_rest = False  # so that this round can end, or one can begin
+        self._away_seconds = dict.fromkeys(self.pupils, 0.0)
+        self._idle_seconds = 0.0
+        self._called: set[str] = set()
+
+    @property
+    def _book(self) -> RoundBook:
+        return self._measures.rounds
+
+    def note_arrival(self, office: str) -> None:
+        self._keep(self._book.with_offer(office, self._directory.offers[office]))
+
+    def review(self, elapsed: float = 0, is_idle: bool = False) -> None:
+        """Call it now and then, and after each commit. `is_idle`: all that could train is saved."""
+        if self.pupils:
+            self._review_round(elapsed)
+        elif self._book.offers:
+            self._idle_seconds = self._idle_seconds + elapsed if is_idle else 0
+            self._review_main_pass()
+
+    def _review_round(self, elapsed: float) -> None:
+        """Applies rule 4."""
+        measures, here = self._measures, self._directory.owners
+        for office in self._away_seconds.keys() - here.keys():
+            self._away_seconds[office] += elapsed
+        awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < RETURN_SECONDS)
+        if not any(map(self._has_work, measures.roster.intersection(awaited))):
+            measures.is_in_round, self.wants_rest = False, True
+
+    def _review_main_pass(self) -> None:
+        """Applies rule 3."""
+        measures, is_waiting = self._measures, self._idle_seconds >= IDLE_SECONDS
+        if is_waiting and self._evaluator.check(measures.record, measures.now):
+            return
+        ready = self._ready()
+        if is_waiting or self._is_near_limit():
+            self.wants_rest |= bool(ready)
+        else:
+            self.wants_rest |= any(map(self._is_leaving, ready))
+
+    def next(self, is_ending: bool) -> Next:
+        """Decides at rest. `is_ending`: the job has nothing else to do."""
+        measures = self._measures
+        measures.owing_rounds, self._called = set(), set()
+        if measures.is_in_round or not any(map(measures.may_repeat, self._book.offers)):
+            return Next.NOTHING
+        if self._evaluator.check(measures.record, measures.now):
+            return Next.CHECK
+        self._called = self._ready()
+        if self._called:
+            return Next.ROUND
+        away = self._wanting() - self._directory.owners.keys() if is_ending else set()
+        measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, away))
+        return Next.WAIT if measures.owing_rounds else Next.NOTHING
+
+    def finish(self, has_diverged: bool) -> None:
+        """Writes what the next generation is for. A round that is cut short goes on then."""
+        if has_diverged:
+            self._keep(self._book.calling(set()))
+        elif not self._measures.is_in_round:
+            self._keep(self._book.calling(self._called))
+
+    def _keep(self, book: RoundBook) -> None:
+        self._measures.rounds = book
+        self._evaluator.history = replace(self._evaluator.history, rounds=book)
+
+    def _wanting(self) -> set[str]:
+        standings = self._evaluator.standings().items()
+        return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
+
+    def _ready(self) -> set[str]:
+        """Names those who want a round and are here, and need not teach their other text first."""
+        here = self._wanting() & self._directory.owners.keys()
+        if self._is_near_limit() or self._measures.ending():
+            return here
+        return set(filter(self._may_be_early, here))
+
+    def _may_be_early(self, office: str) -> bool:
+        """It keeps most of its rounds, since the others' text may yet undo what it teaches."""
+        train, calls = self._measures.job.train, self._book.calls.get(office, 0)
+        has_spare = calls + 1 < self._book.rounds_left(office, train.most_rounds)
+        return has_spare and not count_unsent(self._saved(office), train.epochs)
+
+    def _is_leaving(self, office: str) -> bool:
+        is_dismissed = office in self._measures.attendance.dismissed
+        return is_dismissed or self._directory.is_closing(office, self._measures.now)
+
+    def _is_near_limit(self) -> bool:
+        return self._measures.limit_left(self._measures.tokens) <= LAST_SHARE
+
+    def _has_work(self, office: str) -> bool:
+        return bool(unsent_in(self._saved(office), self._directory.round_of(office)).edges)
+
+    def _saved(self, office: str) -> Account:
+        return self._measures.record.accounts.get(office) or self._directory.accounts[office]
