@@ -159,7 +159,8 @@ def test_without_the_refresh_no_weights_are_kept_that_no_trip_needs():
 def test_without_the_refresh_one_slow_trip_keeps_few_copies_of_the_weights():
     pipeline = Pipeline(Train(correction="precondition", max_staleness=500), Mock(), 1000)
     pipeline.forwarded[Mock(computed_at=600, weights_at=None)] = None
-    shard = Mock(pipeline=pipeline, running=[], **{"lending.versions": set()})
+    others = {"lending.versions": set(), "stand_ins.versions_in_use": set}
+    shard = Mock(pipeline=pipeline, running=[], **others)
     assert len(Shard.versions_in_use(shard)) < 10
 
 
