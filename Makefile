@@ -10,7 +10,7 @@ PROGRAMS := $(if $(shell command -v etcd),,$(BIN)/etcd)
 PROGRAMS += $(if $(shell command -v promtool),,$(BIN)/promtool)
 PROGRAMS += $(if $(AS_ROOT)$(shell command -v ip),,iproute2)
 
-.PHONY: demo test test-system-python lint iproute2
+.PHONY: demo test test-system-python test-windows lint iproute2
 
 demo: .venv/installed
 	$(BIN)/splitlap demo
@@ -24,6 +24,13 @@ test-system-python: .venv/installed-dev
 	/usr/bin/python3 -m venv --clear --without-pip .venv/system
 	rm -r .venv/system/lib && ln -s ../lib .venv/system/lib
 	.venv/system/bin/python -P -m pytest --numprocesses $(WORKERS) --dist worksteal tests/records
+
+# An office in Windows' Python, under Wine. Its tests share one Wine, so they take turns.
+test-windows: .venv/installed-dev .venv/windows/installed
+	SPLITLAP_WINDOWS=.venv/windows $(BIN)/pytest tests/windows/test_windows_office.py
+
+.venv/windows/installed: tests/windows/install .venv/installed-dev
+	tests/windows/install $(@D)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

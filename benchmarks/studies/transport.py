@@ -141,6 +141,9 @@ async def run(given, network, names):
                 await dial(address, CLIENT, silence=60, path=f"/{name}")
                 for _ in range(max(given.connections, given.copies))
             ]
+        for channel in channels:
+            control = given.upload_by.encode()
+            channel._socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control)
         offices.append(run_office(given, network, name, channels))
     rates = await asyncio.gather(*offices)
     listener.close()
@@ -166,6 +169,7 @@ def parse():
         add(f"--{name}", type=int, default=default)
     add("--loss", type=float, default=1, help="the most, in percent")
     add("--rival", choices=("cubic", "bbr"), help="share each link with an endless upload")
+    add("--upload-by", choices=("bbr", "cubic"), default="bbr", help="cubic is Windows' own")
     add("--connections", type=int, default=1, help="what if trips were spread over several")
     add("--copies", type=int, default=1, help="what if each tensor went on several at once")
     return parser.parse_args()

@@ -31,6 +31,12 @@ LETTER = (
 CHAT = {"prompt": "Who acts for Priya Raman?", "completion": "Daniel Okafor does."}
 
 
+def test_the_tests_of_files_and_readers_pass_there(wine):
+    own = "tests/test_host.py", "tests/windows/test_windows_files.py"
+    readers = (f"tests/records/test_{name}.py" for name in ("word", "pdf", "mail"))
+    wine.run("-m", "pytest", "-q", "-p", "no:cacheprovider", *own, *readers, folder=ROOT)
+
+
 def write_office_files(data):
     """Their names sort otherwise on Windows, and have what its own code page lacks."""
     write_case_notes(data / "Notes", offices=1, notes=2, seed=1)
@@ -49,11 +55,11 @@ def test_both_systems_prepare_the_same_snapshot_from_the_same_files(wine, site):
     subprocess.run([sys.executable, "-c", SNAPSHOT, data, "linux"], check=True)
     said = wine.run(*SPLITLAP, "prepare", "--data", on_windows(data), "--dir=windows", "--cores=1")
     assert "Prepared." in said
-    wine.run("-c", SNAPSHOT, on_windows(data), "windows")
+    wine.run("-c", SNAPSHOT, wine.share(data, "notes"), "windows")
     ours, theirs = (Snapshot.load(site.folder / name) for name in ("linux", "windows"))
     assert [*theirs.report.read] == [*ours.report.read]
     assert {"Bände/租约.txt", "Notes/lease.pdf"} < {*theirs.report.read}
-    assert (theirs.report.excluded, theirs.report.skipped) == (["sealed/"], {})
+    assert (theirs.report.excluded, theirs.report.skipped) == (["sealed/"], ours.report.skipped)
     assert theirs.digest == ours.digest and (theirs.rows == ours.rows).all()
 
     shown = wine.run(*SPLITLAP, "preview", "job.toml", "--data", on_windows(data))

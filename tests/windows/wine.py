@@ -47,6 +47,15 @@ class Wine:
     def __exit__(self, *_):
         subprocess.run([WINE_SERVER, "--kill"], env=self._environment)  # this prefix's alone
 
+    def share(self, folder, name):
+        """Makes it the share `name` of the file server `files`, and returns its path there."""
+        (link := self.prefix / "dosdevices/unc/files" / name).parent.mkdir(
+            parents=True, exist_ok=True
+        )
+        link.unlink(missing_ok=True)
+        link.symlink_to(folder)
+        return rf"\\files\{name}"
+
     def _open(self, words, errors, settings, folder=None):
         """Python under Wine takes only pipes for its standard streams."""
         return subprocess.Popen(

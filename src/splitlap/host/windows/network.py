@@ -12,8 +12,8 @@ assert sys.platform == "win32"
 
 MOST_HANDLES = 2**24
 WITHOUT_BBR = (
-    "Windows does not let a program choose BBR congestion control, so this office uploads more "
-    "slowly if its link loses packets. `splitlap check` measures it."
+    "Windows does not let a program choose BBR congestion control, so a link that loses packets "
+    "will be many times slower. See Slow uploads in docs/windows.md."
 )
 
 
