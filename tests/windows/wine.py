@@ -28,6 +28,7 @@ class Wine:
             "WINEDLLOVERRIDES": f"mscoree,mshtml=;{','.join(MICROSOFTS)}=n,b",
             "WINEPATH": on_windows(home / "python/Library/bin"),
             "PYTHONPATH": on_windows(ROOT / "src"),
+            "PYTEST_ADDOPTS": "",
             "PYTHONUNBUFFERED": "1",
             "PYTHONDONTWRITEBYTECODE": "",
             "PYTHONPYCACHEPREFIX": on_windows(home / "bytecode"),

@@ -13,6 +13,7 @@ from importlib.metadata import version
 from types import ModuleType
 
 from splitlap.errors import RunError, UserError, is_disk_full
+from splitlap.host import OUTPUT_ENCODING
 from splitlap.learning.contention import watch_default_threads
 from splitlap.server.allocator import restart_with_allocator_settings
 
@@ -53,7 +54,8 @@ COMMANDS = {
 
 def main(argv: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="backslashreplace")  # names and samples may be any text
+        # Names and samples may be any text.
+        sys.stdout.reconfigure(encoding=OUTPUT_ENCODING, errors="backslashreplace")
     words = list(sys.argv[1:] if argv is None else argv)
     is_node = words[:1] in (["server"], ["client"])
     if argv is None and is_node:  # before the slow import of torch

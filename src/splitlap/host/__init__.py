@@ -26,6 +26,7 @@ __all__ = [
     "DISK_FAULTS",
     "HAS_GNU_RUNTIME",
     "IGNORES_CASE",
+    "OUTPUT_ENCODING",
     "START_METHOD",
     "STOP_SIGNALS",
     "WITHOUT_BBR",

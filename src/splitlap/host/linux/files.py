@@ -13,6 +13,7 @@ from tempfile import TemporaryFile
 from typing import IO
 
 IGNORES_CASE = False  # in names
+OUTPUT_ENCODING: str | None = None  # of what a command prints, if not the locale's
 # File systems that keep checksums report a bad one with the last two.
 DISK_FAULTS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 

@@ -27,6 +27,7 @@ import win32security
 assert sys.platform == "win32"
 
 IGNORES_CASE = True
+OUTPUT_ENCODING = "utf-8"  # as on its console. A file or a pipe would get a code page
 DISK_FAULTS = (errno.EIO,)
 
 LOCK_FILE = ".splitlap.lock"
