@@ -11,7 +11,7 @@ from splitlap.client.hours import Hours
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
-from splitlap.operator.monitoring.words import NO_STATUS, date, is_running
+from splitlap.operator.monitoring.words import NO_STATUS, OUT_OF_THE_JOB, date, is_running
 from splitlap.operator.opening import is_run, open_cluster
 from splitlap.protocol.rollout import PRESENT_SECONDS
 from splitlap.protocol.status import (
@@ -37,7 +37,7 @@ from splitlap.wire.credentials import CLOCK_SKEW
 
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
-OWING_NOTHING = ("done", "revoked", "left", "removed", "excluded")
+OWING_NOTHING = ("done", *OUT_OF_THE_JOB)
 ALL_DECLINED = (
     "Every office has declined this job, so it cannot begin until one agrees. To offer another, "
     "use `splitlap stop` and then `splitlap submit`."
@@ -57,10 +57,12 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
         roster, seen = cluster.roster.read(), read_sightings(cluster.shared)
         leases = cluster.shared.holders(ALIVE_LEASES)
         alive = {key.removeprefix(ALIVE_LEASES) for key in leases}
-        # A registry that can only be read gives no leases, though the servers are up.
-        up = {} if alive else asyncio.run(peers.obstacles(roster.servers, cluster.credentials))
-        if status.notice == NO_STATUS and any(up.values()):
+        # A registry that is slow, or can only be read, lacks the leases of servers that are up.
+        unleased = {name: at for name, at in roster.servers.items() if name not in alive}
+        up = asyncio.run(peers.obstacles(unleased, cluster.credentials))
+        if status.notice == NO_STATUS and any(up.values()) and not alive:
             status = replace(status, notice=max(up.values()))
+        alive |= {name for name, obstacle in up.items() if not obstacle}
         if not is_run(folder):
             notice = shortage(cluster, roster.servers, {*alive, *up}, status.notice)
             status = replace(status, notice=f"{status.notice} {notice}".strip())
@@ -84,6 +86,8 @@ def _with_skipped(status: Status, job: str) -> Status:
     """Adds the chats that each office skipped as too long, and one length that holds them all."""
     skipping = []
     for office in status.clients:
+        if office.state in OUT_OF_THE_JOB:
+            continue
         if office.seen and office.seen.job == job and office.seen.too_long.chats:
             skipping.append(own := office.seen.too_long)
             why = f"It skipped {counted(own.chats, 'chat')} of up to {own.needed:,} tokens."
