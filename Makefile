@@ -26,11 +26,9 @@ test-system-python: .venv/installed-dev
 	.venv/system/bin/python -P -m pytest --numprocesses $(WORKERS) --dist worksteal tests/records
 
 # An office in Windows' Python, under Wine. Its tests share one Wine, so they take turns.
-test-windows: .venv/installed-dev .venv/windows/installed
+test-windows: .venv/installed-dev
+	tests/windows/install .venv/windows
 	SPLITLAP_WINDOWS=.venv/windows $(BIN)/pytest tests/windows/test_windows_office.py
-
-.venv/windows/installed: tests/windows/install .venv/installed-dev
-	tests/windows/install $(@D)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

@@ -16,6 +16,8 @@ from splitlap.operator.audit.folder import audit_folder
 from splitlap.records.snapshot import Snapshot
 
 SPLITLAP = "-m", "splitlap"
+PYTEST = "-m", "pytest", "-q", "-p", "no:cacheprovider"
+KERNEL_TESTS = ["tests/learning/test_kernels.py"]
 SNAPSHOT = """
 import sys
 from pathlib import Path
@@ -34,7 +36,13 @@ CHAT = {"prompt": "Who acts for Priya Raman?", "completion": "Daniel Okafor does
 def test_the_tests_of_files_and_readers_pass_there(wine):
     own = "tests/test_host.py", "tests/windows/test_windows_files.py"
     readers = (f"tests/records/test_{name}.py" for name in ("word", "pdf", "mail"))
-    wine.run("-m", "pytest", "-q", "-p", "no:cacheprovider", *own, *readers, folder=ROOT)
+    wine.run(*PYTEST, *own, *readers, folder=ROOT)
+
+
+@pytest.mark.timeout(900)
+def test_the_wheels_kernels_give_what_their_twins_do(wine):
+    said = wine.run(*PYTEST, *KERNEL_TESTS, folder=ROOT)
+    assert "is missing" not in said
 
 
 def write_office_files(data):
@@ -50,6 +58,7 @@ def write_office_files(data):
         shutil.copy(ROOT / "tests/records/samples" / name, data / "Notes")
 
 
+@pytest.mark.timeout(900)
 def test_both_systems_prepare_the_same_snapshot_from_the_same_files(wine, site):  # noqa: F811
     write_office_files(data := site.folder / "data")
     subprocess.run([sys.executable, "-c", SNAPSHOT, data, "linux"], check=True)

@@ -27,7 +27,7 @@ class Wine:
             "WINEDEBUG": "-all",
             "WINEDLLOVERRIDES": f"mscoree,mshtml=;{','.join(MICROSOFTS)}=n,b",
             "WINEPATH": on_windows(home / "python/Library/bin"),
-            "PYTHONPATH": on_windows(ROOT / "src"),
+            "PYTHONPATH": "",
             "PYTEST_ADDOPTS": "",
             "PYTHONUNBUFFERED": "1",
             "PYTHONDONTWRITEBYTECODE": "",

@@ -230,7 +230,7 @@ def _unpack(packed: Tensor, bits: int) -> Tensor:
 
 
 class _Plan(ctypes.Structure):
-    _fields_ = (("sizes", ctypes.c_long * 5), ("tables", ctypes.c_void_p * 5))
+    _fields_ = (("sizes", ctypes.c_int64 * 5), ("tables", ctypes.c_void_p * 5))
 
 
 def fastest_quantiser(rows: int, width: int, bits: int, *, centred: bool) -> Quantiser:

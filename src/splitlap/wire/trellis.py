@@ -65,7 +65,7 @@ def row_bytes(width: int, rates: Bytes, counts: Bytes) -> NDArray[np.int64]:
 def kernel() -> ctypes.CDLL | None:
     flags = {"AVX512": AVX512, "AVX2": AVX2}.get(torch.backends.cpu.get_cpu_capability())
     if library := compiled("trellis", *flags) if flags else None:
-        address, number = ctypes.c_void_p, ctypes.c_long
+        address, number = ctypes.c_void_p, ctypes.c_int64
         library.encode.argtypes = [address, *[number] * 3, *[address] * 3]
         library.decode.argtypes = [address, number, number]
     return library
@@ -150,7 +150,7 @@ def _search(values: Tensor, rate: int, before: int) -> Bytes:
 
 
 class _Pointers(ctypes.Structure):
-    _fields_ = (("width", ctypes.c_long), ("arrays", ctypes.c_void_p * 5))
+    _fields_ = (("width", ctypes.c_int64), ("arrays", ctypes.c_void_p * 5))
 
 
 class FusedRows(Rows):

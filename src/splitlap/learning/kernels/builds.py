@@ -2,6 +2,7 @@
 
 import hashlib
 import subprocess
+import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -10,6 +11,11 @@ Flags = tuple[str, ...]
 
 SOURCES = Path(__file__).parent
 COMPILE = ("cc", "-O3", "-shared", "-fPIC", "-fno-strict-aliasing")
+# gcc cannot align Windows' stack for wide vectors, so no move may count on that.
+COMPILE_FOR_WINDOWS = (
+    *("x86_64-w64-mingw32-gcc", "-O3", "-shared", "-static", "-fno-strict-aliasing"),
+    *("-Wa,-muse-unaligned-vector-move", "-include", "for_windows.h"),
+)
 DIGEST_BYTES = hashlib.sha256().digest_size
 
 # Never -march=native: the flags name the library, and unlike machines share wheels and caches.
@@ -55,18 +61,30 @@ KERNELS = {
 }
 
 
-def file_name(kernel: str, variant: Flags) -> str:
+def _command(kernel: str, variant: Flags, system: str) -> Flags:
+    """Compiles it, in the folder of the sources."""
+    flags = KERNELS[kernel].flags
+    if system != "win32":
+        return (*COMPILE, f"{kernel}.c", *variant, *flags)
+    source = "team_windows.c" if kernel == "team" else f"{kernel}.c"
+    others = (each for each in flags if each != "-fopenmp")
+    return (*COMPILE_FOR_WINDOWS, source, *variant, *others, "-lpthread")
+
+
+def file_name(kernel: str, variant: Flags, system: str = sys.platform) -> str:
     """Names a build by its sources and flags, so that an outdated one is never loaded."""
-    text = b"".join(x.read_bytes() for x in (SOURCES / f"{kernel}.c", *sorted(SOURCES.glob("*.h"))))
-    command = str(COMPILE + variant + KERNELS[kernel].flags)
-    return f"{kernel}-{hashlib.sha256(text + command.encode()).hexdigest()[:16]}.so"
+    command = _command(kernel, variant, system)
+    sources = [SOURCES / each for each in command if each.endswith(".c")]
+    text = b"".join(each.read_bytes() for each in (*sources, *sorted(SOURCES.glob("*.h"))))
+    digest = hashlib.sha256(text + str(command).encode()).hexdigest()[:16]
+    return f"{kernel}-{digest}.{'dll' if system == 'win32' else 'so'}"
 
 
-def build(kernel: str, variant: Flags, built: Path) -> None:
+def build(kernel: str, variant: Flags, built: Path, system: str = sys.platform) -> None:
     with TemporaryDirectory(dir=built.parent) as scratch:
-        fresh, source = Path(scratch, built.name), SOURCES / f"{kernel}.c"
-        command = [*COMPILE, str(source), "-o", str(fresh), *variant, *KERNELS[kernel].flags]
-        subprocess.run(command, check=True, capture_output=True)
+        fresh = Path(scratch, built.name).absolute()
+        command = [*_command(kernel, variant, system), "-o", str(fresh)]
+        subprocess.run(command, check=True, capture_output=True, cwd=SOURCES)
         library = fresh.read_bytes()
         fresh.write_bytes(library + hashlib.sha256(library).digest())
         fresh.replace(built)

@@ -17,7 +17,7 @@ INLINE bytes to_bytes(floats x) {
     return (bytes)_mm_cvtsi128_si64(_mm_packs_epi16(half, half));
 }
 INLINE floats from_bytes(bytes x) {
-    return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128((long long)x)));
+    return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128((int64_t)x)));
 }
 INLINE int any(ints which) { return _mm256_movemask_ps((floats)which); }
 #endif

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections.abc import Callable, Sequence
-from ctypes import c_float, c_long, c_void_p
+from ctypes import c_float, c_int64, c_void_p
 from functools import cache
 from typing import Any
 
@@ -19,14 +19,14 @@ LANES, BLOCK = 16, 32  # as in causal.c
 
 
 class _Heads(ctypes.Structure):
-    _fields_ = (("at", c_void_p), ("sequence", c_long), ("head", c_long), ("position", c_long))
+    _fields_ = (("at", c_void_p), ("sequence", c_int64), ("head", c_int64), ("position", c_int64))
 
 
 class _Attention(ctypes.Structure):
     _fields_ = (
         ("tensors", _Heads * 7),
         ("kept", c_void_p * 3),
-        ("sizes", c_long * 7),
+        ("sizes", c_int64 * 7),
         ("scale", c_float),
         ("lacks_memory", ctypes.c_int),
     )

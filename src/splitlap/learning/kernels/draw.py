@@ -16,7 +16,7 @@ LOGITS_AT_ONCE = 2**23 - 2**16  # so that the heap holds them, and no fresh page
 
 
 class _Draw(ctypes.Structure):
-    _fields_ = (("buffers", ctypes.c_void_p * 7), ("sizes", ctypes.c_long * 5))
+    _fields_ = (("buffers", ctypes.c_void_p * 7), ("sizes", ctypes.c_int64 * 5))
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:

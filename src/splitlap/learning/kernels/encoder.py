@@ -8,7 +8,7 @@ encoder.c gives the same as torch does. It is optional: it needs a C compiler an
 
 import ctypes
 import warnings
-from ctypes import c_double, c_long, c_void_p
+from ctypes import c_double, c_int64, c_void_p
 from typing import Any
 
 import torch
@@ -80,9 +80,9 @@ def _use_torch(bert: Any) -> None:
 
 
 def _use_kernels(bert: Any, kernels: ctypes.CDLL) -> None:
-    kernels.project.argtypes = [c_void_p] * 2 + [c_long] * 2 + [c_void_p] * 2
-    kernels.attend.argtypes = [c_void_p] + [c_long] * 2 + [c_void_p] * 2
-    kernels.normalise.argtypes = [c_void_p] * 4 + [c_double, c_long, c_long, c_void_p]
+    kernels.project.argtypes = [c_void_p] * 2 + [c_int64] * 2 + [c_void_p] * 2
+    kernels.attend.argtypes = [c_void_p] + [c_int64] * 2 + [c_void_p] * 2
+    kernels.normalise.argtypes = [c_void_p] * 4 + [c_double, c_int64, c_int64, c_void_p]
     for layer in bert.encoder.layer:
         layer.forward = _Layer(kernels, layer)
         del layer.attention, layer.intermediate, layer.output
@@ -100,7 +100,7 @@ class _Linear:
         squares, halves = tiles.square().sum(2).sum(-1).amax((2, 3)), tiles.sum(2).sum(-1).short()
         fields = tiles.char(), squares, halves, counts.sum(1).int(), units, bias
         self._kept = [each.clone(memory_format=torch.contiguous_format) for each in fields]
-        self._fields = (c_long * 8)(*(x.data_ptr() for x in self._kept), inputs, self._outputs)
+        self._fields = (c_int64 * 8)(*(x.data_ptr() for x in self._kept), inputs, self._outputs)
 
     def __call__(self, x: Tensor) -> Tensor:
         """Takes doubles, or floats that are yet to pass through GELU. Returns floats."""

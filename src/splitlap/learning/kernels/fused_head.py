@@ -27,7 +27,7 @@ def instruction_sets() -> list[tuple[str, ...]]:
 
 
 class _Sweep(ctypes.Structure):
-    _fields_ = (("buffers", ctypes.c_void_p * 8), ("sizes", ctypes.c_long * 5))
+    _fields_ = (("buffers", ctypes.c_void_p * 8), ("sizes", ctypes.c_int64 * 5))
 
 
 @cache

@@ -13,6 +13,10 @@ from splitlap import host
 from splitlap.learning.kernels.builds import SOURCES, build, file_name, is_whole
 
 FROM_WHEEL = SOURCES / "built"
+NOT_IN_WHEEL = (
+    "The fast %s kernel is missing. Training is the same without it, but several times slower. "
+    "Ask the operator for the wheel for Windows."
+)
 
 log = logging.getLogger(__name__)
 
@@ -20,12 +24,13 @@ log = logging.getLogger(__name__)
 @cache
 def compiled(kernel: str, *variant: str) -> ctypes.CDLL | None:
     """The loaded library, or None on a machine that lacks it and cannot build it."""
-    if not host.COMPILES_KERNELS:
-        return None
     name = file_name(kernel, variant)
     with suppress(OSError):  # the wheel may need a newer glibc than this machine's
         if is_whole(FROM_WHEEL / name):
             return ctypes.CDLL(str(FROM_WHEEL / name))
+    if not host.COMPILES_KERNELS:
+        log.warning(NOT_IN_WHEEL, kernel)
+        return None
     built = Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "splitlap", name)
     try:
         built = built.expanduser()  # a RuntimeError for a user with no home

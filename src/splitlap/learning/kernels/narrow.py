@@ -1,7 +1,7 @@
 """Calls narrow.c from autograd. It is optional: it needs AVX-512 and a C compiler."""
 
 from collections.abc import Callable
-from ctypes import Structure, c_long, c_void_p
+from ctypes import Structure, c_int64, c_void_p
 from functools import cache
 from typing import Any
 
@@ -18,7 +18,7 @@ Frozen = tuple[Tensor, Tensor, Tensor | None]  # the contiguous weight, the same
 
 
 class _Matrix(Structure):
-    _fields_ = ("at", c_void_p), ("row", c_long), ("column", c_long)
+    _fields_ = ("at", c_void_p), ("row", c_int64), ("column", c_int64)
 
 
 @cache
@@ -26,9 +26,9 @@ def library() -> Any:
     """The kernels, or None where they cannot run."""
     if torch.backends.cpu.get_cpu_capability() != "AVX512" or not (kernels := compiled("narrow")):
         return None
-    kernels.multiply.argtypes = [_Matrix] * 4 + [c_long] * 3
-    kernels.project.argtypes = [c_void_p] * 7 + [c_long] * 4
-    kernels.project_back.argtypes = [c_void_p] * 10 + [c_long] * 4
+    kernels.multiply.argtypes = [_Matrix] * 4 + [c_int64] * 3
+    kernels.project.argtypes = [c_void_p] * 7 + [c_int64] * 4
+    kernels.project_back.argtypes = [c_void_p] * 10 + [c_int64] * 4
     return kernels
 
 

@@ -2,7 +2,7 @@
 
 import ctypes
 from collections.abc import Callable
-from ctypes import c_float, c_long, c_void_p
+from ctypes import c_float, c_int64, c_void_p
 from functools import cache
 from typing import Any
 
@@ -17,11 +17,11 @@ from splitlap.learning.kernels.loader import addresses
 
 
 class _Rotation(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 4), ("sizes", c_long * 10))
+    _fields_ = (("buffers", c_void_p * 4), ("sizes", c_int64 * 10))
 
 
 class _Norm(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 5), ("sizes", c_long * 3), ("epsilon", c_float))
+    _fields_ = (("buffers", c_void_p * 5), ("sizes", c_int64 * 3), ("epsilon", c_float))
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:

@@ -14,19 +14,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "team.h"
+#include "loop.h"
 
 enum { MOST_PASSES = 64, PAUSES = 32, SLEEPS = 1 << 30 };
 #define SPIN_SECONDS 3e-4  // before a thread sleeps. It yields its core meanwhile
-
-typedef struct {
-    _Alignas(64) atomic_int is_taken, is_open;
-    atomic_int guests;  // threads that may be inside it, plus SLEEPS if its pass waits for them
-    _Alignas(64) atomic_long next;
-    Work *work;
-    const void *problem;
-    long count, threads;
-} Loop;
 
 typedef struct {
     Loop loops[MOST_PASSES];  // one for each pass under way
@@ -46,19 +37,6 @@ static int spins(double since) {
     for (int i = 0; i < PAUSES; i++) _mm_pause();
     sched_yield();
     return omp_get_wtime() - since < SPIN_SECONDS;
-}
-
-// Does one range, if any is left. Ranges shrink by halves, so that the threads end together.
-static int advance(Loop *loop, long most) {
-    for (long at = loop->next; at < loop->count;) {
-        long share = (loop->count - at) / (2 * loop->threads - 1);
-        long size = 1L << (63 - __builtin_clzl((share < most ? share : most) | 1));
-        if (atomic_compare_exchange_weak(&loop->next, &at, at + size)) {
-            loop->work(loop->problem, at, at + size);
-            return 1;
-        }
-    }
-    return 0;
 }
 
 // Does a range of any pass's loop, and at most that `part` of it. It looks at `home` first.

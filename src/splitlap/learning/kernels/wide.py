@@ -3,7 +3,7 @@
 import ctypes
 import math
 from collections.abc import Callable, Iterable, Sequence
-from ctypes import c_long, c_void_p
+from ctypes import c_int64, c_void_p
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -31,7 +31,7 @@ def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
     products = "-DBYTES" if dtype == torch.int8 else "-UBYTES"
     kernels = team.threaded("wide", products, *flags)
     if kernels and dtype == torch.int8:
-        kernels.lay_out.argtypes = [c_void_p] * 5 + [c_long] * 4
+        kernels.lay_out.argtypes = [c_void_p] * 5 + [c_int64] * 4
     return kernels
 
 
@@ -92,7 +92,7 @@ def _finest_unit(block: Tensor) -> Tensor:
 
 
 class _Product(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 22), ("sizes", c_long * 8), ("curve", ctypes.c_float * 3))
+    _fields_ = (("buffers", c_void_p * 22), ("sizes", c_int64 * 8), ("curve", ctypes.c_float * 3))
 
 
 class _Counts(NamedTuple):
