@@ -132,13 +132,13 @@ def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: boo
     for cut, rank, size in (map(int, case.split(":")) for case in cases):
         if rank not in merges:
             merges[rank] = Merges(study, passages, rank)
-        own = min(size, OWN)
+        own, sent = min(size, OWN), range(study.options.frozen, cut)
         scored, told = passages.rows[:own], passages.rows[OWN : OWN + own]
         hinted = pieces(scored, HINTS, HINT + READ)
         found: dict[str, list[Tensor]] = {"next_token": [], "in_place": []}
         matches: list[Tensor] = []
         for change in reversed(merges[rank].pair(size)):
-            with reader.aimed(adapter, {x: up for x, up in change.items() if layer_of(x) < cut}):
+            with reader.aimed(adapter, {x: up for x, up in change.items() if layer_of(x) in sent}):
                 if not found["next_token"]:
                     reader.fit(told[:, : FITTED // own + 1])
                 found["next_token"].append(reader.next_tokens(scored[:, : SCORED // own + 1]))
@@ -146,7 +146,7 @@ def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: boo
                     matches.append(reader.match(pieces(scored, SENTENCES, SENTENCE)))
                     read = reader.read_on(hinted[:, :HINT], READ)
                     found["in_place"].append(read == hinted[:, HINT:])
-        line = {"cut": cut, "rank": rank, "tokens": size * study.job.train.length}
+        line = {"cut": cut, "sent": len(sent), "rank": rank, "tokens": size * study.job.train.length}
         figures = (
             {"sentence_auc": (matches[1][:, None] > matches[0]).float().mean()} if matches else {}
         )

@@ -3,7 +3,8 @@
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
 ones as deep a cut as still pays. A job waits for its largest office, while the small ones stand
-idle, so each office gets as many layers as it can run without holding up the job.
+idle, so each office gets as many layers as it can run without holding up the job. A deeper cut's
+merges must also wait for more text (`cover.py`), which only a long job can afford.
 
 journal/cuts.md has the runs behind the constants.
 """
@@ -14,11 +15,16 @@ from math import ceil, inf
 from statistics import median_high, median_low
 from typing import NamedTuple
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from splitlap.cover import cover
 from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import INPUT_BYTES, with_lengths
 from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
     EFFICIENCY,
+    RAREST_MERGES,
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
@@ -95,6 +101,26 @@ def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
+    """Fills in the cut, and the cover that its merges need. A job may ask for more, never less."""
+    job = _with_cut(job, facts)
+    if not facts.upgraded:
+        return job
+    given = 0 if job.model.cover is UNSET else job.model.cover
+    return replace(job, model=replace(job.model, cover=max(given, cover(facts, job.model.cut))))
+
+
+def _deepest_covered(job: Job, facts: Facts) -> int:
+    """Returns the deepest cut whose merges would have their cover, and still be frequent enough.
+
+    Nodes of release 0.4.0 cannot be told of a cover, so they get the least cut.
+    """
+    usual = replace(job, train=replace(job.train, batch=None))
+    batch = resolve(filled(usual, {"model.client_layers": 1}), facts).train.batch or 1
+    most = RAREST_MERGES * batch * trip_tokens(job) / job.model.rank if facts.upgraded else 0
+    return max((cut for cut in range(1, facts.layers) if cover(facts, cut) <= most), default=1)
+
+
+def _with_cut(job: Job, facts: Facts) -> Job:
     """Fills in the cut. A deep one also sets the keys that cost memory for each layer."""
     # Under another shift's anchors, the offices' layers hardly learn.
     if facts.in_shifts or not has_choice(job, facts.width, facts.layers):
@@ -175,7 +201,8 @@ class Pace:
         asked, deepest = job.model.learns_a, filled(job, {"model.client_layers": facts.layers - 1})
         self.learns_a = suits_a(deepest, facts, trips) if asked is None else asked
         self._trips_a_merge = max(self._trips_a_merge, trips / MERGES_A_JOB)
-        self._paces = {cut: self._tier_seconds(cut) for cut in range(1, facts.layers)}
+        cuts = range(1, _deepest_covered(job, facts) + 1)
+        self._paces = {cut: self._tier_seconds(cut) for cut in cuts}
         # For each office and cut: the quickest job that it keeps up with.
         self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]
         if self.learns_a:

@@ -25,8 +25,10 @@ from splitlap.storage.room import Room
 
 WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
 STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
+STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
+LAST_COVERS = 2  # that are kept for the last merge, since what is to come is only an estimate
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
 
@@ -116,6 +118,7 @@ class Replica:
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
+        self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
         self._stepped_before = STEPPED in (optimizer_state or {})
         if optimizer_state:
             self._optimizer.load(optimizer_state)
@@ -211,10 +214,12 @@ class Replica:
         self.summed = Summed(checksum(total.gradient, self._offset), terms)
         gradient, _, tokens, count, age_sum, padding, prose_padding = total
         filled = max(1, count - round(padding + prose_padding))
+        is_last = bool(merging and merging.is_last)
+        fewest = self._job.fewest_merged_last if is_last else self._job.fewest_merged
         if self._shared_width is None:
             if not tokens:
                 return self.weights
-        elif filled < self._job.fewest_merged or not tokens:  # a server may have run some layers
+        elif filled < fewest or not tokens:  # a server may have run some layers
             self._waiting = total
             return self.weights
         else:
@@ -225,9 +230,12 @@ class Replica:
         sums = Sums(tokens, count / batch, age_sum / count, padding / count)
         pace = Pace(progress, fullest, share, self._optimizer.steps + 1)
         step, factors = step_size(self._job, sums, pace, self._shared_width)
-        if merging and self._must_wait(total, step, merging):
+        is_thin = any(0 < each < fewest for each in total.layers[:, 1].tolist())  # with own cuts
+        if merging and (is_thin or self._must_wait(filled, progress, step, merging)):
             self._waiting = total
             return self.weights
+        if merging and self._keeps_last_cover:
+            self._stepped_at = float(np.float32(progress))  # as a checkpoint has it
         self._fullest = fullest
         if step.rate:
             whole = sums._replace(tokens=a_batch, batches=1)
@@ -248,11 +256,19 @@ class Replica:
             self.weights = self.weights + self._gather(change, self._sizes)
         return self.weights
 
-    def _must_wait(self, total: Total, step: Step, merging: Merging) -> bool:
-        """Tells whether a merge of enough contributions needs more. SGD stays a plain sum."""
-        if any(0 < count < self._job.fewest_merged for count in total.layers[:, 1].tolist()):
-            return True  # with own cuts, each layer has other trips
-        if merging.is_last or self._job.train.optimizer == "sgd":
+    @property
+    def _keeps_last_cover(self) -> bool:
+        """SGD's last merge steps whatever waits, so the one before must leave it enough."""
+        return self._job.fewest_merged_last < self._job.fewest_merged
+
+    def _must_wait(self, filled: float, progress: float, step: Step, merging: Merging) -> bool:
+        """Tells whether a merge of enough micro-batches, `filled` with text, needs more."""
+        if merging.is_last:
+            return False
+        if self._keeps_last_cover:
+            needed = LAST_COVERS * self._job.fewest_merged / filled * (progress - self._stepped_at)
+            return 1 - progress <= needed
+        if self._job.train.optimizer == "sgd":
             return False
         rare = self._optimizer.rare
         if rare and not rare.keeps_pace(step.rate, step.tokens):
@@ -275,6 +291,8 @@ class Replica:
 
     def _own_state(self) -> dict[str, Tensor]:
         state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}
+        if self._stepped_at:
+            state[STEPPED_AT] = torch.tensor(self._stepped_at)
         if self._fullest:
             state[FULLEST] = torch.tensor(self._fullest)
         if self._waiting:

@@ -32,8 +32,8 @@ def holds_sum(job: Job, saved: Contents) -> bool:
     padding = sum(float(state.get(key, 0)) for key in WAITING_PADDINGS)
     tokens, count = state[WAITING][:2].tolist()
     by_layer = state.get(WAITING_LAYERS, no_layer_counts(job))[:, 1].tolist()
-    fewest = min([count - round(padding), *filter(None, by_layer)])
-    return bool(tokens and fewest >= job.fewest_merged)
+    fewest = min([max(1, count - round(padding)), *filter(None, by_layer)])
+    return bool(tokens and fewest >= job.fewest_merged_last)
 
 
 @dataclass(slots=True)
