@@ -1,8 +1,8 @@
 """How much text a merge must cover, so that no office can read another's out of it.
 
 A merge is a sum of gradients, and each of its numbers is one more clue to them. So the text that
-hides a passage grows with the weights that are sent: the layers, their width and the rank. The
-upper layers tell far more, since they are close to the next token.
+hides a passage grows with the layers that are sent, and with the rank. The upper layers tell far
+more, since they are close to the next token, and there their width counts in full.
 
 `benchmarks/studies/merge_leak.py --read` sets the constants: see journal/merge-cover.md.
 """
@@ -11,11 +11,12 @@ from math import ceil
 
 from splitlap.profiles import Facts
 
-TOKENS_A_WEIGHT = 1 / 60  # of B, where the offices have only the lowest layers
-MORE_AT_THE_TOP = 0.6  # where they have all. It grows with the cube of their share
+LOW_TOKENS, LOW_TOKENS_A_WIDTH = 320, 2  # for a low layer. Only a very narrow one needs fewer
+TOKENS_A_WEIGHT = 0.6  # more, if the offices have every layer. It goes by the cube of their share
 
 
-def cover(facts: Facts, cut: int) -> int:
-    """Returns the fewest tokens in a merge at that cut, for each unit of rank."""
-    height = (cut - 1) / facts.layers
-    return ceil(cut * facts.learnt_a_rank * (TOKENS_A_WEIGHT + MORE_AT_THE_TOP * height**3))
+def cover(facts: Facts, cut: int, frozen: int = 0) -> int:
+    """Returns the fewest tokens in a merge, for each unit of rank. Frozen layers are not sent."""
+    low = min(LOW_TOKENS, LOW_TOKENS_A_WIDTH * facts.width)
+    high = TOKENS_A_WEIGHT * facts.learnt_a_rank * ((cut - 1) / facts.layers) ** 3
+    return ceil((cut - frozen) * (low + high))

@@ -11,7 +11,7 @@ journal/cuts.md has the runs behind the constants.
 
 from collections import defaultdict
 from collections.abc import Iterator
-from math import ceil, inf
+from math import ceil, inf, sqrt
 from statistics import median_high, median_low
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import INPUT_BYTES, with_lengths
 from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
+    BATCH_TOKENS,
     EFFICIENCY,
     RAREST_MERGES,
     SLOW_LINK_BITS,
@@ -109,14 +110,12 @@ def choose_cut(job: Job, facts: Facts) -> Job:
     return replace(job, model=replace(job.model, cover=max(given, cover(facts, job.model.cut))))
 
 
-def _deepest_covered(job: Job, facts: Facts) -> int:
-    """Returns the deepest cut whose merges would have their cover, and still be frequent enough.
+def _deepest_covered(job: Job, facts: Facts, tokens: float) -> int:
+    """Returns the deepest cut whose covered merges are no rarer than those that have been scored.
 
     Nodes of release 0.4.0 cannot be told of a cover, so they get the least cut.
     """
-    usual = replace(job, train=replace(job.train, batch=None))
-    batch = resolve(filled(usual, {"model.client_layers": 1}), facts).train.batch or 1
-    most = RAREST_MERGES * batch * trip_tokens(job) / job.model.rank if facts.upgraded else 0
+    most = RAREST_MERGES * BATCH_TOKENS * sqrt(tokens) / job.model.rank if facts.upgraded else 0
     return max((cut for cut in range(1, facts.layers) if cover(facts, cut) <= most), default=1)
 
 
@@ -201,7 +200,7 @@ class Pace:
         asked, deepest = job.model.learns_a, filled(job, {"model.client_layers": facts.layers - 1})
         self.learns_a = suits_a(deepest, facts, trips) if asked is None else asked
         self._trips_a_merge = max(self._trips_a_merge, trips / MERGES_A_JOB)
-        cuts = range(1, _deepest_covered(job, facts) + 1)
+        cuts = range(1, _deepest_covered(job, facts, trips * trip_tokens(job)) + 1)
         self._paces = {cut: self._tier_seconds(cut) for cut in cuts}
         # For each office and cut: the quickest job that it keeps up with.
         self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]

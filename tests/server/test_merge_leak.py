@@ -139,10 +139,14 @@ def test_where_a_learns_neither_its_steps_nor_the_merges_of_b_show_them(model):
     assert cooperative.best_attack(hidden, of_a=True) < CHANCE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA under SOAP is hidden")
-@pytest.mark.parametrize("setting", ["train.optimizer=sgd", "model.adapter=full"])
+WHOLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only LoRA is hidden")
+
+
+@pytest.mark.parametrize(
+    "setting", ["train.optimizer=sgd", pytest.param("model.adapter=full", marks=WHOLE)]
+)
 def test_plain_sgd_and_whole_layers_show_no_rare_tokens_either(model, setting):
-    cooperative = Cooperative(*model, 1, settings=[setting, "model.lora_rank=16"])
+    cooperative = Cooperative(*model, 1, settings=[setting, "model.lora_rank=16", "model.cover=1"])
     assert cooperative.best_attack(cooperative.job.fewest_merged) < CHANCE
 
 

@@ -166,6 +166,12 @@ def with_no_deadlines(words):
     return main(words)
 
 
+def with_no_cover(words):
+    """Steps the shared block in every version, as unsplit SGD does."""
+    Job.fewest_merged = 1
+    return with_no_deadlines(words)
+
+
 def outlasting_faults(words, start=main):
     """An office crawls through its last micro-batches until all the faults due have begun."""
     run, real_forward = folder_of(words).parents[1], Learner._forward

@@ -146,7 +146,8 @@ def test_two_servers_give_the_result_of_one_and_sync_drops_nothing(lab, servers,
     lab.write_notes(offices=3, notes=6)
     sizes = [f"local.servers={servers}", f"train.window={window}", f"train.batch={3 * window}"]
     job = lab.job(*EXACT, *sizes, f"train.optimizer={optimizer}", *RATES.get(optimizer, []))
-    summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
+    entry = "with_no_cover" if optimizer == "sgd" else "with_no_deadlines"
+    summary = lab.complete(job, entry=f"altered_nodes:{entry}")
     assert all(lab.events(f"server-{index}", "apply") for index in range(servers))
     assert [lab.events("*", event) for event in ("drop", "discard", "reject")] == [[], [], []]
     assert len(lab.events("server-*", "accept")) == summary.micro_batches

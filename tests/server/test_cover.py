@@ -1,0 +1,66 @@
+"""A merge's cover grows with the cut and the rank, and plain SGD waits for it too."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from msgspec.structs import replace
+
+from splitlap.cut import choose_cut
+from splitlap.errors import UserError
+from splitlap.job import Job, Model, Train, continued, with_settings
+from splitlap.learning.layout import Layout
+from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.recipe import resolve
+from splitlap.server.collective import Collective
+from splitlap.server.replica import Merging, Replica
+from splitlap.server.shared_block import holds_sum
+
+PHI = Facts(2048, 24, 18432, (OfficeProfile(1000),) * 8, (Speed(),))
+LAYOUT = Layout(("layers.1.up.lora_B.weight",), ((8, 4),))
+
+
+def derived(*settings, facts=PHI):
+    job = with_settings(Job(Model("any"), train=Train(sequence_length=512)), settings)
+    return resolve(choose_cut(job, facts), facts)
+
+
+@pytest.mark.parametrize(
+    ("cut", "rank", "readable"),
+    [(2, 16, 4), (4, 16, 8), (8, 16, 32), (17, 16, 256), (23, 16, 512), (2, 64, 8), (8, 64, 128)],
+)
+def test_a_merge_covers_far_more_than_one_from_which_text_was_read(cut, rank, readable):
+    """Those gave the reader 7 to 18 points on phi-1_5: see journal/merge-cover.md."""
+    job = derived(f"model.client_layers={cut}", f"model.lora_rank={rank}")
+    assert job.fewest_merged > 2 * readable
+    assert job.train.merge_every * job.train.batch >= job.fewest_merged
+
+
+def test_a_job_can_raise_its_cover_but_never_lower_it():
+    usual = derived()
+    assert derived("model.cover=1") == usual
+    assert derived("model.cover=5120").fewest_merged == 160
+    with pytest.raises(UserError, match="cover was"):
+        continued(usual, with_settings(usual, ["model.cover=1"]))
+
+
+def test_a_cluster_with_older_nodes_is_given_no_key_that_they_would_refuse():
+    assert derived(facts=replace(PHI, upgraded=False)).model.cover is Model("any").cover
+
+
+@pytest.mark.parametrize("trips", [5, 200, 203, 230])
+def test_sgd_steps_only_on_a_full_cover_and_leaves_no_micro_batch_out(trips):
+    model = Model("any", lora_rank=4, cover=1)
+    job = Job(model, train=Train(optimizer="sgd", learning_rate=1, sequence_length=64))
+    weights, state, sizes = torch.zeros(LAYOUT.size), None, []
+    for done in range(1, trips + 1):  # with a restart before each merge
+        replica = Replica(LAYOUT, job, Collective.alone("cpu"), weights, state, shared_width=8)
+        replica.accumulate(torch.full_like(weights, 64), 64, 1)
+        before, weights = weights, replica.step(1, done / trips, merging=Merging())
+        sizes.append(round(float((before - weights)[0])))
+        state = replica.optimizer_state()
+    assert holds_sum(job, SimpleNamespace(client_optimizer=state))
+    last = replica.step(1, 1, merging=Merging(is_last=True))
+    steps = [*filter(None, sizes), round(float((weights - last)[0]))]
+    assert job.fewest_merged == 16 and sum(steps) == trips
+    assert min(steps) >= min(trips, 16) and len(steps) >= trips // 16 - 2
