@@ -167,7 +167,7 @@ class Model(Process):
                 self._merged_at = (
                     max(self._merged_at, self.clock.now) + crowding * self.machines.merge
                 )
-                if self.job.model.cut > 1 and not self.job.train.lag_bound:
+                if self.job.model.learning_layers > 1 and not self.job.train.lag_bound:
                     stepped = max(stepped, self._merged_at)
             for name, server in self.servers.items():
                 if step.close.settles:
@@ -195,6 +195,7 @@ class Server:
         addresses = {each: each for each in names}
         self._whole = PAYLOAD * self.machines.news_a_block
         self.shard = Shard(model.job, self.machines.costs, 1, Record(), self._whole, addresses)
+        self.shard.anchors.is_used = False  # they do not grow with the job, as a miniature's would
         self.slowness = model.slowness[name]
         self._pace = self.slowness * self.machines.pace  # for the mean trip
         self._unpaced = 0.0  # lane seconds that it does not count yet
