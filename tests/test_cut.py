@@ -21,6 +21,13 @@ MIB = 2**20
 AUTO = Job(Model("any", client_layers="auto"))
 OFFICE = Speed(0.1, 0.15, 96 * MIB, 26 * MIB, 900 * MIB)
 PROCESSORS, QUICK = Speed(0.06, 0.1), Speed()
+UNCOVERED = pytest.mark.usefixtures("no_cover")
+
+
+@pytest.fixture
+def no_cover(monkeypatch):
+    """Leaves the machines alone to limit the cut."""
+    monkeypatch.setattr("splitlap.cut.cover", lambda *_: 1)
 
 
 def facts_of(offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048, office=OFFICE):
@@ -78,6 +85,7 @@ def on_one_box(offices, cores, free_gib):
     return choose_cut(AUTO, facts).model.cut
 
 
+@UNCOVERED
 def test_offices_on_one_box_share_its_cores_and_its_free_memory():
     assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 2
     assert on_one_box(20, range(8), 100) == 2
@@ -112,6 +120,7 @@ def with_offices(**fields):
         ([], with_offices(per_epoch=5000, tokens=5000 * 200)),
     ],
 )
+@UNCOVERED
 def test_any_other_job_must_ask_for_it(settings, facts):
     jobs = (with_settings(job, settings) for job in (Job(Model("any")), AUTO))
     default, asked = (choose_cut(job, replace(facts_of(), **facts)).model for job in jobs)
@@ -139,6 +148,7 @@ def test_offices_that_were_not_measured_keep_two_layers():
     assert choose_cut(AUTO, facts).model.cut == 2
 
 
+@UNCOVERED
 def test_layers_are_sized_in_int8_only_if_the_office_and_every_server_allow_it():
     int8 = Layer(0.07, 48 * MIB, 20 * MIB)
     office, server = replace(OFFICE, int8=int8), replace(PROCESSORS, int8=int8)
@@ -147,10 +157,19 @@ def test_layers_are_sized_in_int8_only_if_the_office_and_every_server_allow_it()
     assert choose_cut(AUTO, mixed) == chosen(speed=server) == chosen()
 
 
+def test_a_job_that_is_too_short_for_a_deep_cuts_cover_gets_a_shallower_one():
+    lengths = (f"train.max_tokens={tokens}" for tokens in (200_000, 30_000_000, 1_000_000_000))
+    short, middling, long = (chosen(each).model.cut for each in lengths)
+    assert short == 2 < middling < long < 17
+    assert chosen("model.lora_rank=32").model.cut < chosen().model.cut
+    assert choose_cut(AUTO, replace(facts_of(), upgraded=False)).model.cut == 1
+
+
 def test_a_cut_that_the_job_sets_stays():
     assert chosen("model.client_layers=3").model.client_layers == 3
 
 
+@UNCOVERED
 def test_under_a_limit_one_busy_server_gets_one_deep_cut():
     job = chosen("train.max_tokens=200000", offices=7, servers=1)
     assert job.model.cut >= 12
@@ -158,6 +177,7 @@ def test_under_a_limit_one_busy_server_gets_one_deep_cut():
 
 
 @pytest.mark.parametrize("memory", [2048, 3072, 4096, 8192])
+@UNCOVERED
 def test_over_an_epoch_small_offices_take_more_layers_within_their_memory(memory):
     job = chosen(f"clients.memory_mib={memory}", offices=100, servers=4, speed=Speed(0.04, 0.1))
     cuts = [job.cut_of(f"office-{number}") for number in range(100)]
@@ -214,6 +234,7 @@ def test_an_office_is_told_its_own_cut_and_nothing_of_the_others():
     assert (told.model.cut, told.model.cuts) == (job.cut_of("office-0").layers, None)
 
 
+@UNCOVERED
 def test_slow_links_keep_the_cut_shallow_since_merges_cross_them():
     busy = {"offices": 4, "servers": 1, "speed": Speed(0.3, 0.1)}
     cuts = (chosen("train.max_seconds=600", **busy, mbps=x).model.cut for x in (35, 1, 0.3))
@@ -272,6 +293,7 @@ def test_no_layer_moves_to_offices_whose_links_would_have_to_be_always_full():
     assert choose_cut(job, facts).model.cut == 2
 
 
+@UNCOVERED
 def test_an_office_stays_within_its_memory_if_it_takes_as_much_as_the_worst_one_measured():
     """On phi-1_5 that was 4,464 MiB, at 20 layers and a window of 2."""
     speed = Speed(0.075, 0.15, 96 * MIB, 18.3 * MIB, 748 * MIB)
@@ -300,6 +322,7 @@ def test_a_window_that_is_raised_later_reaches_offices_with_cuts_of_their_own(wi
     assert [job.for_client(name).train.window for name in "ab"] == own
 
 
+@UNCOVERED
 def test_a_cut_leaves_room_for_the_longest_chat_that_may_yet_come():
     facts = facts_of(offices=4, servers=1, speed=Speed(0.3, 0.1))
     job = with_settings(AUTO, ["train.max_seconds=600"])

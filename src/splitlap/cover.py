@@ -11,12 +11,13 @@ from math import ceil
 
 from splitlap.profiles import Facts
 
-LOW_TOKENS, LOW_TOKENS_A_WIDTH = 320, 2  # for a low layer. Only a very narrow one needs fewer
+LOW_TOKENS = 448  # for a low layer, in every model that was measured
+NARROWEST = 128  # of those. A narrower one is a toy, and gets less
 TOKENS_A_WEIGHT = 0.6  # more, if the offices have every layer. It goes by the cube of their share
 
 
-def cover(facts: Facts, cut: int, frozen: int = 0) -> int:
+def cover(facts: Facts, cut: int, frozen: int) -> int:
     """Returns the fewest tokens in a merge, for each unit of rank. Frozen layers are not sent."""
-    low = min(LOW_TOKENS, LOW_TOKENS_A_WIDTH * facts.width)
+    low = LOW_TOKENS * min(1, facts.width / NARROWEST) ** 2
     high = TOKENS_A_WEIGHT * facts.learnt_a_rank * ((cut - 1) / facts.layers) ** 3
     return ceil((cut - frozen) * (low + high))

@@ -106,8 +106,10 @@ def choose_cut(job: Job, facts: Facts) -> Job:
     job = _with_cut(job, facts)
     if not facts.upgraded:
         return job
-    given = 0 if job.model.cover is UNSET else job.model.cover
-    return replace(job, model=replace(job.model, cover=max(given, cover(facts, job.model.cut))))
+    model = job.model
+    given = 0 if model.cover is UNSET else model.cover
+    needed = cover(facts, model.cut, model.frozen_layers)
+    return replace(job, model=replace(model, cover=max(given, needed)))
 
 
 def _deepest_covered(job: Job, facts: Facts, tokens: float) -> int:
@@ -116,7 +118,9 @@ def _deepest_covered(job: Job, facts: Facts, tokens: float) -> int:
     Nodes of release 0.4.0 cannot be told of a cover, so they get the least cut.
     """
     most = RAREST_MERGES * BATCH_TOKENS * sqrt(tokens) / job.model.rank if facts.upgraded else 0
-    return max((cut for cut in range(1, facts.layers) if cover(facts, cut) <= most), default=1)
+    frozen = 1 if job.model.freezes_first is True else 0
+    cuts = (cut for cut in range(2, facts.layers) if cover(facts, cut, frozen) <= most)
+    return max(cuts, default=1 + frozen)
 
 
 def _with_cut(job: Job, facts: Facts) -> Job:

@@ -6,6 +6,7 @@ import pytest
 import torch
 from tiny_models import FAMILIES, RANK, Unsplit, relative_error, write_model
 
+from splitlap.job import with_settings
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.operator.checkpoints import load_checkpoint
@@ -70,6 +71,7 @@ class Reference:
     """The same job in one process, with no split, no wire and one server."""
 
     def __init__(self, lab, job):
+        job = with_settings(job, [f"model.cover={load_checkpoint(lab.out).job.model.cover}"])
         self.model, self.batch = Unsplit(lab.model, job), job.train.batch
         self.snapshots = {n.name: Snapshot.load(n) for n in lab.out.glob("nodes/client-*")}
         self.shared, server = initial_weights(lab.model, job)
