@@ -146,7 +146,12 @@ def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: boo
                     matches.append(reader.match(pieces(scored, SENTENCES, SENTENCE)))
                     read = reader.read_on(hinted[:, :HINT], READ)
                     found["in_place"].append(read == hinted[:, HINT:])
-        line = {"cut": cut, "sent": len(sent), "rank": rank, "tokens": size * study.job.train.length}
+        line = {
+            "cut": cut,
+            "sent": len(sent),
+            "rank": rank,
+            "tokens": size * study.job.train.length,
+        }
         figures = (
             {"sentence_auc": (matches[1][:, None] > matches[0]).float().mean()} if matches else {}
         )

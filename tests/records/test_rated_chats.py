@@ -11,7 +11,8 @@ import pytest
 from splitlap.records.documents import Chat, Excerpt, Unusable, strings, with_strings
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, UNREAD
-from splitlap.records.layouts import BAD_ANSWER, from_fields
+from splitlap.records.front_ends import as_row
+from splitlap.records.layouts import BAD_ANSWER, NO_FILE, from_fields
 from splitlap.records.ratings import UNCLEAR
 
 WRONG, RIGHT, LEASE = "You have 90 days.", "You have 21 days.", "Notice must be given in writing."
@@ -54,6 +55,11 @@ BAD = [
     {"status": "Rejected"},
     {"correction": RIGHT},
     {"flagged": 1},
+    {"do_not_train": True},
+    {"use_for_training": False},
+    {"learn": False},
+    {"train_on": False},
+    {"Correct": "✗"},
     {"label": -1},
     {"label": True, "disliked": True},
 ]
@@ -72,6 +78,7 @@ NOT_UNDERSTOOD = [
 GOOD = [{"rating": "thumbs_up"}, {"thumbs_down": False}, {"liked": 1}, {"rating": None}]
 GOOD += [{"label": True}, {"kto_tag": "TRUE"}, {"feedback": ""}, {"correction": ""}]
 GOOD += [{"usage": {"accepted_prediction_tokens": 0}}, {"approved_by": "a partner"}]
+GOOD += [{"metadata": {"retrieval_score": 0.8}}, {"Correct": "✓"}, {"do_not_train": False}]
 
 
 @pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
@@ -80,7 +87,7 @@ def test_a_row_is_learnt_only_if_its_rating_allows(name):
         assert read(PAIR | mark, name=name) == ([], [BAD_ANSWER], []), mark
     for mark in NOT_UNDERSTOOD:
         learnt, (reason,), _ = read(PAIR | mark, name=name)
-        assert not learnt and reason.startswith(f"{UNCLEAR}, `{list(mark)[-1]}`"), mark
+        assert not learnt and reason.startswith(f"{UNCLEAR}, `{list(mark)[-1]}"), mark
     for mark in GOOD:
         assert read(PAIR | mark, name=name)[:2] == ([WRONG], []), mark
 
@@ -95,7 +102,7 @@ def test_a_message_is_learnt_only_if_its_rating_allows():
         assert not learnt and reason.startswith(UNCLEAR), mark
 
 
-@pytest.mark.parametrize("mask", [{"loss_mask": 0}, {"masked": True}, {"training": False}])
+@pytest.mark.parametrize("mask", [{"loss_mask": 0}, {"loss_weight": 0.0}, {"masked": True}])
 def test_a_masked_message_is_read_but_not_learnt(mask):
     row = {"messages": [ASKED, said(WRONG, **mask), ASKED, said(RIGHT)]}
     assert read(row) == ([RIGHT], [], [])
@@ -174,6 +181,7 @@ def test_a_file_whose_fields_are_all_read_has_no_note():
         {"context": LEASE},
         {"contexts": [LEASE]},
         {"contract": LEASE},
+        {"input": LEASE},
     ],
 )
 def test_a_question_comes_with_the_documents_that_its_answer_rests_on(source):
@@ -184,6 +192,21 @@ def test_a_question_comes_with_the_documents_that_its_answer_rests_on(source):
     assert from_fields(msgspec.json.decode(msgspec.json.encode(chat))) == chat
     changed = with_strings(chat, [text.upper() for _, text in strings(chat)])  # as pseudonyms do
     assert changed.messages[0].documents == (Excerpt(LEASE.upper()),)
+
+
+def test_a_source_in_any_shape_comes_with_a_completion():
+    for source in {"document": LEASE}, {"context": {"title": ["Lease"], "sentences": [[LEASE]]}}:
+        assert from_fields(PAIR | source).messages[0].documents == (Excerpt(LEASE),)
+
+
+def test_a_question_about_a_file_needs_its_text():
+    asked = {"isCreatedByUser": True, "text": "Due?", "files": [{"filename": "a.txt"}]}
+    turns = [asked, {"isCreatedByUser": False, "text": RIGHT}]
+    row = {"options": {"promptPrefix": "Be brief."}, "messages": turns}
+    assert read(row)[:2] == ([], [NO_FILE])
+    asked["files"][0]["text"] = LEASE
+    system, question, _ = from_fields(as_row(row)).messages
+    assert (system.content, question.documents) == ("Be brief.", (Excerpt(LEASE, "a.txt"),))
 
 
 def test_documents_with_no_text_hold_their_row_back():

@@ -137,7 +137,7 @@ def test_one_client_in_lockstep_is_unsplit_training(lab, family):
     summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
     assert summary.saved >= 50
     assert list(versions_of(lab).values()) == [[("client-0", i)] for i in range(summary.saved)]
-    assert_equals_unsplit_training(lab, job, summary)
+    assert_equals_unsplit_training(lab, load_checkpoint(lab.out).job, summary)
 
 
 @pytest.mark.parametrize(

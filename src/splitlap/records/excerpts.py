@@ -4,14 +4,15 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from splitlap.records.documents import Excerpt, Unusable, tidy
-from splitlap.records.fields import Row, first_of, is_filled, is_prose, named, unpacked
+from splitlap.records.fields import Row, first_of, is_filled, is_prose, levels, named, unpacked
 
 # A string in one of these is a document, whatever it looks like.
 ALWAYS = "documents", "context", "contexts", "retrieved_contexts"
+ATTACHED = "attachments", "files"
 # These may as well list files or links.
-EXCERPTS = (*ALWAYS, "passages", "sources", "source_documents", "docs", "chunks", "attachments")
+EXCERPTS = (*ALWAYS, "passages", "sources", "source_documents", "docs", "chunks", *ATTACHED)
 TEXTS = "text", "content", "contents", "page_content", "extracted_content", "document", "snippet"
-TITLES = "title", "file_name"
+TITLES = "title", "file_name", "filename"
 NO_TEXT = "has `documents` without their `text`; give each its text, or remove them"
 
 
@@ -35,6 +36,8 @@ def _excerpts(value: Any, is_always: bool) -> Iterator[Excerpt]:
     for item in value if isinstance(value, list) else [value]:
         fields = named(item) if isinstance(item, dict) else {"text": item}
         texts = first_of(fields, TEXTS)
+        if texts is None and is_always:
+            texts = "\n".join(x for level in levels(item) for x in level if is_prose([x]))
         title, number = first_of(fields, TITLES), first_of(fields, ["doc_id"])
         for text in texts if isinstance(texts, list) else [texts]:
             is_sure = is_always or isinstance(item, dict)
@@ -43,4 +46,4 @@ def _excerpts(value: Any, is_always: bool) -> Iterator[Excerpt]:
 
 
 def _label(value: Any) -> str:
-    return "" if value is None else tidy(str(value))
+    return tidy(str(value)) if isinstance(value, str | int) else ""

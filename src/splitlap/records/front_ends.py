@@ -29,7 +29,7 @@ def as_row(value: Any) -> Any:
         case {"chat_messages": list(turns)} if _are_objects(turns):
             return _without(value, "chat_messages") | _branch([_claude(x) for x in turns])
         case {"messages": [{"isCreatedByUser": _}, *_] as turns} if _are_objects(turns):
-            return value | _branch([_librechat(each) for each in turns])
+            return _with_prefix(value) | _branch([_librechat(each) for each in turns])
         case {"input": {"messages": list(turns)} as given, "preferred_output": chosen}:
             rest = _without(value, "input", "preferred_output", "non_preferred_output")
             pair = {"chosen": chosen, "rejected": value.get("non_preferred_output")}
@@ -73,6 +73,16 @@ def _open_webui_feedback(row: Object, chat: Object, meta: Object, data: Object) 
     own["messages"] = [*(each | {"weight": 0} for each in turns[:-1]), rated]
     rating = {"thumbs_up": data.get("rating"), "data": _without(data, "rating", "details")}
     return row | own | rating
+
+
+def _with_prefix(chat: Object) -> Object:
+    """LibreChat's name for a system prompt."""
+    match chat:
+        case {"options": {"promptPrefix": str(system), **options}}:
+            return chat | {"system": system, "options": options}
+        case {"promptPrefix": str(system), **rest}:
+            return rest | {"system": system}
+    return chat
 
 
 def _librechat(turn: Object) -> Object:

@@ -27,7 +27,7 @@ from splitlap.records.documents import (
     field_name,
     tidy,
 )
-from splitlap.records.excerpts import EXCERPTS, excerpts_in
+from splitlap.records.excerpts import ATTACHED, EXCERPTS, excerpts_in
 from splitlap.records.fields import (
     PROSE_WORDS,
     decoded,
@@ -100,6 +100,7 @@ ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
 RATED_QUESTION = f"{UNCLEAR}, on a question; put it on the answer that it is about"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
 NOT_TO_LEARN = BAD_ANSWER, NO_ANSWER, UNCLEAR  # a reread withdraws such a row
+NO_FILE = "has a question about a file whose text is not there; put that in its `documents`"
 NO_ROLE = "has a message without `role` or `content`; give each message both"
 PARTLY_MARKED = "marks only a part of an answer to be learnt; mark whole messages"
 NO_PROSE = "has no one column of prose"
@@ -437,7 +438,9 @@ def is_rated_bad(turn: Row, answer: str = "") -> bool:
 def _with_sources(messages: list[Message], turns: list[Any], fields: Row) -> list[Message]:
     """Gives each question the documents that its answer rests on, and the row's to the first."""
     said = [each.content for each in messages]
-    beside = () if first_of(fields, ["completion"]) else ("passage", *SOURCES)
+    beside: tuple[str, ...] = ("passage", *SOURCES)
+    if first_of(fields, CHATS):
+        beside += "instruction", "input"
     questions = [at for at, each in enumerate(messages) if each.role == "user"]
     if not questions:
         return messages
@@ -448,6 +451,8 @@ def _with_sources(messages: list[Message], turns: list[Any], fields: Row) -> lis
         found[question] = found.get(question, []) + excerpts_in(turn, (), said)
         if turn.get("enable_thinking") is not None:
             thinks[question] = turn["enable_thinking"]
+    if any(first_of(named(turns[at]), ATTACHED) and not found[at] for at in questions):
+        raise Unusable(NO_FILE)
     return [
         replace(
             each,

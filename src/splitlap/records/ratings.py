@@ -32,6 +32,7 @@ class Kind(Enum):
     CORRECTION = auto()  # somebody found it necessary to write the answer anew
     LABEL = auto()  # TRL's approval, or the name or number of a class
     MASK = auto()  # of tokens or turns, or a flag that trainers read in opposite ways
+    SWITCH = auto()  # false or 0 keeps it out of training, and all else says nothing
     TAGS = auto()  # or, as numbers, the labels of tokens or steps
     STATE = auto()  # most often about something else
     OTHER = auto()
@@ -44,8 +45,14 @@ def _words(*stems: str) -> re.Pattern[str]:
     return re.compile(rf"(?<![a-z])(?:{before})?(?:{'|'.join(stems)})(?:{after})?(?![a-z])")
 
 
+LEARNING = r"(?:train|learn|fine\W?_?tun)"
+NEGATED = r"(?:do[\W_]?)?(?:not|no|don'?t|never|skip|exclude|ignore)(?:use|for|from|[\W_])*"
 NAMES = {  # the first that matches
-    re.compile(r"[\W_](?:id|by|at|on|date|time|url|model|tokens)\Z|\Adate[\W_]"): Kind.OTHER,
+    re.compile(rf"(?<![a-z]){NEGATED}{LEARNING}"): Kind.OBJECTION,
+    re.compile(r"(?:retrieval|similarity|rerank|credit)[\W_]?score|grade[\W_]?level"): Kind.OTHER,
+    re.compile(
+        r"(?<!train)[\W_](?:id|by|at|on|date|time|url|model|tokens)\Z|\Adate[\W_]"
+    ): Kind.OTHER,
     # A pair's own scores do not change which is chosen, and verl's `reward_model` names a checker.
     _words("chosen", "rejected_.+", ".+_rejected", "attention_mask"): Kind.OTHER,
     re.compile(r"\A(?:is_?)?(?:error|bad|wrong|skip|ignore|exclude|deleted)\Z"): Kind.OBJECTION,
@@ -61,19 +68,22 @@ NAMES = {  # the first that matches
     _words(r"thumbs?(?:\W?_?up)?", "liked?", r"(?:up\W?_?)?voted?", "kto_tag"): Kind.APPROVAL,
     _words("helpful", "correct", "approved", "accepted", "desirable", "is_?good"): Kind.APPROVAL,
     re.compile(r"\Alabel\Z"): Kind.LABEL,
-    re.compile(r"mask|loss_scale|train_on|to_train"): Kind.MASK,
+    re.compile(r"mask|loss_scale|train_on_|to_train"): Kind.MASK,
+    re.compile(rf"(?<![a-z])(?!\Atraining\Z){LEARNING}"): Kind.SWITCH,
     re.compile(r"\Alabels\Z"): Kind.TAGS,
     _words("status", "verdict", "review", "evaluation", "judge?ment", "rejected"): Kind.STATE,
 }
 EXPLICIT = "label", "kto_tag"  # one that is true settles what the row's other fields leave unclear
-WEIGHTS = "weight", "train", "training", "trainable", "loss", "loss_mask", "step_loss_mask"
-ROW_WEIGHTS = "weight", "train"  # a table's `loss` or `training` may be about something else
+ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
+# A table's `loss` or `training` may be about something else.
+WEIGHTS = (*ROW_WEIGHTS, "training", "trainable", "loss", "loss_mask", "step_loss_mask")
 
 THUMB_UP = re.compile(r"thumbs?[ _-]?up|up[ _-]?voted?|liked?|👍.?")
 THUMB_DOWN = re.compile(r"thumbs?[ _-]?down|down[ _-]?voted?|disliked?|👎.?")
 PRAISE = {"good", "up", "positive", "correct", "helpful", "approved", "accepted", "desirable"}
 BLAME = {"bad", "down", "negative", "incorrect", "wrong", "unhelpful", "rejected", "undesirable"}
 FLAGS = {"true": True, "yes": True, "y": True, "false": False, "no": False, "n": False}
+FLAGS |= dict.fromkeys("✓✔☑✅", True) | dict.fromkeys("✗✘❌", False)
 NOTHING = {"none", "null", "nan", "n/a"}
 NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
 
@@ -101,7 +111,7 @@ def rating_of(fields: Row, answer: str = "") -> Rating:
 
 
 def unclear(field: str) -> Unusable:
-    return Unusable(f"{UNCLEAR}, `{field[:30]}`; write true or false there, or rename the field")
+    return Unusable(f"{UNCLEAR}, `{field[:60]}`; write true or false there, or rename the field")
 
 
 def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
@@ -110,7 +120,7 @@ def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
         kind, word = kind_of(name), _word(value)
         may_be_a_flag = word == "false" or (word in FLAGS and kind is not Kind.LABEL)
         if is_filled(value) and (word != _word(answer) or may_be_a_flag):
-            yield from (Mark(name, rating) for rating in _ratings(kind, value, answer, depth))
+            yield from _marks_in(name, kind, value, answer, depth)
 
 
 def kind_of(name: str) -> Kind:
@@ -122,26 +132,27 @@ def weights_in(fields: Row, names: tuple[str, ...]) -> set[float | None]:
     return {_number(_word(fields[name])) for name in names if is_filled(fields.get(name))}
 
 
-def _ratings(kind: Kind, value: Any, answer: str, depth: int) -> list[Rating]:
+def _marks_in(name: str, kind: Kind, value: Any, answer: str, depth: int) -> list[Mark]:
     value = unpacked(value)
     if not isinstance(value, dict | list):
         rating = _rating(kind, _word(value))
-        return [] if rating is Rating.NONE else [rating]
-    is_about_it = kind not in (Kind.OTHER, Kind.STATE, Kind.LABEL)
-    if kind is Kind.TAGS:
-        return [] if all(isinstance(each, str) for each in value) else [Rating.UNCLEAR]
-    if kind is Kind.MASK:
-        return [Rating.UNCLEAR] if value else []
+        return [] if rating is Rating.NONE else [Mark(name, rating)]
+    items = list(value.values() if isinstance(value, dict) else value)
+    if not any(map(is_filled, items)):
+        return []
+    if kind is Kind.TAGS and all(isinstance(each, str) for each in items):
+        return []
+    if kind in (Kind.MASK, Kind.TAGS):
+        return [Mark(name, Rating.UNCLEAR)]
     if kind in (Kind.OBJECTION, Kind.CORRECTION):
-        return [Rating.BAD] if value else []
-    found: list[Rating] = []
+        return [Mark(name, Rating.BAD)]
+    is_about_it, found = kind in (Kind.APPROVAL, Kind.SCALE), list[Mark]()
     if isinstance(value, dict) and depth < DEEPEST:
-        found = [mark.rating for mark in marks(value, answer, depth + 1)]
-        found += _ratings(kind, named(value).get("value"), answer, depth + 1)
+        found = [Mark(f"{name}.{x.field}", x.rating) for x in marks(value, answer, depth + 1)]
+        found += _marks_in(name, kind, named(value).get("value"), answer, depth + 1)
     elif is_about_it and depth < DEEPEST:
-        found = [x for each in value for x in _ratings(kind, each, answer, depth + 1)]
-    is_said = any(map(is_filled, value.values() if isinstance(value, dict) else value))
-    return found or ([Rating.UNCLEAR] if is_about_it and is_said else [])
+        found = [x for each in items for x in _marks_in(name, kind, each, answer, depth + 1)]
+    return found or ([Mark(name, Rating.UNCLEAR)] if is_about_it else [])
 
 
 def _rating(kind: Kind, word: str) -> Rating:
@@ -157,6 +168,8 @@ def _rating(kind: Kind, word: str) -> Rating:
             return Rating.NONE
         case Kind.STATE | Kind.TAGS:
             return Rating.BAD if word in BLAME else Rating.NONE
+        case Kind.SWITCH:
+            return Rating.BAD if number == 0 else Rating.NONE
         case Kind.MASK:
             return Rating.UNCLEAR
         case Kind.OBJECTION | Kind.CORRECTION:
@@ -171,7 +184,7 @@ def _rating(kind: Kind, word: str) -> Rating:
 
 
 def _word(value: Any) -> str:
-    return "" if value is None else str(value).strip().lower()
+    return "" if value is None else str(value).strip().lower().removesuffix("\ufe0f")
 
 
 def _number(word: str) -> float | None:
