@@ -9,6 +9,12 @@ is scored on the others. With `model.learns_a=true`, the steps of A are attacked
 
 Every second batch is never trained on. The control is the merge's score for that one's rare tokens.
 They are as frequent and of the same kind of text, so they show what luck and the subject give.
+
+With `--read` it tries to read whole passages instead, which is what sets `model.cover`: see
+`merge_text.py`. The job's cut and rank must be the highest of the cases, and its passages long:
+
+    merge_leak.py CORPUS model.client_layers=5 model.lora_rank=64 train.optimizer=soap \\
+        train.batch=8 train.sequence_length=512 --read 2:16:14 5:64:170 --frozen 1 --in-place
 """
 
 import re

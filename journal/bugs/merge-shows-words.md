@@ -1,6 +1,6 @@
 # A small merge showed one office's words to the others
 
-**Found by** a study of one broadcast, from which 21 of 28 rare tokens were read. **Fixed for the default settings, and open for two others.**
+**Found by** a study of one broadcast, from which 21 of 28 rare tokens were read. **Fixed for LoRA, and open for whole layers.** [A later reader](../merge-cover.md) rebuilt whole passages at deep cuts, and SGD now waits too.
 
 **Cause.** The change of a matrix is a sum over the layer's inputs, and a merge could cover one micro-batch.
 

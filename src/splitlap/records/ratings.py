@@ -45,14 +45,13 @@ def _words(*stems: str) -> re.Pattern[str]:
     return re.compile(rf"(?<![a-z])(?:{before})?(?:{'|'.join(stems)})(?:{after})?(?![a-z])")
 
 
+BOOKKEEPING = "id|by|at|on|date|time|url|model|tokens"  # as in `approved_by`
 LEARNING = r"(?:train|learn|fine\W?_?tun)"
 NEGATED = r"(?:do[\W_]?)?(?:not|no|don'?t|never|skip|exclude|ignore)(?:use|for|from|[\W_])*"
 NAMES = {  # the first that matches
     re.compile(rf"(?<![a-z]){NEGATED}{LEARNING}"): Kind.OBJECTION,
     re.compile(r"(?:retrieval|similarity|rerank|credit)[\W_]?score|grade[\W_]?level"): Kind.OTHER,
-    re.compile(
-        r"(?<!train)[\W_](?:id|by|at|on|date|time|url|model|tokens)\Z|\Adate[\W_]"
-    ): Kind.OTHER,
+    re.compile(rf"(?<!train)[\W_](?:{BOOKKEEPING})\Z|\Adate[\W_]"): Kind.OTHER,
     # A pair's own scores do not change which is chosen, and verl's `reward_model` names a checker.
     _words("chosen", "rejected_.+", ".+_rejected", "attention_mask"): Kind.OTHER,
     re.compile(r"\A(?:is_?)?(?:error|bad|wrong|skip|ignore|exclude|deleted)\Z"): Kind.OBJECTION,
