@@ -3,14 +3,15 @@
 1. A round is a generation of its own. Its *pupils* send all of their chats once, under new numbers,
    with no lag, and nobody else trains. `round_crew.py` says at what pace.
 2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
-   Each call counts against the office's terms and `train.rounds`, whatever it then sends.
+   Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
    A lag slows the learning of answers, which would cost an office that vanishes. So at two *marks*
    of such a job, those with most of their answers wrong get a round.
-4. A round is over when each pupil has saved its part, or has gone. What is left of it is not owed.
-5. The ending waits, for up to half a grace, for an absent office that wants a round.
-   If most of its answers are wrong, the job is incomplete without it.
+4. A round is over when each pupil has saved its part, or has gone. The rest is not owed, but
+   one that is called again goes on with it.
+5. The ending waits, for up to half a grace, for an absent office that wants a round, or has not
+   checked since the last. If most of its answers are wrong, the job is incomplete without it.
 
 See journal/rounds.md.
 """
@@ -46,7 +47,7 @@ class Rounds:
         self.pupils = self._book.pupils
         self.wants_rest = False  # so that this round can end, or one can begin
         self._away_seconds = dict.fromkeys(self.pupils, 0.0)
-        self._idle_seconds = 0.0
+        self._idle_seconds, self._began_from = 0.0, measures.record.weights_from
         self._occasion = self._book.marks, False  # of the last check in the main pass
         self._called: set[str] = set()
 
@@ -73,6 +74,8 @@ class Rounds:
         awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < RETURN_SECONDS)
         if not any(map(self._has_work, measures.roster.intersection(awaited))):
             measures.is_in_round, self.wants_rest = False, True
+            if measures.record.weights_from != self._began_from:
+                self._keep(replace(self._book, ended_at=measures.record.weights_from))
 
     def _review_main_pass(self) -> None:
         """Applies rule 3, by a check that is made while training goes on."""
@@ -101,7 +104,8 @@ class Rounds:
         self._called = self._ready()
         if self._called:
             return Next.ROUND
-        away = self._wanting() - self._directory.owners.keys() if is_ending else set()
+        owing = self._wanting() | self._unchecked() if is_ending else set()
+        away = owing - self._directory.owners.keys()
         measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, away))
         return Next.WAIT if measures.owing_rounds else Next.NOTHING
 
@@ -114,9 +118,10 @@ class Rounds:
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
         if has_diverged:
-            self._keep(self._book.calling(set()))
+            self._keep(self._book.calling({}))
         elif not self._measures.is_in_round:
-            self._keep(self._book.calling(self._called))
+            rests = {office: self._measures.rest_of_round(office) for office in self._called}
+            self._keep(self._book.calling(rests))
         if self._called:
             self._pass_marks()
 
@@ -127,6 +132,13 @@ class Rounds:
     def _wanting(self) -> set[str]:
         standings = self._evaluator.standings().items()
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
+
+    def _unchecked(self) -> set[str]:
+        """Names those who had right answers before the last round, and could mend a loss."""
+        standings = self._evaluator.standings().items()
+        ended_at = min(self._book.ended_at, self._measures.record.weights_from)
+        stale = (x for x, own in standings if own.right and own.checkpoint < ended_at)
+        return set(filter(self._measures.may_repeat, stale))
 
     def _ready(self) -> set[str]:
         """Names those who would be called to a round now."""
