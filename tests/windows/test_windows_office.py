@@ -17,7 +17,6 @@ from splitlap.records.snapshot import Snapshot
 
 SPLITLAP = "-m", "splitlap"
 PYTEST = "-m", "pytest", "-q", "-p", "no:cacheprovider"
-KERNEL_TESTS = ["tests/learning/test_kernels.py"]
 SNAPSHOT = """
 import sys
 from pathlib import Path
@@ -41,8 +40,10 @@ def test_the_tests_of_files_and_readers_pass_there(wine):
 
 @pytest.mark.timeout(900)
 def test_the_wheels_kernels_give_what_their_twins_do(wine):
-    said = wine.run(*PYTEST, *KERNEL_TESTS, folder=ROOT)
-    assert "is missing" not in said
+    layers = (f"tests/learning/test_{name}.py" for name in ("kernels", "head", "fusion"))
+    codes = (f"tests/wire/test_{name}.py" for name in ("codec", "predicted"))
+    no_compiler = "-k", "not (built_again or built_here or no_home or without_a_compiler)"
+    assert "compiler" not in wine.run(*PYTEST, *layers, *codes, *no_compiler, folder=ROOT)
 
 
 def write_office_files(data):
