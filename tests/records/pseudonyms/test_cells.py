@@ -82,8 +82,17 @@ def test_no_piece_stays_of_what_is_too_wide_for_its_cell(forms, tmp_path, headin
 
 
 @needs_libreoffice
-def test_a_printed_table_with_no_rules_has_columns(tagged, mistakes):
-    assert not mistakes("Bank|Account no.\nFirst|{7302}\nSecond|{6618}", "unruled.pdf")
+@pytest.mark.parametrize(
+    "form", ["Bank|Account no.\nFirst|{7302}\nSecond|{6618}", f"{LABELS}\nRent:|<$950.00>"]
+)
+def test_a_printed_table_with_no_rules_has_cells(tagged, mistakes, form):
+    assert not mistakes(form, "unruled.pdf")
+
+
+@needs_libreoffice
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows where its cell ends")
+def test_no_piece_stays_of_what_is_too_wide_for_a_cell_with_no_rules(tagged, mistakes):
+    assert not mistakes("A|B|C|D|E|F|G|Account\na|b|c|d|e|f|g|{7302661845}", "unruled.pdf")
 
 
 def test_a_table_in_mail_keeps_its_cells(tagged, forms, mistakes, office):

@@ -17,6 +17,7 @@ from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (
     CLOSED,
     GUTTER,
+    TALLEST_CELL,
     Row,
     Rule,
     Word,
@@ -109,6 +110,7 @@ def text(whole: list[Page], problems: Problems, on_pages: dict[str, list[str]]) 
     body: list[Line] = []
     notes: list[Line] = []
     in_body: list[Row] = []
+    blocks: list[range] = []  # the lines of each column or cell that is read by itself
     bodies = _without_running_lines(pages, problems)
     laid = list(zip(bodies, (page.rules for page in pages), strict=True))
     mend_split_rows(laid)
@@ -123,6 +125,7 @@ def text(whole: list[Page], problems: Problems, on_pages: dict[str, list[str]]) 
                 end -= 1
             if not (0 < end < len(lines) and re.match(r"[\d⁰¹²³⁴-⁹*†]", lines[end].text)):
                 end = len(lines)
+            blocks.append(range(len(body), len(body) + end))
             body += lines[:end]
             notes += lines[end:]
             in_body += column[:end]
@@ -130,6 +133,7 @@ def text(whole: list[Page], problems: Problems, on_pages: dict[str, list[str]]) 
     for at, placed in list(gridded(in_body, doubts, in_tables)):
         body[at] = body[at]._replace(text="\t".join(map(_said, placed)), tabular=True)
         in_tables[at] = placed
+    in_tables |= dict(_side_by_side(blocks, in_body, body, set(in_tables)))
     problems += [(body[at].place, why) for at, why in doubts]
     body = [line for line in body if line.text]  # some have joined a cell above
     seen = set(re.findall(rf"{LETTERS}(?:-{LETTERS})*", " ".join(x.text for x in body).lower()))
@@ -140,6 +144,28 @@ def text(whole: list[Page], problems: Problems, on_pages: dict[str, list[str]]) 
         if unmended("\n".join(on_pages.get(page.place, ())), dictionary()):
             problems.append((page.place, UNMENDED))
     return Text(said, tuple(_tables(in_tables)))
+
+
+def _side_by_side(
+    blocks: list[range], words: list[Row], lines: list[Line], placed: set[int]
+) -> Iterator[tuple[int, list[Row]]]:
+    """Short blocks that start level are a row's cells, though they are read one after another."""
+
+    def cell(block: range) -> Iterator[Word]:
+        for at in block:
+            *others, last = words[at]
+            is_wrapped = at + 1 in block and _continues(lines[at], lines[at + 1])
+            yield from (*others, last._replace(ends_paragraph=not is_wrapped))
+
+    def top(block: range) -> tuple[str, int]:
+        return lines[block[0]].place, round(words[block[0]][0].y)
+
+    for _, level in groupby(blocks, top):
+        row = list(level)
+        is_free = all(len(x) <= TALLEST_CELL and placed.isdisjoint(x) for x in row)
+        if len(row) > 1 and is_free:
+            yield from ((at, []) for block in row for at in block)
+            yield row[0][0], [list(cell(block)) for block in row]
 
 
 def _passages(said: str, paragraphs: list[tuple[str, set[str]]]) -> dict[str, list[str]]:
