@@ -4,7 +4,7 @@
 
 A reader set each row of a table on one line with tabs, and the pseudonyms guessed the table back. That lost a cell's paragraphs, a grid's columns, the columns of a PDF's table that needs no tabs, the places where a narrow cell cut a word, and the heading of a column that `--column` chose.
 Three rounds of patterns for births each mended some forms and broke others ([one](bugs/cells-of-several-lines.md), [two](bugs/births-and-bullets-narrowed-too-far.md), [three](bugs/births-and-bullets-widened-too-far.md)).
-The detection benchmark could not tell, since it has no files. So `benchmarks.pseudonyms.forms` saves 29 invented forms in five ways, and reads each as an office would.
+The detection benchmark could not tell, since it has no files. So `benchmarks.pseudonyms.forms` saves 28 invented forms in five ways, and reads each as an office would.
 
 ## How the cells travel
 
@@ -18,7 +18,7 @@ A document's digest leaves its tables out, and copies of one text pool theirs, s
 A table whose own text was edited on the way is not found, and is read by its tabs as before.
 
 On the 1,148 files that the readers' tests make, the text was the same as 0.4.0's, byte for byte, and 489 of 490 tables were found again.
-A folder of the forms' 145 files that 0.4.0 had prepared was read again with one new note, and only that note was added.
+A folder of the forms' 140 files that 0.4.0 had prepared was read again with one new note, and only that note was added.
 
 ## What it gains
 
@@ -63,7 +63,7 @@ A cited case's short name that is a usual surname is left to that list. Release 
 `--skip-doubtful` drops what a reader marks. It is off, because a mark means only that another reading is possible, and every scanned page has one.
 Filtering in the readers would change documents' digests, and every caller that reads a file again would need the option. So it drops lines where foreign sentences are dropped, and a document is known by all its text either way.
 
-Three more guesses of the PDF reader are now marked: a frame that is read across, filled or all-ticked boxes, and a lone ligature. Among the tests' files that marked seven: the five that are misread, and two forms whose filled box is a real tick.
+Three more guesses of the PDF reader are now marked: a frame that is read across, filled or all-ticked boxes, and a lone ligature. Among the tests' files that marked seven: six that are misread, and a form whose filled box is a real tick.
 A lone letter of another code page and a null in Parquet are not marked, since nearly every such file would be. A chat's unread field is named in the same way, but is no doubt: one `id` column would have cost its whole file.
 
 A web page with a floating line is now skipped, as one with a floating box is. That also costs pages whose line crosses nothing.
