@@ -52,6 +52,16 @@ def test_an_office_that_had_stopped_gaining_teaches_again_if_others_undo_its_ans
     assert standing((*checks, Check(20, passes, Count(40, 9, 31))), 20).state == state
 
 
+@pytest.mark.parametrize(("lows", "state"), [([28, 27, 28], "stuck"), ([0, 10, 28], "slipping")])
+def test_offices_do_not_go_on_undoing_each_others_answers_unless_they_lose_ever_fewer(lows, state):
+    checks, states = (), []
+    for passes, low in enumerate(lows, 1):
+        for number, right in (2 * passes, 40), (2 * passes + 1, low):
+            checks = with_check(checks, Check(number, passes, Count(40, right, 40 - right)), ())
+        states.append(standing(checks, number).state)
+    assert states == ["slipping", "slipping", state]
+
+
 def test_a_falling_loss_is_a_gain_before_any_answer_is_right():
     assert after(0, 0, 0, 0, losses=[2, 1.5, 1, 0.7]).state == "learning"
 
@@ -139,7 +149,7 @@ def test_so_is_one_that_claims_a_low_count_to_the_last_pass():
     leader = chatting()
     leader.measures.passes = lambda _: {"c": MOST_PASSES}
     status = ended(leader, a=40, b=40, c=0)
-    assert not status.is_doubted and "differently: c." in status.notice
+    assert not status.is_doubted and "differently: c (0 of 40 right)." in status.notice
 
 
 def test_every_office_that_has_not_checked_the_model_is_named():

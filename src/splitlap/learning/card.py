@@ -43,7 +43,7 @@ UNLEARNT = """
 ## What it may lack
 
 Each office counts the model's right answers on a sample of the chats that it taught. These found
-most of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
+many of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
 
 {offices}
 """

@@ -26,7 +26,7 @@ AnswerState = Literal[
     "learning",  # some are wrong, and teaching may mend that
     "slipping",  # clearly fewer are right than after its last pass, and another may mend that
     "learnt",  # none is wrong, or most are right and teaching gains no more
-    "stuck",  # most are wrong and teaching gains no more, as when another office contradicts it
+    "stuck",  # most are wrong, or some keep slipping, and teaching gains no more: a contradiction
 ]
 
 
@@ -106,7 +106,7 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
         state = "unchecked"
     elif wants_round:
         state = "slipping" if _has_slipped(checks) else "learning"
-    elif now.taught.is_mostly_wrong:
+    elif now.taught.is_mostly_wrong or (now.taught.wrong and _has_slipped(checks)):
         state = "stuck"
     else:
         state = "learnt"
@@ -114,7 +114,7 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
 
 
 def _can_gain(checks: Sequence[Check]) -> bool:
-    if checks[-1].passes >= MOST_PASSES:
+    if checks[-1].passes >= MOST_PASSES or _keeps_slipping(checks):
         return False
     gains = [each.passes for at, each in enumerate(checks) if _is_gain(each, checks[:at])]
     return checks[-1].passes < max(1, *gains) + PATIENCE or _has_slipped(checks)
@@ -138,6 +138,18 @@ def _has_slipped(checks: Sequence[Check]) -> bool:
     now = checks[-1]
     best = max(each.taught.right for each in checks if each.passes == now.passes)
     return best - now.taught.right > sqrt(best)
+
+
+def _keeps_slipping(checks: Sequence[Check]) -> bool:
+    """Tells whether it has slipped after several passes, and is left with no more each time.
+
+    Offices that contradict each other would otherwise take turns to undo each other's answers.
+    """
+    ends = {each.passes: at + 1 for at, each in enumerate(checks)}.values()
+    lows = [checks[end - 1].taught.right for end in ends if _has_slipped(checks[:end])]
+    if len(lows) <= PATIENCE or not _has_slipped(checks):
+        return False
+    return lows[-1] - lows[-2] <= sqrt(lows[-1])
 
 
 def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:

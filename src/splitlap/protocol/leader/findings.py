@@ -1,6 +1,7 @@
 """The verdict in words: why a model is withheld, and whose teaching it lacks or may lack."""
 
 from splitlap.job import Job
+from splitlap.protocol.answers import AnswerState
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import Doubt, Handover
 from splitlap.protocol.lifecycle.state import UNSCORED
@@ -32,6 +33,10 @@ WORSE_THAN_AN_EXPORT = (
     "tell, use `export --checkpoint {number}`, and `evaluate` both on new files. `approve` then "
     "releases the finished model."
 )
+NOT_MENDED = (
+    "Some answers of these stay wrong or were undone, as with noisy labels, or when offices answer "
+    "one question differently"
+)
 
 
 def in_doubt(model: Handover, job: Job, has_ended: bool) -> str:
@@ -48,18 +53,17 @@ def by_office(history: History, model: Candidate) -> str:
     """Names every such office, however small it is and however many there are."""
     standings = history.standings(model.same_as or model.number)
     taught = {x: own for x, own in standings.items() if model.steps.get(x)}
-    wrong = {x for x, own in taught.items() if own.is_mostly_wrong}
-    unfinished = {x for x, own in taught.items() if own.state in ("learning", "slipping")}
+    figures = {x: f"{x} ({own.in_figures})" for x, own in taught.items() if own.wrong}
+
+    def in_state(*states: AnswerState) -> list[str]:
+        return [figures[x] for x in figures if taught[x].state in states]
+
     findings = {
         "Most fixed answers of these offices are wrong": [
-            f"{x} ({taught[x].in_figures})" for x in wrong
+            figures[x] for x in figures if taught[x].is_mostly_wrong
         ],
-        "Teaching these again gained no more, as when offices answer one question differently": [
-            x for x, own in taught.items() if own.state == "stuck"
-        ],
-        "More teaching might mend some answers of these": [
-            f"{x} ({taught[x].in_figures})" for x in unfinished - wrong if taught[x].wrong
-        ],
+        "More teaching might mend some answers of these": in_state("learning"),
+        NOT_MENDED: in_state("slipping", "stuck", "learnt"),
         "These taught the model, and have not checked it": [*history.unchecked(model)],
     }
     return " ".join(

@@ -131,9 +131,10 @@ def _client(leader: Leader, name: str, has_work: bool, ended: bool) -> ClientSta
 def _rounds(leader: Leader) -> str:
     if leader.finished:
         return ""
-    if leader.measures.is_in_round:
-        pupils = _some(list(leader.rounds.pupils))
-        return f"These offices teach their chats again, since some answers are wrong: {pupils}."
+    pupils = [office for office in leader.rounds.pupils if office in leader.directory.owners]
+    if leader.measures.is_in_round and pupils:
+        names = _some(pupils)
+        return f"These offices teach their chats again, since some answers are wrong: {names}."
     if owing := sorted(leader.measures.owing_rounds):
         return (
             f"Training is over, and the job waits for {_some(owing)} to check their answers, and "
@@ -310,7 +311,7 @@ def _absences(leader: Leader) -> str:
         return ""
     notice = f"{len(absent)} of {invited} offices are absent with work left: {_some(absent)}"
     if leader.finished or not awaited:
-        return notice
+        return f"{notice}."
     longest = duration(max(map(attendance.grace_left, absent)))
     kept = f", and holds back {attendance.keep:.0%} of the others' text" if attendance.keep else ""
     if leader.measures.started_at is None:

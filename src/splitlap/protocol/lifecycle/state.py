@@ -203,10 +203,11 @@ class Commit(Struct, frozen=True, kw_only=True):
         return replace(record, absent_seconds={}) if self.renews_grace else record
 
     def unlearnt(self, record: Record) -> dict[str, Standing]:
-        """Names those whose answers that checkpoint has mostly wrong, or who did not check it."""
+        """Names those whose answers that checkpoint lacks, and those who did not check it."""
         history = (self._verdict and self._verdict.history) or record.history
         standings = history.standings(record.weights_from)
-        wrong = {x for x, own in standings.items() if own.is_mostly_wrong and record.steps.get(x)}
+        taught = ((x, own) for x, own in standings.items() if record.candidate.steps.get(x))
+        wrong = {x for x, own in taught if own.is_mostly_wrong or own.state == "stuck"}
         named = sorted(wrong | history.unchecked(record.candidate))
         return {office: standings.get(office, Standing()) for office in named}
 
