@@ -84,4 +84,5 @@ class Facts(Struct, frozen=True):
     delicate: bool = False  # noise in tensor 1 biases its gradients, unless that has 8 bits
     longest_input: int = 0  # tokens that the model reads at once. 0: it names no limit
     in_shifts: bool = False  # the offices' hours do not overlap
+    weight_size: float = 0  # the root mean square of its layers' matrices. 0: not known
     upgraded: bool = True  # every node knows the newest job keys. See `Rollout.is_upgraded`

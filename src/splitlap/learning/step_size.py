@@ -47,6 +47,7 @@ class Factors(NamedTuple):
     """A step is as long as their product."""
 
     rate: float = 1  # the job's, for this block
+    weights: float = 1  # a model with large ones needs longer steps
     lag: float = 1  # gradients of older weights would overshoot
     schedule: float = 1
     shared: float = 1  # LoRA's B makes up for A in the shared block
@@ -77,6 +78,7 @@ def step_size(
 ) -> tuple[Step, Factors]:
     """With `shared_width`, it is a merge of the shared block of a model that wide."""
     factors = Factors(
+        weights=job.train.rate_scale or 1,
         schedule=schedule(job.train, pace.progress),
         few_tokens=min(share_for_padding(job, sums.padding), _share_for_answers(job, sums, pace)),
         absent=pace.share,
@@ -96,7 +98,8 @@ def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
         rate=rate, lag=share_for_lag(job, sums.age), batches=sums.batches / means
     )
     noisy = min(sums.tokens / sums.batches, NOISY_TOKENS * (1 + sums.age) ** 2)
-    damping = STIFFNESS * rate * max(1, sums.batches) * noisy if optimizer == "soap" else 0
+    usual = rate * factors.weights
+    damping = STIFFNESS * usual * max(1, sums.batches) * noisy if optimizer == "soap" else 0
     return Step(means / sums.tokens, _warm_rate(factors), damping, means=means), factors
 
 
@@ -110,7 +113,7 @@ def _of_merge(job: Job, sums: Sums, factors: Factors, width: int) -> tuple[Step,
         factors = factors._replace(shared=SHARED_SHARE * math.sqrt(sparse / rank))
     if job.train.schedule in (None, "constant"):
         factors = factors._replace(undecayed=UNDECAYED_SHARE)
-    usual = factors.rate * factors.schedule * factors.shared * factors.undecayed
+    usual = factors.rate * factors.weights * factors.schedule * factors.shared * factors.undecayed
     damping = SHARED_STIFFNESS * rank * (2 + sums.age) * usual * sums.tokens / sums.batches
     # One root keeps the gradient's noise that of a batch, and the other makes up the weight.
     root = math.sqrt(sums.batches)

@@ -21,6 +21,7 @@ from splitlap.learning.precision import Interrupt, is_delicate
 from splitlap.learning.speed import measure_server
 from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
+from splitlap.learning.weight_size import weight_size
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
@@ -287,5 +288,6 @@ def gathered_facts(
         assistant=is_assistant(base.folder),
         delicate=_needs_fine_bits(base, job) if delicate is None else delicate,
         longest_input=longest_input(base.folder),
+        weight_size=weight_size(base),
     )
     return as_expected(job, facts)
