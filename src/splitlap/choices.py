@@ -17,7 +17,6 @@ _LABELS = {
     "model.rehearsal": "rehearsal",
     "train.optimizer": "optimizer",
     "train.learning_rate": "rate",
-    "train.rate_scale": "rate scale",
     "train.schedule": "schedule",
     "train.batch": "batch",
     "train.window": "window",

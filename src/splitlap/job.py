@@ -46,7 +46,7 @@ DERIVED = (
     "train.prose_length",
     "train.batch",
     "train.learning_rate",
-    "train.rate_scale",
+    "train.weight_scale",
     "train.steady_boost",
     "train.schedule",
     "train.optimizer",
@@ -64,7 +64,7 @@ NEWEST_KEYS = (
     "model.freezes_first",
     "model.start_text",
     "train.expected_tokens",
-    "train.rate_scale",
+    "train.weight_scale",
     "train.rounds",
     "model.cover",
 )
@@ -201,7 +201,7 @@ class Train(Section, frozen=True):
     merge_every: Count | None = None
     learning_rate: Positive | None = None
     server_learning_rate: NonNegative | None = None
-    rate_scale: Positive | msgspec.UnsetType = msgspec.UNSET  # of both rates: see recipe.py
+    weight_scale: Positive | msgspec.UnsetType = msgspec.UNSET  # see step_size.py
     steady_boost: Annotated[int, Meta(ge=1, le=MOST_BOOST)] | None = None  # see soap.py
     schedule: Literal["constant", "cosine", "linear"] | None = None
     optimizer: str | None = None

@@ -50,8 +50,7 @@ NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
 RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
-SMALL_WEIGHTS = 0.05  # their root mean square. See journal/rate-by-weights.md
-MOST_RATE_SCALE = 4.0  # the largest that has been scored
+SMALL_WEIGHTS = 0.04  # their root mean square. See journal/steps-of-few-tokens.md
 UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
@@ -84,7 +83,7 @@ def resolve(job: Job, facts: Facts) -> Job:
         "train.batch": _batch,
         "train.steady_boost": _steady_boost,
         "train.schedule": _schedule,
-        "train.rate_scale": _rate_scale,
+        "train.weight_scale": _weight_scale,
         "train.learning_rate": _rate,
         "train.max_lag": _max_lag,
         "train.merge_every": _merge_every,
@@ -224,17 +223,10 @@ def suits_a(job: Job, facts: Facts, trips: float) -> bool:
     return hides and steps >= FEWEST_STEPS_OF_A
 
 
-def _rate_scale(job: Job, facts: Facts) -> float | None:
-    """A step changes a model by its length over the size of the model's weights.
-
-    The rate was tuned on models with small ones. A rate that the job sets is taken as it is.
-    """
-    train = job.train
-    is_own = train.learning_rate is not None or train.server_learning_rate is not None
-    if is_own or train.optimizer != "soap" or job.model.adapter != "lora" or not facts.upgraded:
-        return None
-    scale = min(MOST_RATE_SCALE, round(facts.weight_size / SMALL_WEIGHTS, 1))
-    return scale if scale > 1 else None
+def _weight_scale(job: Job, facts: Facts) -> float | None:
+    """Returns how many times the model's weights exceed those that short steps were tuned on."""
+    scale = round(facts.weight_size / SMALL_WEIGHTS, 1)
+    return scale if scale > 1 and job.model.adapter == "lora" and facts.upgraded else None
 
 
 def _rate(job: Job, facts: Facts) -> float:

@@ -1,4 +1,4 @@
-"""A model with large weights gets longer steps, so that it learns as much from each."""
+"""A model with large weights has its steps on few tokens shortened less."""
 
 import shutil
 
@@ -35,21 +35,19 @@ def large(small, tmp_path):
 
 
 @pytest.mark.parametrize("shared_width", [None, 128])
-@pytest.mark.parametrize("lag", [0, 2])
-def test_both_blocks_step_further_with_or_without_a_lag(small, large, shared_width, lag):
-    usual, longer = (
-        step_size(derived(folder), Sums(2048, 1, lag), Pace(0.5), shared_width)[0]
-        for folder in (small, large)
-    )
-    assert (longer.rate, longer.damping) == pytest.approx((3 * usual.rate, 3 * usual.damping))
+@pytest.mark.parametrize(("tokens", "padding", "times"), [(2048, 0, 1), (24, 0.9, 3.7)])
+def test_only_a_step_on_few_tokens_grows(small, large, shared_width, tokens, padding, times):
+    sums, pace = Sums(tokens, 1, padding=padding), Pace(0.5, fullest=2048)
+    usual, longer = (step_size(derived(x), sums, pace, shared_width)[0] for x in (small, large))
+    assert longer.rate == pytest.approx(times * usual.rate, rel=0.03)
 
 
-@pytest.mark.parametrize(
-    "setting", ["train.learning_rate=3e-3", "train.optimizer=adam", "model.adapter=full"]
-)
-def test_a_rate_that_was_set_or_never_scored_with_it_is_not_scaled(large, setting):
-    assert not derived(large, setting).train.rate_scale
+def test_no_step_grows_past_the_rate(large):
+    job = derived(large, "train.weight_scale=100")
+    assert step_size(job, Sums(24, 1, padding=0.9), Pace(0, fullest=2048))[0].rate == job.rate
 
 
-def test_a_job_that_has_begun_keeps_its_scale(large):
-    assert continued(derived(large), Job(Model(str(large)))).train.rate_scale == 3
+def test_a_job_that_has_begun_keeps_its_scale(small, large):
+    unset, begun = Job(Model(str(large))), derived(large)
+    assert continued(begun, unset).train.weight_scale == begun.train.weight_scale > 1
+    assert not derived(small).train.weight_scale

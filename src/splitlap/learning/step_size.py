@@ -47,7 +47,6 @@ class Factors(NamedTuple):
     """A step is as long as their product."""
 
     rate: float = 1  # the job's, for this block
-    weights: float = 1  # a model with large ones needs longer steps
     lag: float = 1  # gradients of older weights would overshoot
     schedule: float = 1
     shared: float = 1  # LoRA's B makes up for A in the shared block
@@ -78,9 +77,8 @@ def step_size(
 ) -> tuple[Step, Factors]:
     """With `shared_width`, it is a merge of the shared block of a model that wide."""
     factors = Factors(
-        weights=job.train.rate_scale or 1,
         schedule=schedule(job.train, pace.progress),
-        few_tokens=min(share_for_padding(job, sums.padding), _share_for_answers(job, sums, pace)),
+        few_tokens=_share_for_few_tokens(job, sums, pace),
         absent=pace.share,
         warm_up=warm_up(job.train, pace.number, shared=shared_width is not None),
     )
@@ -98,8 +96,7 @@ def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
         rate=rate, lag=share_for_lag(job, sums.age), batches=sums.batches / means
     )
     noisy = min(sums.tokens / sums.batches, NOISY_TOKENS * (1 + sums.age) ** 2)
-    usual = rate * factors.weights
-    damping = STIFFNESS * usual * max(1, sums.batches) * noisy if optimizer == "soap" else 0
+    damping = STIFFNESS * rate * max(1, sums.batches) * noisy if optimizer == "soap" else 0
     return Step(means / sums.tokens, _warm_rate(factors), damping, means=means), factors
 
 
@@ -113,7 +110,7 @@ def _of_merge(job: Job, sums: Sums, factors: Factors, width: int) -> tuple[Step,
         factors = factors._replace(shared=SHARED_SHARE * math.sqrt(sparse / rank))
     if job.train.schedule in (None, "constant"):
         factors = factors._replace(undecayed=UNDECAYED_SHARE)
-    usual = factors.rate * factors.weights * factors.schedule * factors.shared * factors.undecayed
+    usual = factors.rate * factors.schedule * factors.shared * factors.undecayed
     damping = SHARED_STIFFNESS * rank * (2 + sums.age) * usual * sums.tokens / sums.batches
     # One root keeps the gradient's noise that of a batch, and the other makes up the weight.
     root = math.sqrt(sums.batches)
@@ -153,6 +150,15 @@ def share_for_lag(job: Job, lag: float) -> float:
     if job.train.optimizer != "soap":
         return 1
     return 1 / max(1, lag * calm(job) / harmless_lag(job))
+
+
+def _share_for_few_tokens(job: Job, sums: Sums, pace: Pace) -> float:
+    """A whole step on few tokens would undo the prose in a model whose weights are small.
+
+    It changes one with larger weights that much less, and a short one would half-learn its answers.
+    """
+    share = min(share_for_padding(job, sums.padding), _share_for_answers(job, sums, pace))
+    return min(1, share * (job.train.weight_scale or 1))
 
 
 def share_for_padding(job: Job, padding: float) -> float:
