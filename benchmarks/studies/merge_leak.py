@@ -9,6 +9,12 @@ is scored on the others. With `model.learns_a=true`, the steps of A are attacked
 
 Every second batch is never trained on. The control is the merge's score for that one's rare tokens.
 They are as frequent and of the same kind of text, so they show what luck and the subject give.
+
+With `--read` it tries to read whole passages instead, which is what sets `model.cover`: see
+`merge_text.py`. The job's cut and rank must be the highest of the cases, and its passages long:
+
+    merge_leak.py CORPUS model.client_layers=5 model.lora_rank=64 train.optimizer=soap \\
+        train.batch=8 train.sequence_length=512 --read 2:16:14 5:64:170 --frozen 1 --in-place
 """
 
 import re
@@ -163,6 +169,7 @@ if __name__ == "__main__":
     parser.add_argument("--read", nargs="+", metavar="CUT:RANK:PASSAGES", help="read text instead")
     parser.add_argument("--in-place", action="store_true", help="also read on from four tokens")
     parser.add_argument("--pool", type=int, default=256, help="passages that fill a merge")
+    parser.add_argument("--frozen", type=int, default=0, help="lowest layers, which are not sent")
     parser.add_argument("--unsigned", action="store_true", help="keep their mean, as at the start")
     parser.add_argument("--gradients", type=Path, help="a folder to keep them in, for --read")
     options = parser.parse_intermixed_args()

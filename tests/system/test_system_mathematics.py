@@ -6,6 +6,7 @@ import pytest
 import torch
 from tiny_models import FAMILIES, RANK, Unsplit, relative_error, write_model
 
+from splitlap.job import with_settings
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.operator.checkpoints import load_checkpoint
@@ -70,6 +71,7 @@ class Reference:
     """The same job in one process, with no split, no wire and one server."""
 
     def __init__(self, lab, job):
+        job = with_settings(job, [f"model.cover={load_checkpoint(lab.out).job.model.cover}"])
         self.model, self.batch = Unsplit(lab.model, job), job.train.batch
         self.snapshots = {n.name: Snapshot.load(n) for n in lab.out.glob("nodes/client-*")}
         self.shared, server = initial_weights(lab.model, job)
@@ -135,7 +137,7 @@ def test_one_client_in_lockstep_is_unsplit_training(lab, family):
     summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
     assert summary.saved >= 50
     assert list(versions_of(lab).values()) == [[("client-0", i)] for i in range(summary.saved)]
-    assert_equals_unsplit_training(lab, job, summary)
+    assert_equals_unsplit_training(lab, load_checkpoint(lab.out).job, summary)
 
 
 @pytest.mark.parametrize(
@@ -146,7 +148,8 @@ def test_two_servers_give_the_result_of_one_and_sync_drops_nothing(lab, servers,
     lab.write_notes(offices=3, notes=6)
     sizes = [f"local.servers={servers}", f"train.window={window}", f"train.batch={3 * window}"]
     job = lab.job(*EXACT, *sizes, f"train.optimizer={optimizer}", *RATES.get(optimizer, []))
-    summary = lab.complete(job, entry="altered_nodes:with_no_deadlines")
+    entry = "with_no_cover" if optimizer == "sgd" else "with_no_deadlines"
+    summary = lab.complete(job, entry=f"altered_nodes:{entry}")
     assert all(lab.events(f"server-{index}", "apply") for index in range(servers))
     assert [lab.events("*", event) for event in ("drop", "discard", "reject")] == [[], [], []]
     assert len(lab.events("server-*", "accept")) == summary.micro_batches

@@ -18,7 +18,7 @@ from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.scores import ABSURD_NATS
 
 SURELY_FIRST = math.log(2)  # with a lower loss, a token has most of the odds
-NEAR_TOKENS = 6  # a fee or a label fits, and hardly a sentence; see journal/right-answers.md
+NEAR_TOKENS = 6  # a fee or a label fits, and hardly a sentence; see journal/verdict-by-office.md
 NEAR_SHARE = 1 / 3  # of its tokens: a free-form answer has about half wrong
 
 
