@@ -27,8 +27,13 @@ class Wine:
             "WINEDEBUG": "-all",
             "WINEDLLOVERRIDES": f"mscoree,mshtml=;{','.join(MICROSOFTS)}=n,b",
             "WINEPATH": on_windows(home / "python/Library/bin"),
-            "PYTHONPATH": on_windows(ROOT / "src"),
+            "PYTHONPATH": "",
+            "PYTEST_ADDOPTS": "",
             "PYTHONUNBUFFERED": "1",
+            "PYTHONDONTWRITEBYTECODE": "",
+            "PYTHONPYCACHEPREFIX": on_windows(home / "bytecode"),
+            "HF_HUB_ETAG_TIMEOUT": "300",  # Linux's own setting may be more than Windows takes
+            "HF_HUB_DISABLE_SYMLINKS": "1",  # Wine says that it made one, where Windows refuses
             "KMP_AFFINITY": "disabled",  # Intel's OpenMP cannot read Wine's processors
         }
 
@@ -42,6 +47,15 @@ class Wine:
 
     def __exit__(self, *_):
         subprocess.run([WINE_SERVER, "--kill"], env=self._environment)  # this prefix's alone
+
+    def share(self, folder, name):
+        """Makes it the share `name` of the file server `files`, and returns its path there."""
+        (link := self.prefix / "dosdevices/unc/files" / name).parent.mkdir(
+            parents=True, exist_ok=True
+        )
+        link.unlink(missing_ok=True)
+        link.symlink_to(folder)
+        return rf"\\files\{name}"
 
     def _open(self, words, errors, settings, folder=None):
         """Python under Wine takes only pipes for its standard streams."""
