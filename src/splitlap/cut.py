@@ -3,22 +3,29 @@
 Each layer at an office is one fewer for the servers. It costs that office time and memory, and it
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
 ones as deep a cut as still pays. A job waits for its largest office, while the small ones stand
-idle, so each office gets as many layers as it can run without holding up the job.
+idle, so each office gets as many layers as it can run without holding up the job. A deeper cut's
+merges must also wait for more text (`cover.py`), which only a long job can afford.
 
 journal/cuts.md has the runs behind the constants.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator
-from math import ceil, inf
+from math import ceil, inf, sqrt
 from statistics import median_high, median_low
 from typing import NamedTuple
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from splitlap.cover import cover
 from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
 from splitlap.lengths import INPUT_BYTES, with_lengths
 from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.recipe import (
+    BATCH_TOKENS,
     EFFICIENCY,
+    RAREST_MERGES,
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
@@ -95,6 +102,28 @@ def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
+    """Fills in the cut, and the cover that its merges need. A job may ask for more, never less."""
+    job = _with_cut(job, facts)
+    if not facts.upgraded:
+        return job
+    model = job.model
+    given = 0 if model.cover is UNSET else model.cover
+    needed = cover(facts, model.cut, model.frozen_layers)
+    return replace(job, model=replace(model, cover=max(given, needed)))
+
+
+def _deepest_covered(job: Job, facts: Facts, tokens: float) -> int:
+    """Returns the deepest cut whose covered merges are no rarer than those that have been scored.
+
+    Nodes of release 0.4.0 cannot be told of a cover, so they get the least cut.
+    """
+    most = RAREST_MERGES * BATCH_TOKENS * sqrt(tokens) / job.model.rank if facts.upgraded else 0
+    frozen = 1 if job.model.freezes_first is True else 0
+    cuts = (cut for cut in range(2, facts.layers) if cover(facts, cut, frozen) <= most)
+    return max(cuts, default=1 + frozen)
+
+
+def _with_cut(job: Job, facts: Facts) -> Job:
     """Fills in the cut. A deep one also sets the keys that cost memory for each layer."""
     if _can_freeze(job, facts):
         job = filled(job, {"model.freezes_first": True})
@@ -184,7 +213,8 @@ class Pace:
         asked, deepest = job.model.learns_a, filled(job, {"model.client_layers": facts.layers - 1})
         self.learns_a = suits_a(deepest, facts, trips) if asked is None else asked
         self._trips_a_merge = max(self._trips_a_merge, trips / MERGES_A_JOB)
-        self._paces = {cut: self._tier_seconds(cut) for cut in range(1, facts.layers)}
+        cuts = range(1, _deepest_covered(job, facts, trips * trip_tokens(job)) + 1)
+        self._paces = {cut: self._tier_seconds(cut) for cut in cuts}
         # For each office and cut: the quickest job that it keeps up with.
         self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]
         if self.learns_a:

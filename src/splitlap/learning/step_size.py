@@ -78,7 +78,7 @@ def step_size(
     """With `shared_width`, it is a merge of the shared block of a model that wide."""
     factors = Factors(
         schedule=schedule(job.train, pace.progress),
-        few_tokens=min(share_for_padding(job, sums.padding), _share_for_answers(job, sums, pace)),
+        few_tokens=_share_for_few_tokens(job, sums, pace),
         absent=pace.share,
         warm_up=warm_up(job.train, pace.number, shared=shared_width is not None),
     )
@@ -150,6 +150,15 @@ def share_for_lag(job: Job, lag: float) -> float:
     if job.train.optimizer != "soap":
         return 1
     return 1 / max(1, lag * calm(job) / harmless_lag(job))
+
+
+def _share_for_few_tokens(job: Job, sums: Sums, pace: Pace) -> float:
+    """A whole step on few tokens would undo the prose in a model whose weights are small.
+
+    It changes one with larger weights that much less, and a short one would half-learn its answers.
+    """
+    share = min(share_for_padding(job, sums.padding), _share_for_answers(job, sums, pace))
+    return min(1, share * (job.train.weight_scale or 1))
 
 
 def share_for_padding(job: Job, padding: float) -> float:
