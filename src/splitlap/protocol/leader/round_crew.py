@@ -3,6 +3,8 @@
 1. An answer is learnt by the steps that it reaches. So the round has the batch of a job that is
    only as large as its chats, and a decay of its own.
 2. Anchors stand for every other office's text, and for the pupils' own prose.
+3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
+   lower where most of the pupils' answers are right.
 """
 
 from collections.abc import Collection, Mapping
@@ -14,6 +16,8 @@ from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Record
 from splitlap.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
 
+LEAST_RATE = 1 / 5  # of the job's
+
 
 class RoundCrew(Crew):
     def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
@@ -24,6 +28,9 @@ class RoundCrew(Crew):
         self._passes = job.train.most_passes
         self._trip_tokens, self._whole_batch = trip_tokens(job), job.train.batch or 1
         self._limit_left_at_start = 0.0
+        standings = start.history.standings(start.weights_from)
+        wrong = [own.wrong / (own.right or 1) for x, own in standings.items() if x in self.pupils]
+        self._rate = min(1, max([LEAST_RATE, *wrong]))
 
     def follow(
         self,
@@ -58,10 +65,13 @@ class RoundCrew(Crew):
         return 0
 
     def progress_within(self, progress: float, limit_left: float) -> float:
-        """The decay is over with the round, or with what the limit had left for it."""
+        """The decay is over with the round, or with what the limit had left for it.
+
+        A lower rate is a later place in it.
+        """
         self._limit_left_at_start = self._limit_left_at_start or limit_left
         of_limit = limit_left / self._limit_left_at_start if limit_left else 0
-        return 1 - min(self._share_left, of_limit)
+        return 1 - self._rate * min(self._share_left, of_limit)
 
     def merge_pace(self, batch: int, progress: float) -> None:
         """The offices' layers keep the round's own pace, since a deep cut has few others."""
