@@ -7,6 +7,7 @@
    lower where most of the pupils' answers are right.
 """
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 from math import sqrt
 
@@ -27,7 +28,7 @@ class RoundCrew(Crew):
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._passes = job.train.most_passes
         self._trip_tokens, self._whole_batch = trip_tokens(job), job.train.batch or 1
-        self._limit_left_at_start = 0.0
+        self._limit_left_at_start, self._apart = 0.0, set(start.apart)
         standings = start.history.standings(start.weights_from)
         wrong = [own.wrong / (own.right or 1) for x, own in standings.items() if x in self.pupils]
         self._rate = min(1, max([LEAST_RATE, *wrong]))
@@ -43,6 +44,9 @@ class RoundCrew(Crew):
         self.is_outdated = False
         self._left = {office: left for office, left in self._left.items() if office in present}
         self._ready &= present
+        # Offices in shifts still take turns, however many steps they make in rounds.
+        self._unmixed = Counter({x: made for x, made in self._unmixed.items() if x in self._apart})
+        self._count_alone(is_minority=True, sizes={})
         stakes: dict[str, float] = {
             x: size - left for x, (left, size) in work.items() if left < size
         }
