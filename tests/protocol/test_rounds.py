@@ -177,7 +177,7 @@ def test_rounds_get_the_end_of_a_limit_and_never_pass_it():
     assert limit <= result.status.tokens_saved < 1.02 * limit
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(6), 1013])  # the last retires some of a round
 def test_drawn_jobs_with_rounds_keep_every_promise(seed):
     assert simulate_rounds(seed).status.ending
 

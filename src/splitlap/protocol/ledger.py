@@ -93,8 +93,9 @@ class Account(Struct, frozen=True, dict=True):
         return pending and pending + self.whole_epoch * (epochs - 1)
 
     def total(self, epochs: int) -> int:
-        """Counts its micro-batches, with those trained before the job's epochs were lowered."""
-        return self.due_but(self.client_set, epochs) + len(self.client_set)
+        """Counts its micro-batches, with those of its rounds, and of epochs since taken away."""
+        retired_in_rounds = len(self.retired - Ranges.below(ROUNDS_FROM))
+        return self.due_but(self.client_set, epochs) + len(self.client_set) + retired_in_rounds
 
     def due_but(self, done: Ranges, epochs: int) -> int:
         """Counts as `size` does, less `done`. Added text has too many ranges to list often."""

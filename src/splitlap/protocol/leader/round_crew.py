@@ -1,7 +1,7 @@
 """The crew of a round: its pupils teach their chats, and anchors hold all the rest.
 
 1. An answer is learnt by the steps that it reaches. So the round has the batch of a job that is
-   only as large as its chats, and a decay of its own.
+   only as large as its chats, but with room for every pupil, and a decay of its own.
 2. Anchors stand for every other office's text, and for the pupils' own prose.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of the pupils' answers are right.
@@ -57,7 +57,7 @@ class RoundCrew(Crew):
             return
         size = max(1, sum(self._sizes[office] for office in here))
         self._share_left = sum(self._left[office] for office in here) / size
-        self.batch_share = min(1, self._batch(size) / self._whole_batch)
+        self.batch_share = min(1, max(len(here), self._batch(size)) / self._whole_batch)
         self.pupils = frozenset(here)  # anchors hold the chats of one that has gone
         for office in here & stakes.keys():
             stakes[office] *= 1 - self._sizes[office] * self._passes / work[office][1]
