@@ -13,7 +13,7 @@ from splitlap.records.formats.found import CHECK
 from splitlap.records.lines import split_lines
 from splitlap.records.report import Report
 
-LEFT_OUT = "is left out here by --skip-doubtful, since it "
+LEFT_OUT = "is left out here by --skip-doubtful; without that option it "
 
 Place = str | None
 

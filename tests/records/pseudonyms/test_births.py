@@ -2,14 +2,14 @@
 
 import pytest
 
-from splitlap.records.pseudonyms import birth_tables
+from splitlap.records.pseudonyms import birth_lines
 from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.patterns import Kind
 from splitlap.records.pseudonyms.shapes import claims_on
 
 
 def in_table(text):
-    return [text[start:end] for start, end, _ in birth_tables.spaced_columns(text)]
+    return [text[start:end] for start, end, _ in birth_lines.spaced_columns(text)]
 
 
 def after_first(text):

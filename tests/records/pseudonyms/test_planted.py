@@ -85,6 +85,7 @@ def still(text):
         "Date\tEvent\n{03/02/2014}\tIda born\n{05/06/2016}\tBirth of Tom\n08/08/2022\tParted",
         "Item\tDate received\nThe child's date of birth is\t{11/03/2014}",
         "Twins\tDOB {4/5/2010}\t{5/5/2010}\nBirthdays\tIda Venn\t{18/06/1994}\t{18/08/1983}",
+        "Court\tDate filed\nLeeds\t1/2/2020\nSex\tBorn in Ohio on\nF\t{03/02/2014}",
         "Child\tDate of Birth mm/dd/yyyy\tHome\nIda\t{06/06/2011}\tMother",
         "Child\tDate of birth if under 18\tHome\nIda\t{06/06/2011}\tMother",
         "Child\tDOB & Age\tHome\nIda\t{06/06/2011}\tMother",
