@@ -2,6 +2,7 @@
 
 import os
 import tracemalloc
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -19,10 +20,11 @@ OFFICES, SIZE = 64, 2**20
 @pytest.mark.parametrize("kind", [m.Evaluate, m.Block])
 def test_each_office_gets_its_own_order_and_layers_from_one_copy_of_the_block(kind):
     block, queue = os.urandom(SIZE), []
-    channels = dict.fromkeys(range(OFFICES), SimpleNamespace(send=queue.append))
-    member = Mock(
-        _channels=channels, _layers_at=lambda link: 1 + link % 16, **{"job.model.cut": 16}
-    )
+    peers = (SimpleNamespace(name=link) for link in range(OFFICES))
+    channels = {peer.name: SimpleNamespace(send=queue.append, peer=peer) for peer in peers}
+    member = Mock(_channels=channels, **{"job.model.cut": 16})
+    member._cut_of = lambda name: SimpleNamespace(layers=1 + name % 16)
+    member._own_layers = partial(Member._own_layers, member)
     orders = [m.Evaluate((1, 2), block, link, link / 4) for link in channels]
     if kind is m.Block:
         orders = [m.Block((1, 2), block, True, False)] * OFFICES
