@@ -30,3 +30,11 @@ The independent retest let more offices join one real server late, with `adapter
 Live bytes, sampled every 12 s, rose by less than the budget. Blocks that were being sent took at most 7.5 and 51 MiB, so offices have no copy each. A connected office costs about 0.1 MiB. The kernel's socket buffers were not measured, nor was 0.3.0.
 
 **Still open.** The process grew by more than its budget in every run. Part of that was [an old generation](old-generations-stayed-in-memory.md), which is now freed. Freed heap, which `keep_freed_memory` keeps, remains.
+
+## What the 111 MiB were
+
+One real server with a budget of 32 MiB took in 300 late light offices, with LoRA on a model of width 256. In one run its anonymous memory rose by 84 MiB, while what it held rose by 17. `malloc_trim` gave back 10. That leaves 0.19 MiB for each office, and the growth stopped once all were in.
+In a second run, under `tracemalloc`, Python's own allocations were 16 MiB of 67, with 219 offices in. So most is native, and comes with the connection. By the code, each has two TLS memory buffers that keep their largest size, 64 and 32 KiB, besides OpenSSL's own state. Those were not measured apart.
+So no copy escapes the budget, and the manual's 0.1 MiB an office was too low. It now says 0.2. At that rate 300 offices are 57 of the 111 MiB. The run with whole layers was not repeated.
+
+**Not done.** Feeding those buffers a record at a time might spare a quarter of that, at a cost on every read. With 400 offices on 16 servers, it would be about 1 MiB a server.

@@ -18,8 +18,9 @@ from splitlap.cli.main import main
 from splitlap.client import checkup
 from splitlap.client.node import TOOK_NO_PART
 from splitlap.client.preparation import office_snapshot, reading_at_once
+from splitlap.client.requests import ask_settings
 from splitlap.errors import UserError
-from splitlap.job import with_settings
+from splitlap.job import with_rank, with_settings
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.card import read_provenance
 from splitlap.operator.control import resume
@@ -155,8 +156,13 @@ def test_an_office_checks_trains_fetches_and_leaves(site, capsys, caplog):
         assert "office" not in site.cluster.roster.read().clients
 
 
+async def at_twice_the_rank(*given):
+    settings = await ask_settings(*given)
+    return replace(settings, job=with_rank(settings.job, 2 * settings.job.model.rank))
+
+
 @pytest.mark.parametrize("is_doubted", [False, True])
-def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys, is_doubted):
+def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys, monkeypatch, is_doubted):
     write_builtin_model(deep := site.folder / "deep", layers=3, width=32)
     site.options = dataclasses.replace(site.options, model=deep)
     settings = ["train.max_tokens=2048", f"model.name='{deep}'"]
@@ -178,6 +184,8 @@ def test_a_held_model_is_fetched_only_once_it_is_approved(site, capsys, is_doubt
         assert main(fetch) == 2
         assert "yet to approve" in capsys.readouterr().err
         assert main(approve) == 0
+        if is_doubted:  # and the job's rank has grown since this checkpoint
+            monkeypatch.setattr("splitlap.cli.fetch.ask_settings", at_twice_the_rank)
         assert main(fetch) == 0
         assert main(["export", str(site.cluster.folder), "--out", str(site.folder / "true")]) == 0
     fetched, true = (site.folder / x / "adapter_model.safetensors" for x in ("trained", "true"))
