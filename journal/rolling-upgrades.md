@@ -44,3 +44,15 @@ An independent test found three more, with real wheels. Being told of an older r
 And an office that had had no work counted as having kept the release, so a broken one could pass through every wave.
 
 The units have not run under a live systemd: the tests stand in for `systemctl`.
+
+## The first release that had to keep to it
+
+0.5.0 adds messages and job keys, and no sender had ever read the level. It was also empty on every cluster that had never been upgraded, so it could not tell a new cluster from an old one.
+
+| option | verdict |
+|---|---|
+| A flag for each feature in each server's reports, as 0.4.0's `can_hold` | It says nothing of the offices, and each new message needs its own. Not built. |
+| Asking each office's release, and training old ones by the old rules | Two sets of rules in one generation. Not built. |
+| **One flag for each generation, `Begin.upgraded`** | `init` and `run` store the level. `--finish` makes the tier regroup, and from then on an older office is told to upgrade and counts as away. |
+
+The price is that an operator who never runs `--finish` keeps the old rules, so `status` says so. `test_last_release.py` takes a training cluster of 0.4.0 through the documented steps.
