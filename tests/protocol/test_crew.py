@@ -3,7 +3,6 @@
 import dataclasses
 from collections import Counter, defaultdict
 from functools import partial
-from itertools import pairwise
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -691,9 +690,9 @@ def test_anchors_cost_their_share_of_passes_however_offices_come_and_go():
 
 
 def test_training_goes_on_at_once_after_all_offices_pause_on_a_tight_budget():
-    pauses = tuple(Fault("pause", 10, 50, number) for number in range(16))
+    """There is no room for most offices' anchors, and most come back a minute after the rest."""
+    pauses = tuple(Fault("crash", 10, 80 if number < 10 else 20, number) for number in range(16))
     job = make_job(train(batch=8), budget_trips=24)
-    result = simulate(Scenario(job, offices(*[60] * 16), 1, pauses))
-    times = [60, *(each["time"] for each in events(result, "apply") if each["time"] > 60)]
-    assert result.status.ending == "complete" and len(times) > 100
-    assert max(later - earlier for earlier, later in pairwise(times)) < 15
+    result = simulate(Scenario(job, offices(*[100] * 16), 1, pauses))
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert sum(30 < each["time"] < 85 for each in events(result, "apply")) > 100
