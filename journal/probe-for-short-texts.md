@@ -32,6 +32,9 @@ TAB's and WNUT's misses stayed at 1 and 17.
 Three counts of the benchmark rose with B, and `errors.json` has the new ones. The one that matters is the questions' misses, as in "Has Price paid?".
 The tuning lines were written after the hard names had been read, and some have their shape, so that row overstates. The notes had no such part. The choice between A and B used these totals, and B's mistakes on the questions were read afterwards.
 
+Two names of 49 could be chance, so `benchmarks.pseudonyms.short_texts` was written after B was chosen, and run once for each probe. It puts 30 such names in 18 new sentences.
+Release 0.4.0's probe missed 59 of the 540, and 80 in lower case. B missed 46 and 52. So about one in eleven is still missed.
+
 Most of what is still harmed comes from the rules and not the probe: a heading that opens with Stone, Wood or Cook. Tuning the detector's own weights was not tried.
 
 ## An address like a term
