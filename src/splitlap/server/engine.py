@@ -150,6 +150,7 @@ class Engine:
             restore=begin.restore,
             members=list(begin.members),
             bound=job.train.bound,
+            frozen_layers=job.model.frozen_layers,
             logs_cuts=True,
             budget_bytes=member.shard.budget.limit,
         )

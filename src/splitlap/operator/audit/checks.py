@@ -49,8 +49,7 @@ def audit_events(
     sizes = {**(per_epoch or {}), **recorded}
     try:
         with closing(Spool()) as spool:
-            is_frozen = bool(job.model.frozen_layers)
-            evidence = Evidence(spool, sizes, set(partial), filled, restores, is_frozen)
+            evidence = Evidence(spool, sizes, set(partial), filled, restores)
             _read(logs, evidence, report)
             history = History(evidence, kept, job.train.bound, report)
             history.check(kept[-1].number if kept else None, gone_back_to)

@@ -76,7 +76,6 @@ class Evidence:
         str
     ] = ()  # those of them that may lack any line, with no `lost` in its place
     restores: Sequence[Restore] = ()
-    has_frozen_layer: bool = False
     holed: set[str] = field(default_factory=set)  # those that lack more than their oldest lines
     clients: set[str] = field(default_factory=set)  # that the servers' logs name
     generations: dict[int, Generation] = field(default_factory=lambda: defaultdict(Generation))
@@ -246,12 +245,16 @@ class LogReader:
         evidence.generations[generation].commits.append(numbers | {"merges": event.get("merges")})
 
     def _note_anchor(self, event: Event) -> None:
-        """One with no `base` claims to have come through no layer that learns."""
+        """One with no `base` claims to have come through no layer that learns.
+
+        As with K, only its generation's start can confirm that: the job's file may be unresolved.
+        """
+        start = self.evidence.generations[event["generation"]].resumes.get(self.node)
         what, version = f"applied an anchor of {event['client']}", event["applied_at"]
         self._note_oldest(event, version - event["computed_at"], what)
         if event["base"] is not None:
             self._note_oldest(event, event["merge"] - 1 - event["base"], what)
-        elif not self.evidence.has_frozen_layer:
+        elif start and not start.get("frozen_layers"):
             self.report.violate("fresh", f"{self.node} {what} of unknown age.")
         self._steps.expect_anchor(event["generation"], version)
         self.report.counts["anchor"] += 1
