@@ -2,8 +2,10 @@
 
 import json
 import shutil
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 import torch
@@ -11,6 +13,7 @@ from safetensors.torch import load_file
 from test_deployment import launcher, site  # noqa: F401
 from wine import ROOT, on_windows
 
+from splitlap.cli.main import main
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.records.snapshot import Snapshot
@@ -92,6 +95,8 @@ def test_a_windows_office_trains_beside_a_linux_one_through_a_kill(wine, site): 
         return sum(each.saved for each in status.clients if each.name == "windows")
 
     site.start("s0", "s1")
+    while main(["accept", "linux.invite", "--dir=cluster/nodes/linux", "--proxy=none"]):
+        time.sleep(0.5)  # until a server answers
     assert "has accepted it" in wine.run(*SPLITLAP, "accept", *office)
     assert "Ready." in wine.run(*SPLITLAP, "check", *office, *text)  # the servers supply the model
     client = wine.start(*SPLITLAP, "client", *office, *text, log=log)
@@ -100,8 +105,11 @@ def test_a_windows_office_trains_beside_a_linux_one_through_a_kill(wine, site): 
     client.kill()
     client.wait()
 
-    assert wine.start(*SPLITLAP, "client", *office, *text, log=log).wait() == 0, log.read_text()
-    done = site.status_once(lambda status: status.ending)
+    client = wine.start(*SPLITLAP, "client", *office, *text, "--stay", "--fetch-to=models", log=log)
+    done = site.status_once(lambda now: saved_here(now) and now.ending)
+    site.status_once(lambda now: saved_here(now) and "Fetched job 1" in log.read_text())
+    client.send_signal(signal.SIGINT)  # which Wine turns into Ctrl-C
+    assert client.wait() == 0, log.read_text()
     assert (done.ending, done.saved) == ("complete", done.micro_batches)
     report = audit_folder(site.cluster)
     assert not report.violations, report.describe()
@@ -110,8 +118,8 @@ def test_a_windows_office_trains_beside_a_linux_one_through_a_kill(wine, site): 
     secrets = [state, *state.glob("*.json*"), state / "snapshot/tokens.bin"]
     assert len(secrets) > 3 and not [each for each in secrets if each.stat().st_mode & 0o007]
 
-    wine.run(*SPLITLAP, "fetch", *office, "--out=fetched")
     site.run("export cluster --out exported")
-    weights = (load_file(f"{out}/adapter_model.safetensors") for out in ("fetched", "exported"))
+    outs = "models/job-1", "exported"
+    weights = (load_file(f"{out}/adapter_model.safetensors") for out in outs)
     torch.testing.assert_close(*weights, rtol=0, atol=0)
     assert "has left the job" in wine.run(*SPLITLAP, "leave", *office)
