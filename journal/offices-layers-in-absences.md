@@ -1,5 +1,7 @@
 # The offices' layers while text is idle
 
+[A frozen first layer](anchors.md) has replaced parts 2 to 4 of this rule.
+
 Anchors are stored outputs of the offices' layers, so they have no gradient there. Those layers were [all but stopped](bugs/offices-layers-stopped-in-absences.md) whenever much text was idle.
 
 ## The rule

@@ -358,7 +358,16 @@ def test_a_limit_leaves_no_doubt_only_once_the_first_group_has_taught_again(betw
     assert result.status.is_doubted == ("took turns" in result.status.notice) == (not between)
 
 
-@pytest.mark.parametrize("seed", range(12))
+class Withheld(Exception):
+    pass
+
+
+FINISHED_AND_UNHELD = pytest.mark.xfail(
+    strict=True, raises=Withheld, reason="a finished office's prose is not taught again"
+)
+
+
+@pytest.mark.parametrize("seed", [*range(11), pytest.param(11, marks=FINISHED_AND_UNHELD)])
 def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, seed):
     draws, restarted = Random(seed), ([0], [1], [0, 1], [0, 1])[seed % 4]
     at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
@@ -368,8 +377,9 @@ def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, se
     job = replace(job, clients=replace(job.clients, grace_seconds=WEEK))
     scenario = Scenario(job, offices(*[60] * 4), 2, (*turns, *crashes), seed=seed)
     status, unheld = WithSpares(scenario).run().status, unheld_turns(versions(), named(0))
-    assert status.ending == "complete" and (unheld or not status.is_doubted)
-    assert len(restarted) == 2 or not unheld
+    assert status.ending == "complete" and (len(restarted) == 2 or not unheld)
+    if status.is_doubted:
+        raise Withheld(status.notice)
 
 
 @pytest.mark.usefixtures("absences_seen_at_once")
@@ -548,10 +558,12 @@ def test_so_it_is_however_small_the_pilot():
 
 
 @pytest.mark.parametrize("was_over", [False, True])
-def test_a_very_small_pilot_sends_its_lost_anchors_again(monkeypatch, versions, was_over):
+@pytest.mark.parametrize("away", [5, pytest.param(150, marks=FINISHED_AND_UNHELD)])
+def test_a_very_small_pilot_sends_its_lost_anchors_again(monkeypatch, versions, was_over, away):
     monkeypatch.setattr(generation, "Leader", partial(Leader, was_over=was_over))
-    faults = Fault("crash", 50, 5), Fault("crash_server", 52, 1)
-    assert not widened_pilot([8, 400, 1], *faults, grace_seconds=WEEK).is_doubted
+    faults = Fault("crash", 50, away), Fault("crash_server", 52, 1)
+    if (status := widened_pilot([8, 400, 1], *faults, grace_seconds=WEEK)).is_doubted:
+        raise Withheld(status.notice)
     assert all("client-0" in each.held for each in versions() if "client-1" in each.trained)
 
 

@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 import pytest
 from msgspec.structs import replace
 
-from splitlap.job import Model, Train
+from splitlap.job import Train
 from splitlap.lab.simulator.office import Learner
 from splitlap.lab.simulator.referee import Referee
 from splitlap.lab.simulator.scenario import (
@@ -153,7 +153,7 @@ def test_offices_that_keep_moving_do_not_stop_the_data_plans_clock(monkeypatch):
 
     def virtual_seconds():
         equal = offices(*[30] * 30, held_out=0, rtt=0.5)
-        job = replace(make_job(train(), every_seconds=10), model=Model("symbolic"))
+        job = make_job(train(), every_seconds=10)
         return events(simulate(Scenario(job, equal, 2, server_compute=0.02)), "apply")[-1]["time"]
 
     unmoved = virtual_seconds()

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.job import Model, Train
+from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from splitlap.lab.simulator.world import World
 from splitlap.protocol.leader import spreading
@@ -13,14 +14,15 @@ from splitlap.protocol.leader.evaluator import RETURN_SECONDS
 from splitlap.protocol.leader.spreading import even_out
 
 STOP_AT, SMALL = 150, 24
+ONE_LAYER = Model("symbolic")  # with which no scoring is under way at the stop
 
 
-def stop(*faults):
+def stop(*faults, model=ONE_LAYER):
     """Returns the seconds that it took, and the offices that scored the last checkpoint."""
     sizes = [2400, *[100] * SMALL]
     offices = tuple(OfficeSpec(f"client-{n}", size, 8, rtt=0.2) for n, size in enumerate(sizes))
     job = make_job(Train(sequence_length=TOKENS, batch=8), budget_trips=1000)
-    job = replace(job, model=Model("symbolic"))  # with which no scoring is under way at the stop
+    job = replace(job, model=model or job.model)
     world = World(Scenario(job, offices, faults=faults, server_compute=0.12))
     world.tier.process.after(STOP_AT, world.tier.stop_for_good)
     while world.tier.final is None:
@@ -39,6 +41,12 @@ def test_a_stop_is_quicker_and_loses_no_score(monkeypatch):
 
 def test_the_verdict_waits_for_an_office_that_is_late_at_its_new_server():
     _, scorers = stop(Fault("crash", STOP_AT + 7, seconds=12, target=9))
+    assert len(scorers) == 1 + SMALL
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="a stop waits out a scoring under way")
+def test_so_it_does_if_the_stop_meets_a_scoring():
+    _, scorers = stop(Fault("crash", STOP_AT + 7, seconds=12, target=9), model=None)
     assert len(scorers) == 1 + SMALL
 
 
