@@ -62,8 +62,11 @@ def test_offices_do_not_go_on_undoing_each_others_answers_unless_they_lose_ever_
     assert states == ["slipping", "slipping", state]
 
 
-def test_a_falling_loss_is_a_gain_before_any_answer_is_right():
-    assert after(0, 0, 0, 0, losses=[2, 1.5, 1, 0.7]).state == "learning"
+@pytest.mark.parametrize(
+    ("losses", "state"), [([1.46, 1.22, 1.23, 1.18], "learning"), ([1.2, 1.4, 1.2, 1.4], "stuck")]
+)
+def test_a_falling_loss_is_a_gain_before_any_answer_is_right(losses, state):
+    assert after(0, 0, 0, 0, losses=losses).state == state
 
 
 @pytest.mark.parametrize("near", [0, 3])

@@ -19,7 +19,7 @@ CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an offic
 NEAR_BY_CHANCE = 1 / 3  # at most this share of free-form answers of seven words or more
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
-CLEAR_FALL = 0.9  # of a loss, in one pass
+CLEAR_FALL = 0.98  # of a loss; that of numbers which are taught once falls slowly at first
 
 AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
@@ -130,7 +130,9 @@ def _is_gain(check: Check, earlier: Sequence[Check]) -> bool:
     if check.taught.right - before.right > sqrt(check.taught.right):
         return True
     # The loss falls before any answer comes right.
-    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * before.loss
+    lately = [each.taught.loss for each in earlier if each.passes >= check.passes - PATIENCE]
+    lowest = min([before.loss, *lately])
+    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * lowest
 
 
 def _has_slipped(checks: Sequence[Check]) -> bool:

@@ -34,8 +34,8 @@ WORSE_THAN_AN_EXPORT = (
     "releases the finished model."
 )
 NOT_MENDED = (
-    "Some answers of these stay wrong or were undone, as with noisy labels, or when offices answer "
-    "one question differently"
+    "Some answers of these stay wrong or were undone, as with noisy labels, too few examples, or "
+    "offices that answer one question differently"
 )
 
 
