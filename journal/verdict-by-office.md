@@ -76,6 +76,9 @@ These do:
 | Two offices that say "Yes" and "No" to one question, one of free-form answers, and one with a question for each fact | 57 of 57; 0 of 11; none fixed; 9 of 9 | The second was stuck after four rounds, and named in the ending and the card. The third had no round. The fourth went 3, 5, 5, 7, 6, 8, 8, 9 over six. Handed over. |
 | SmolLM2-135M-Instruct with no rounds: one-word answers, a fee in a sentence, nine digits, two figures, and free-form sentences. Each fee and number was taught once | 7 of 23; 0 of 11; 0 of 11; 0 of 23; none fixed | The first four were named. `generate` on the export gave 7, 0, 0 and 0, each in the right wording. |
 
+The same SmolLM2 job with rounds counted 23 of 23 words and 22 of 23 pairs of figures, and `generate` gave 24 and 22 of 24. The held-out loss fell throughout. The fees and long numbers stayed at none, and were named.
+But they were called stuck after five rounds and three, while their loss was still falling: 0.65 to 0.48, and 1.46 to 1.18. A gain had needed a tenth of the loss in one pass. It now needs a fiftieth under the lowest of the last two passes, and that job was not run again.
+
 ## What was deleted, and what could not be
 
 The aim was to delete every guess about turns. Each rule was taken out by itself, and about 420 tests of verdicts were run, most of the slow ones in the simulator.
@@ -84,8 +87,6 @@ The aim was to delete every guess about turns. Each rule was taken out by itself
 |---|---|
 | The lowest loss as the measure of an office whose held-out text is mostly fixed answers | It would have withheld five of the six sound models above. |
 | Steps that an office must make after a missed turn, if it has counted its answers on the model | A guess at what is now counted. |
-| The excuse for a rise in an office's own turn (`with_own_rises`, `undisturbed`) | Three tests of that rule, and no simulated job. An office that overfits its prose by 0.15 nats while offices take turns now counts as forgotten. |
-| "By a sixteenth of its gain" | Nothing: that passes the floor of 0.15 nats only for a gain of 2.4, which only chats have. |
 
 | kept | tests that fail without it | why counts cannot replace it |
 |---|---|---|
@@ -96,9 +97,10 @@ The aim was to delete every guess about turns. Each rule was taken out by itself
 | A rise must last (`rose_at`, `rose_for`) | 5 | A sound job ends as diverged when a shift comes back. |
 | Each shift likes the end of its own turn best (`apart`) | 3 | Two shifts of prose go back to one's best. |
 | A tiny laggard makes nobody wait | 1 | The ending waits half a grace for a finished office. |
+| The excuse for a rise in an office's own turn (`with_own_rises`) | 3 | Deleted, and put back: an office that overfits its prose would withhold a model of shifts. |
 | A finished office that fails to score is in doubt | 1 | Deleted, and put back: there is no count to go by. |
 
-So the verdict's code grew, by about 430 lines. Its five sources of doubt are now one list of named reasons in `handover.py`, and only the guesses about answers have gone.
+So the verdict's code grew, by about 500 lines. Its five sources of doubt are now one list of named reasons in `handover.py`, and only the guesses about answers have gone.
 
 A rule with no turns was considered, and not built: withhold if the offices that have not checked the model taught over some share of it. At a quarter, it withholds a model whenever one of three offices has left.
 At a half, it hands over one that has forgotten a whole shift.

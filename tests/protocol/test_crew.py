@@ -391,10 +391,9 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
 def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
     turns = taking_turns(len(sizes), [0] if is_first else range(1, len(sizes)))
     status = run(sizes, *turns).status
-    absent = ", ".join(each.name for each in status.clients if each.loss_after is None)
-    assert status.notice == (
-        absent and f"These taught the model, and have not checked it: {absent}."
-    )
+    has_left_early = sizes == [90, 30, 30] and not is_first
+    named = "These taught the model, and have not checked it: client-0."
+    assert status.notice == (named if has_left_early else "")
 
 
 @pytest.mark.parametrize("kind", ["regroup", "stop", "crash_server", "crash"])

@@ -13,10 +13,10 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.turns import Turns, in_doubt
 
 
-def ended_by_a_laggard(before, after, steps=8, was_over=False):
+def ended_by_a_laggard(before, after, steps=8, scored_at=140, was_over=False):
     """Three offices pass their best, 3, and finish at `before`. Then a fourth has a turn."""
     history = scored(History(), 0, 3, **at(4, "abc"))
-    checkpoints = (1, 3, 35, 0), (2, before, 140, 0), (3, after, 140, steps)
+    checkpoints = (1, 3, 35, 0), (2, before, scored_at, 0), (3, after, 140, steps)
     for number, loss, theirs, own in checkpoints:
         leader = leader_with(history, number, "abc")
         train_up_to(leader, **at(theirs, "abc"), t=own)
@@ -47,9 +47,9 @@ def test_a_complete_model_has_the_laggards_text():
 
 
 @pytest.mark.parametrize(
-    ("before", "after", "names"), [(3, 3.1, ""), (3, 3.4, "abc"), (3.4, 3.4, "abc")]
+    ("before", "after", "names"), [(3.4, 3.4, ""), (3, 3.4, "abc"), (3.4, 3.8, "abc")]
 )
-def test_any_clear_rise_over_an_offices_best_counts_against_the_model(before, after, names):
+def test_only_a_rise_since_an_offices_own_turn_is_forgetting(before, after, names):
     assert ended_by_a_laggard(before, after)[1] == set(names)
 
 
@@ -78,6 +78,26 @@ def test_a_tiny_laggard_does_not_make_the_ending_wait_for_a_finished_office():
     faults = Fault("crash", 1.5, 100, 3), Fault("crash", 90, WEEK, 0)
     result = run([200, 200, 200, 12], *faults, grace_seconds=WEEK)
     assert max(each["time"] for each in events(result, "finish")) < 300
+
+
+def test_a_rise_in_an_offices_last_unscored_steps_is_not_forgetting():
+    assert not ended_by_a_laggard(3, 3.4, scored_at=70)[1]
+    assert ended_by_a_laggard(3, 3.4, steps=30, scored_at=70)[1] == set("abc")
+
+
+@pytest.mark.parametrize(("after_their_turn", "names"), [(3, ""), (3.3, "abc")])
+def test_an_offices_rise_within_its_own_turn_is_not_forgetting(after_their_turn, names):
+    history = scored(History(), 0, 3, **at(4, "abc"))
+    rows = (1, 3, 35, 0), (2, after_their_turn, 40, 100), (3, after_their_turn + 0.3, 140, 100)
+    for number, loss, own, theirs in rows:
+        leader = leader_with(history, number, "abc")
+        train_up_to(leader, **at(own, "abc"), t=theirs)
+        turns = at(Turns().missing_one(35, True), "abc") | {"t": Turns(theirs)} if theirs else {}
+        leader.measures.crew.turns, leader.measures.crew._steps = turns, {"t": theirs}
+        leader.measures.record = replace(leader.measures.record, turns=turns)
+        evaluate(leader, number, **at(loss, "abc"))
+        history = leader.history
+    assert history.forgotten(3) == set(names)
 
 
 @pytest.mark.parametrize(
@@ -109,3 +129,23 @@ def test_a_score_that_shows_a_pilot_forgotten_outlasts_the_next_ending():
         leader._finish("complete")
         history = leader.take_effects()[-1].history
         assert bool(history.unbalanced) == (number > 1)
+
+
+ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged one scores alike")
+
+
+@pytest.mark.parametrize(
+    ("steps", "last", "names"),
+    [pytest.param(124, 0.7, "", marks=ALIKE), (124, 2, "a"), (80, 0.7, "a")],
+)
+def test_a_shift_is_not_held_to_a_score_from_before_the_others_had_taught(steps, last, names):
+    history = scored(History(), 0, 2, **at(8, "ab"))
+    turns = [(72, 0, 0, 0.1), (steps, 400, 72, 0.6), (steps, 560, steps, last)]
+    for number, (own, others, missed_at, loss) in enumerate(turns, 1):
+        leader = leader_with(history, number, "ab")
+        train_up_to(leader, a=own, b=others)
+        missed = {"a": Turns(own).missing_one(missed_at, True)}
+        leader.measures.record = replace(leader.measures.record, turns=missed)
+        evaluate(leader, number, a=loss, b=1)
+        history = leader.history
+    assert history.forgotten(3) == set(names)

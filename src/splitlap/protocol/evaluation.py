@@ -30,6 +30,7 @@ from splitlap.protocol.scores import Candidate as Candidate
 from splitlap.protocol.scores import Scores as Scores
 from splitlap.protocol.scores import Sums as Sums
 from splitlap.protocol.status import LossPoint
+from splitlap.protocol.turns import LITTLE
 
 LEAST_LOSS = 1e-9  # to divide by
 MOST_POINTS = 500
@@ -51,7 +52,7 @@ class History(CheckBook, frozen=True):
     latest_is_open: bool = False  # it was scored on the way, or by few, so an ending asks again
     points: tuple[LossPoint, ...] = ()
     ratios: dict[str, float] = field(default_factory=dict)  # each one's last loss over the curve
-    lows: Scores = field(default_factory=dict)  # each one's best score
+    lows: Scores = field(default_factory=dict)  # each one's best score, plus its own rises
     gathered: Gathered = Gathered()
     rose_at: Candidate | None = None  # the steps at which a rise began, if it may yet pass
     rose_for: tuple[str, ...] = ()  # the offices that have been there for a score since
@@ -234,6 +235,14 @@ class History(CheckBook, frozen=True):
         still = history.doubters(scored.number).intersection(self.doubted_by)
         return replace(history, doubted_by=tuple(sorted(still)))
 
+    def with_own_rises(self, before: Candidate, offices: Iterable[str]) -> "History":
+        """Excuses what these offices have lost since `before`, which was to nobody's turn."""
+        scores, lows = sane(self.latest), dict(self.lows)
+        for name in (scores.keys() & before.scores.keys() & lows.keys()).intersection(offices):
+            rise = max(0, scores[name].loss - before.scores[name].loss)
+            lows[name] = replace(lows[name], loss=min(scores[name].loss, lows[name].loss + rise))
+        return replace(self, lows=lows)
+
     def back_at_best(self) -> "History":
         """Takes the history back to the best checkpoint, which is then scored again."""
         points = tuple(each for each in self.points if each.checkpoint <= self.best_checkpoint)
@@ -315,13 +324,14 @@ class History(CheckBook, frozen=True):
         return bool(cleared) and 2 * len(worse - cleared) <= len(self.latest)
 
     def forgotten(self, checkpoint: int) -> set[str]:
-        """Names the offices that score it clearly worse than they did their best."""
+        """Names the offices for which it has clearly lost more than a little of their best gain."""
         scores = but(self.row(checkpoint).scores, self.judged_by_answers(checkpoint))
         return {
             name
             for name, now in scores.items()
-            if now.mean - self.lows.get(name, now).mean
-            > max(FINAL_NATS, CHANCE_NATS / sqrt(now.tokens))
+            if (low := self.lows.get(name))
+            and (rise := now.mean - low.mean) > max(FINAL_NATS, CHANCE_NATS / sqrt(now.tokens))
+            and rise > LITTLE * (self.first.get(name, low).mean - low.mean)
         }
 
     def with_forgotten(self, checkpoint: int, steps: Mapping[str, int]) -> "History":

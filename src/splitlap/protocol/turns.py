@@ -53,6 +53,9 @@ class Turns(Struct, frozen=True, array_like=True):
     def has_taught_since_unheld(self, steps: int) -> bool:
         return ceil(MENDING * steps) > self.unheld_mended_at
 
+    def has_missed_one_since(self, steps: int) -> bool:
+        return self.last_mended_at >= max(1, ceil(MENDING * steps))
+
     def mended_at(self, reach: Reach) -> int:
         due = {"complete": 0, "limit": self.first_mended_at, "cut off": self.last_mended_at}
         return max(self.unheld_mended_at, due[reach])
@@ -61,6 +64,15 @@ class Turns(Struct, frozen=True, array_like=True):
 def did_much(offices: Collection[str], before: Candidate, after: Candidate) -> bool:
     """Applies rule 5 to these offices' turns between two checkpoints."""
     return after.steps_since(before, offices) > LITTLE * after.steps_since(before, after.steps)
+
+
+def undisturbed(turns: Mapping[str, Turns], before: Candidate, after: Candidate) -> set[str]:
+    """Names the offices that trained between two checkpoints, and missed no turn that counts."""
+    missed = {x for x, own in turns.items() if own.has_missed_one_since(before.steps.get(x, 0))}
+    apart = {x for x, own in turns.items() if own.is_apart(after.steps.get(x, 0))}
+    if apart and not did_much(after.steps.keys() - missed | apart, before, after):
+        missed &= apart
+    return {x for x in after.steps.keys() - missed if after.steps_since(before, [x])}
 
 
 def in_doubt(
