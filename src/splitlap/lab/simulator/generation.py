@@ -116,6 +116,7 @@ class Generation:
             server.rules.end, "no gradients came"
         )
         fields = {"checkpoint": record.number, "version": record.version, "members": self.servers}
+        fields["frozen_layers"] = self.referee.scenario.job.model.frozen_layers
         self.referee.record(name, self.number, Log("resume", fields | {"rollback": self._rollback}))
         return member
 
