@@ -25,7 +25,7 @@ A faulty office that claims wrong answers gets at most `train.rounds` passes, wh
 ## What they teach
 
 `python -m benchmarks.studies.absences DIR CORPUS PATTERN`, on pythia-14m with real nodes. **One run each, with one seed,** on two to four busy cores. Each cell is the worst office's exact answers in stock `transformers`, and prose's gain in nats.
-"Before" is the same run's checkpoint before its last rounds. The runs were made as the code grew: † had the earlier anchors, and all but the last two rows had a round's rate whole.
+"Before" is the same run's checkpoint before its last rounds. The runs were made as the code grew: † had the earlier anchors, and in all of them a round began at the whole rate.
 
 | pattern | before | after | rounds | prose's cost |
 |---|---|---|---|---|
@@ -37,7 +37,8 @@ A faulty office that claims wrong answers gets at most `train.rounds` passes, wh
 | `deep`: four offices at a cut of 4 † | | 100%; .190 | 1 each, in two pairs | not measured. Release 0.4.0 had .212 with two such offices |
 | `limit`: 200,000 tokens | | 100%; .195 | 1 | |
 | `long-groups`: two shifts with noisy labels, with 64 steps a round | 100% | 100% | 2 or 3, all in vain | |
-LATER
+| `late`: one comes when the others have finished | 99%; .211 | 100%; .209 | 1 | 1% |
+| `drowned`: 102 chats an office among 3M tokens | 33%; .357 | 100%; .353 | 2 | 1% |
 
 Not run: `zones`, `early` and `resumed`, and any second seed. `groups` was stopped after 8 minutes, since a round is several times as long as its shifts of 30 s.
 
@@ -52,9 +53,9 @@ With 64 steps a round in place of 128 that would halve, but it has had only the 
 |---|---|---|
 | Release 0.4.0, which allowed it no lag | 100% | 72% |
 | A lag of 2, with rounds only at the end | 76% | 54% |
-| A lag of 2, with a round at a quarter and at half of the job | 100% | HALF |
+| A lag of 2, with a round at a quarter and at half of the job | 100% | 100% |
 
-So a job with a lag has those early rounds. In `gone` prose's gain was .210 with them and .219 without, though the anchors also changed between those runs. A job with no lag has none, and keeps its answer weights.
+So a job with a lag has those early rounds. They cost prose: its gain was .210 and .204 with them, and .219 and .218 without, though the anchors and the frozen layer also changed between those runs. A job with no lag has none, and keeps its answer weights.
 
 ## What each old rule was worth
 
@@ -72,4 +73,11 @@ So a job with a lag has those early rounds. In `gone` prose's gain was .210 with
 - **Early rounds used up an office's calls.** An office now keeps most of them for the end.
 - **A regrouping that waited for returning offices called nobody,** and the next generation asked for it again. It now waits before it decides.
 - **An absent shift was overwritten,** from 91 right of 128 to none, while the other's round was cut short at a high rate. Its next round mended that. So the ending waits for an office that has not checked since the last round.
-- **Rounds chased single answers.** On SmolLM2-135M-Instruct, with eight offices whose questions look alike, the first round left 1 of 282 wrong. A round for that one undid 3 of another office's, and the next 12. SOAP steps as far for one wrong answer as for all, so a round's rate is now the pupils' worst odds of wrong to right, and at least a fifth. ROUTE
+- **Rounds chased single answers.** On SmolLM2-135M-Instruct, with eight offices whose questions look alike, the first round left 1 of 282 wrong. A round for that one undid 3 of another office's, and the next 12. SOAP steps as far for one wrong answer as for all, so a round's rate is now the pupils' worst odds of wrong to right, and at least a fifth. That has not cured it. In one run with that rate, a gentle round for 4 wrong answers cost another office 15 of its 21, and it took five rounds and 22 minutes to get all 282 right. A second run needed one round and 10 minutes, since its main pass left only one office wrong. Both exports gave 80 of 80 unseen questions in stock `transformers`, where release 0.4.0 gave 52. Not tried: calling an office that has slipped together with the pupils whose round undid it.
+- **A round's first steps can wreck the model for a while.** In the first of those runs, a checkpoint early in a round had most answers of six offices wrong, and the round's end had 278 of 282 right. A warm-up was not tried.
+- **Thirty pupils had a batch of one,** and in the simulator a trip queued for 22 s. The batch now has room for every pupil.
+
+## The simulator
+
+`python -m splitlap.lab.simulator 0 2000 --rounds` draws chats of six kinds, terms, faults, hours and late consents. No seed waited for an office in vain. Two failed otherwise: 917 by that queue, and 1013 since the status's total left out what a round had retired.
+Both pass with their fixes. The other 1,998 were not run again after those, or after the lower rate.
