@@ -24,4 +24,6 @@ So `status` made over 50 calls in a row, through four openings of the cluster. A
 
 The tier kept its leader and trained throughout.
 
-**Left.** A commit is still about six calls in a row. `status --serve` reads as before, since it refreshes every second and would fetch the whole registry each time. A call of over 2 s counts as no answer.
+**What was missed.** An independent test found 31 s whenever no leader reported. `status` then asks whether etcd takes writes, by taking and freeing a lease: seven calls, after which every read was made anew. It is now one write that nobody reads, in two calls. Three such statuses took 8.1 to 8.2 s.
+
+**Left.** A commit is still about six calls in a row, and commands that write read as before: that test's `resume` took about 70 s. `status --serve` reads as before, since it refreshes every second and would fetch the whole registry each time. A call of over 2 s counts as no answer.

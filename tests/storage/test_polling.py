@@ -231,3 +231,7 @@ def test_a_status_waits_for_one_call_and_then_for_its_pages_together(
     assert main(["status", str(tmp_path), "--json"]) == 0
     assert len(json.loads(capsys.readouterr().out)["clients"]) == 30
     assert calls == ["kv/range"]
+    cluster.shared.delete("head")  # so nobody reports, and it asks whether etcd takes writes
+    calls.clear()
+    assert main(["status", str(tmp_path)]) == 1
+    assert calls == ["kv/range", "lease/grant", "kv/txn"]

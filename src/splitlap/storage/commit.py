@@ -77,6 +77,9 @@ class JobRegistry:
     def release(self, key: str, holder: str) -> None:
         self.shared.release(key, holder)
 
+    def try_write(self) -> None:
+        self.shared.try_write()
+
     def now(self) -> float:
         return self.shared.now()
 

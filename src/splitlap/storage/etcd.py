@@ -134,6 +134,11 @@ class EtcdRegistry:
         if pair and pair.value == holder.encode():
             self._remove(pair)
 
+    def try_write(self) -> None:
+        receipt = self._receipts + secrets.token_hex(16).encode()
+        with etcd_reads.read_afresh():  # so that what has been read is not forgotten
+            self._call("kv/txn", success=[_put(receipt, b"", self._grant(RECEIPT_SECONDS))])
+
     def now(self) -> float:
         with etcd_reads.read_afresh():
             self.members()

@@ -60,6 +60,9 @@ class Registry(Protocol):
     def release(self, key: str, holder: str) -> None:
         """Ends the lease if `holder` has it."""
 
+    def try_write(self) -> None:
+        """Raises unless it takes writes. It changes nothing that anybody reads."""
+
     def now(self) -> float:
         """Reads the Unix time on the registry's machine, which all its users have in common."""
 

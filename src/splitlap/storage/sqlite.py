@@ -1,6 +1,7 @@
 """The registry for a run on one machine. Each call is one SQL statement."""
 
 import os
+import secrets
 import socket
 import sqlite3
 import subprocess
@@ -103,6 +104,10 @@ class SqliteRegistry:
     def release(self, key: str, holder: str) -> None:
         statement = "DELETE FROM leases WHERE key = :key AND holder = :holder"
         self._leases.run(statement, tuple, key=key, holder=holder)
+
+    def try_write(self) -> None:
+        self.hold(probe := f"probe/{secrets.token_hex(8)}", "operator", 1)
+        self.release(probe, "operator")
 
     def now(self) -> float:
         return time.time()

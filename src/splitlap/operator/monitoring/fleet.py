@@ -1,7 +1,6 @@
 """Adds to the leader's status what it cannot know: every box that is not there, and why."""
 
 import asyncio
-import secrets
 import time
 from pathlib import Path
 
@@ -130,8 +129,7 @@ def _with_declines(status: Status, declines: dict[str, Objection]) -> Status:
 def _why_none(cluster: Cluster) -> str:
     """A registry at its quota, or on a full disk, is still read but gives no server the lease."""
     try:
-        cluster.shared.hold(probe := f"probe/{secrets.token_hex(8)}", "operator", 1)
-        cluster.shared.release(probe, "operator")
+        cluster.shared.try_write()
     except RegistryUnavailable as error:
         return UNWRITABLE.format(error)
     return NO_STATUS
