@@ -53,6 +53,9 @@ class MemoryRegistry:
         if self.leases.get(key) == holder:
             del self.leases[key]
 
+    def try_write(self) -> None:
+        """It always takes them."""
+
     def now(self) -> float:
         return self.clock()
 
