@@ -24,6 +24,7 @@ def test_a_starting_server_logs_each_new_reason(tmp_path, monkeypatch, caplog):
     looks = [*map(RegistryUnavailable, ["it is down", "it is down", "it is empty"]), "a watch"]
     monkeypatch.setattr(node, "Watch", Mock(side_effect=looks))
     monkeypatch.setattr(node, "overhear", AsyncMock())
+    monkeypatch.setattr(node, "ask_peers", AsyncMock())
     asyncio.run(node._first_look(Mock(), tmp_path))
     assert [each.partition(": ")[2] for each in said(caplog)] == ["it is down", "it is empty"]
 

@@ -11,29 +11,42 @@ from splitlap.storage.files import write_file
 SETTINGS = "model.name=EleutherAI/pythia-14m", "model.lora_rank=16", "local.servers=1"
 
 
-def test_the_loser_of_a_contradiction_is_named_and_holds_nobody_up(lab):
-    draws = Random(0)
+def train(lab, offices, *settings):
+    for office, pairs in offices.items():
+        rows = (json.dumps({"prompt": x, "completion": y}) for x, y in pairs)
+        write_file(lab.data / office / "rows.jsonl", "\n".join(rows).encode())
+    summary = lab.complete(lab.job(*SETTINGS, "train.sequence_length=128", *settings))
+    assert summary.succeeded
+    return summary
 
-    def asking(count, answer):
-        return [(question(draws, SERVICES[0]), answer) for _ in range(count)]
+
+def test_a_contradiction_is_named_and_holds_nobody_up(lab):
+    """Rounds leave the two near a tie, so either may lose any of the questions."""
+    draws = Random(0)
+    asked = [question(draws, SERVICES[0]) for _ in range(15)]
 
     def chatting():
         return " ".join(draws.choices(WORDS + SERVICES, k=16))
 
     offices = {
-        "more": asking(40, "Yes"),
-        "fewer": asking(8, "No"),
+        "ayes": [(each, "Yes") for each in asked],
+        "noes": [(each, "No") for each in asked],
         "free": [(chatting(), chatting()) for _ in range(20)],
     }
-    for office, pairs in offices.items():
-        rows = (json.dumps({"prompt": x, "completion": y}) for x, y in pairs)
-        write_file(lab.data / office / "rows.jsonl", "\n".join(rows).encode())
-    summary = lab.complete(lab.job(*SETTINGS, "train.sequence_length=128"))
-    assert summary.succeeded
-    assert "free" not in {each["client"] for each in lab.events("server-*", "round")}
+    summary = train(lab, offices)
+    pupils = {each["client"] for each in lab.events("server-*", "round")}
+    assert pupils and "free" not in pupils
+    assert "ayes (" in summary.notice or "noes (" in summary.notice
+    assert "free (" not in summary.notice
 
-    model = lab.out / "model"
-    (lost,) = (x for x in ("more", "fewer") if 2 * count_right(model, offices[x]) < len(offices[x]))
-    assert f"are wrong: {lost} (" in summary.notice
-    assert f"    {lost}: " in (model / "README.md").read_text().partition("What it may lack")[2]
-    assert {x: own.state for x, own in read_provenance(model).unlearnt.items()} == {lost: "stuck"}
+
+def test_an_office_whose_answers_are_wrong_is_named_in_the_ending_and_the_card(lab):
+    draws, model = Random(0), lab.out / "model"
+    asked = [question(draws, SERVICES[0]) for _ in range(80)]
+    offices = {"more": [(x, "Yes") for x in asked], "fewer": [(x, "No") for x in asked[:5]]}
+    summary = train(lab, offices, "train.rounds=0")
+
+    assert count_right(model, offices["more"]) > 70 and count_right(model, offices["fewer"]) < 2
+    assert "are wrong: fewer (" in summary.notice
+    assert "    fewer: " in (model / "README.md").read_text().partition("What it may lack")[2]
+    assert read_provenance(model).unlearnt.keys() == {"fewer"}
