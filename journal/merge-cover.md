@@ -25,7 +25,7 @@ Points of next tokens over the control, by passages of 512 tokens. A star marks 
 | | 14 | 16 | 897*: 6.0 | 2,023 |
 | | 17 | 16 | 12: 33.2; 256: 18.0; 1,863: 3.6 (-0.3) | 3,755 |
 | | 23 | 16 | 512: 14.7 | 11,169 |
-| | 2 | 64 | 8: 6.9 | 257 |
+| | 2 | 64 | 8: 6.9; 257*: 4.4 | 257 |
 | | 4 | 64 | 32: 7.4 | 782 |
 | | 8 | 64 | 128: 10.3 | 2,193 |
 | SmolLM2-135M | 2 | 16 | 4: 5.6; 11*: 5.1 | 19 |
@@ -61,6 +61,16 @@ Models under 128 wide were not measured, and keep about the old cover.
 
 `"auto"` now takes no cut whose covered merges would be rarer than four times the batch that suits the job, the rarest that have been scored. In the planner's model of 400 offices, 16 servers and a billion tokens, the deepest cut falls to 9 at rank 16, and to the least at rank 64. Deep cuts had about doubled that job's pace, and most of that is gone.
 A cut that the job sets stays, and gets few merges.
+
+**`uneven` now misses its bar.** At commit 31797a04, overlapped, seed 1, one run each on a crowded machine, against one pooled run:
+
+| | Versions a merge | Of the pooled gain (bar 95%) | The worst kind (bar 80%) |
+|---|---|---|---|
+| With the cover: 29,000 tokens at rank 64, so about 16 merges | 11 | **94.1%** | 92.6% |
+| With the old one | 2 | 95.9% | 95.0% |
+
+Both have the frozen first layer, which pooled training lacks. Seeds differ by about 2 points, which is more than this gap. Lockstep was not run.
+No shallower cut is left to derive. To try next: a lower rank where the cover leaves few merges, and a merge's warm-up and damping, which were tuned for merges of one or two batches.
 
 ## Plain SGD
 
