@@ -72,6 +72,11 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Scoring answers, and not only loss](exact-answers.md)
 - [Faulty offices: what to check, how often, and what to do about it](faulty-offices.md)
 - [A user's own data, models, optimizers and corrections](parts.md)
+- [The verdict, office by office](verdict-by-office.md)
+- [Rounds of answers](rounds.md)
+- [Anchors after a frozen first layer](anchors.md)
+- [Why an assistant half-learnt its offices' facts](steps-of-few-tokens.md)
+- [A merge's cover](merge-cover.md)
 
 ## Passes, models and memory
 
@@ -156,6 +161,9 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Telling a label from a client's name](labels-and-names.md)
 - [Surrogates that still fit their text, and the errors that are left](surrogates-that-fit.md)
 - [A table's layout hid identifiers](tables-hid-identifiers.md)
+- [Ratings, sources and unread fields](ratings-and-sources.md)
+- [Readers hand on cells](cells.md)
+- [The probe learns short texts](probe-for-short-texts.md)
 
 ## Running a cluster
 
@@ -169,6 +177,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 - ["Is my box working?"](fleet-status.md)
 - [An office's install](office-install.md)
 - [Upgrades without a stop](rolling-upgrades.md)
+- [Reading a slow etcd](slow-registry.md)
+- [Offices on Windows](windows-offices.md)
 
 ## Mending 0.3.0
 
@@ -183,3 +193,4 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [What earns its place](what-stays.md)
 - [What the code assumes of its libraries](outside-assumptions.md)
 - [Tests that were replaced or changed](replaced-tests.md)
+- [A training path that can be followed](training-path.md)

@@ -223,3 +223,48 @@ The independent tests of each group of fixes read the later rows. They found the
 | `test_with_no_server_up...` | `check` now waits for restarting servers. | The same assertions, with that wait set to 0 |
 | Three cases of a cited name, a car's model and a cell's name | Their new rules let real names and dockets stay, and were undone or narrowed. | **Looser:** expected failures |
 | `test_only_the_server_blocks_gradient_grows...` | Its deep cut now raises weights of 3 and 6. | Weights of 2, 4 and 12, at the same tolerance. Not checked independently. |
+
+## Since 0.4.0
+
+An independent test read these differences. Checked at `cb1e0511`, against `e79c7379`. "Old test" means that it was run on the new code. The other rows were judged by reading.
+
+No promise gained an exception. *Fresh* and *accepted* now also cover anchors. The existing exception to *complete*, for client halves that wait, now also applies to a stopped SGD job.
+
+| test | why it changed | check |
+|---|---|---|
+| `test_spreading` | It now uses a one-layer model, so that no scoring is under way at the stop. | **Looser:** it hides a failure. Two old tests fail with "a drain took 30 s". The earlier code fails alike if stopped at another moment. |
+| `test_protocol_scenarios`, moving offices | It keeps the one-layer model. | The same workload as before. The old test passes, so that is not needed. |
+| `test_crew`, restarts between turns | Training no longer waits for lost anchors. | **Looser:** if both servers restart, any doubt passes, though only one seed of six has one. One restart now relies on spare anchors. The old test fails 8 of 12 seeds. |
+| `test_crew`, a first turn with lost anchors | The same. | **Looser:** on purpose. It now requires that the turn starts at once, and that the anchors come back. |
+| `test_crew`, a very small pilot | The same. | **Looser:** its outage fell from 150 s to 5 s. With 150 s the model is now withheld, which this test no longer covers. |
+| `test_crew`, two groups | The notice names offices that have not checked the model. | **Looser:** it takes the expected names from the result. Five of six old cases still pass. |
+| `test_crew`, servers of the last release | A score can now clear a turn without anchors. | **Looser:** on purpose. It requires a doubt only if the model really forgets. |
+| `test_crew`, no room for anchors | The old budget no longer leads to a doubt. | The same check, at a budget of 5 trips instead of 8. |
+| `test_crew`, a finished group | The limit is now the start of the next turn. | About as strict. The old test passes. |
+| `test_crew`, a latecomer's weight and a small office going last | Rounds replace both rules. | Deleted with the rules. Rounds mend only chats. |
+| `test_crew`, recalls and guards; `test_opposition`; `test_roll_call`; one of `test_open_limits` | Anchors no longer age, slow the offices' layers or run inside a step. | Deleted with that code. An expected failure now passes, and anchors that are too old are caught. |
+| `test_tiny_laggard` | Any clear rise counts as forgetting, unless the office counts its answers. | **Looser:** three cases against false doubts are gone or inverted. So is an expected failure whose known issue is still open. This withholds more models, not fewer. |
+| `test_membership` | The servers come in another order. | As strict: the same servers. |
+| `test_anchors`, `test_laggards_in_a_row` | Anchors were rebuilt. | As strict, with new checks of age and lag. **Looser:** on purpose, they may take an eighth of the budget, not a sixteenth. |
+| `test_merge_leak`, `test_upkeep`, `test_new_etcd` | SGD's merges wait, and revocations are kept and passed on. | Stricter: two expected failures now pass. `revoke` keeps trying where it gave up. |
+| `test_system_membership` | A stopped SGD job keeps client halves in a waiting sum. | As strict: weights and sum must hold each micro-batch once. The old test fails, since it ignores that sum. |
+| `test_system_mathematics` | SGD's merges wait for cover. | **Looser:** SGD's comparison with unsplit training turns that wait off. `test_cover` checks the wait alone. |
+| `test_system_shifts`, `test_system_turns` | Anchors are sent while teaching, not recalled. | As strict on answers, and stricter on age. Shifts now look for the second group's anchors, not the first's. |
+| `test_system_bequests`, `test_death_after_a_pilot` | Anchors need a frozen layer, and so a deeper model. | As strict or stricter. The server leaves once it has eight anchors. |
+| `test_system_long_chats`, `test_system_specialists` | Rounds are off where one pass is measured, and one test exports the last checkpoint. | As strict. The old long-chat test fails only as rounds add to its count. |
+| `test_system_small_table` | Rounds teach the table. | Stricter: an expected failure must now pass. |
+| Simulator's referee | Jobs have rounds, and can end as incomplete for an absent office's wrong answers. | **Looser:** only in jobs with chats, for drains, stalls, endings and doubts. The new rounds scenario checks those waits and endings. Stricter on anchors. |
+| Simulator's default model | It has a frozen first layer, as new jobs do. | Few seeds now have one layer. With the old model, 344 seeds pass. |
+| Other changed tests | Names, mocks and imports follow the code. | As strict. |
+
+These changed after that check, and have not been checked independently.
+
+| test | what it is now |
+|---|---|
+| `test_spreading` | It keeps its original one-layer job. The stop that meets a scoring is an expected failure. |
+| `test_protocol_scenarios`, moving offices | It has the default model, as before. |
+| `test_crew`, restarts between turns, and a very small pilot | No doubt is allowed at any seed, and the outage of 150 s is back. Seed 11 and that outage are expected failures. |
+| `test_crew`, two groups | The expected notices are written out. |
+| `test_tiny_laggard` | It is 0.4.0's again, with its expected failure. |
+| `test_system_answer_verdict` (new in this release) | Its model could learn both offices' wordings, so once nobody lost. Both now ask the same questions. With only one question, both offices counted a near tie as right in one run of four. So the loser is checked against stock `transformers` in a job with no rounds, and a job with rounds need only end and name one of the two. |
+| `test_reasons`, `test_scoring_memory` | Their stand-ins follow the code, with the same assertions. |

@@ -48,6 +48,14 @@ So the rule protects the Pythias, and only harms the other two. Their matrices a
 | Scale LoRA's A instead † | 78% and 0.166 at six times. Offices draw A from the seed, so it would be a new format. |
 | **Shorten a step on few tokens by that much less** | Chosen. `train.weight_scale` is the weights' size over 0.04, and no step passes the rate. Full batches of prose, the lag's bound, the Pythias and phi-1_5 are as they were. |
 
+| `splitlap run` with rounds and the frozen layer, asked in stock `transformers` | every office's answers | prose's gain | micro-batches | seconds, on busy cores |
+|---|---|---|---|---|
+| SmolLM2, `weight_scale = 1` | 100%, after rounds | 0.098 | 1,146 | 2,256 |
+| Derived | 100%, with no round | 0.108 | 475 | 357 |
+| Derived, on new facts: `--seed 3 --offices 7 --facts 4 --notes 12` | 100%, after rounds | 0.108 | 820 | 1,156 |
+
+With a lag of 2 forced on this short job, one pass in one process gave 42% of the answers and 0.029, and 3% and 0.024 without the scale. Such a job depends on its rounds.
+
 The line at 0.04 lies between the two groups of models, and nothing in between was tried. Nor was any model above 135M.
 
 One pass still leaves answers wrong wherever they share their steps with prose: with five times the notes, the Pythias gave 12 to 32% under every rule here. [Rounds](rounds.md) are for that.
