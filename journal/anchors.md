@@ -51,7 +51,11 @@ Rounds were on, and a figure in brackets is from before them. † is from [the e
 | `late` | 100 | 100 | 0.216 | 0.211 |
 | `late`, a cut of 4 | 97 to 100 † | 100 | 0.204 to 0.208 † | 0.207 |
 | `restart` | 100 † | 100 (92) | 0.211 to 0.216 † | 0.209 (0.212) |
+| `resumed` | 100 † | 100 | 0.214 to 0.220 † | 0.210 |
+| `apart` | 94 to 100 † | 100 | 0.202 to 0.211 † | 0.201 |
 | `groups`, seed 2, twice | 0 to 100 † | 100 (**0**); 100 (100) | | |
+
+`zones` was still in its rounds after 390 s, and was stopped with no result. `early`, `half`, `together` and sync mode were not run.
 
 **Freezing alone costs 3.3% of prose's gain** on this model of six layers: 0.2169 against 0.2098 in `benchmarks.harness`, at seed 2 with all present.
 
@@ -62,6 +66,7 @@ Rounds were on, and a figure in brackets is from before them. † is from [the e
 - **A finished office of prose whose anchors are all lost leaves the model in doubt,** where the others used to wait for it. Letting its last score clear it was tried: with no score from the end of its own teaching to compare with, a simulated pilot that had lost all of its gain passed. So a score clears only an office that has taught since.
 - **A restart is no unheld turn.** Offices reconnect seconds apart, and the first used to wait for the rest. So a lack of anchors counts only once the crew has made a sixteenth of its steps without them.
 - **The offices' layers still keep the job's batch and decay in a turn.** A merge is a rare and long step, which anchors can only answer afterwards.
+  At the crew's own pace, `late` at a cut of 4 gave 56% before its rounds and a gain of 0.185, against 100% and 0.207.
 - **What anchors' gradients show in a merge is not measured.** They are evened like a trip's, but may weigh several trips.
 - Strict turns between anchors' and offices' passes left 5.7 s between two results on a simulated slow server, since a forward pass finishes nothing. The offices' turn now lasts until a backward pass.
 - The audit first took the frozen layer from the job's file, which may be unresolved where logs are gathered, and called sound anchors of unknown age. It now reads the generation's `resume` line.
