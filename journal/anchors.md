@@ -64,6 +64,7 @@ Rounds were on, and a figure in brackets is from before them. † is from [the e
 - **Anchors can fail at a high rate.** In the first run of `groups`, each shift fell from about 85 to 0 of its 128 counted answers in the other's first round, and got them back in its own. The second run logged each pass and did not fall, so the cause is not known.
   On SmolLM2-135M, two idle offices with look-alike questions fell to a quarter early in a round, and were whole by its end. Drawing each anchor by its own drift has had no trial.
 - **A finished office of prose whose anchors are all lost leaves the model in doubt,** where the others used to wait for it. Letting its last score clear it was tried: with no score from the end of its own teaching to compare with, a simulated pilot that had lost all of its gain passed. So a score clears only an office that has taught since.
+- **A dismissal, or the end of its grace, used to end an office's hold,** since the crew knew only of offices that were awaited. One fell from 50 of 60 answers to none. It is now held for as long as it is enrolled.
 - **A restart is no unheld turn.** Offices reconnect seconds apart, and the first used to wait for the rest. So a lack of anchors counts only once the crew has made a sixteenth of its steps without them.
 - **The offices' layers still keep the job's batch and decay in a turn.** A merge is a rare and long step, which anchors can only answer afterwards.
   At the crew's own pace, `late` at a cut of 4 gave 56% before its rounds and a gain of 0.185, against 100% and 0.207.

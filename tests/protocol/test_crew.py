@@ -208,6 +208,12 @@ def test_anchors_weigh_what_the_absent_would_have_sent(versions):
     assert first.weights == pytest.approx({"client-1": 1 / 2, "client-2": 1 / 4})
 
 
+def test_an_office_that_is_given_up_is_still_held(versions):
+    status = run([400] * 3, Fault("vanish", 6, target=0), grace_seconds=15).status
+    assert status.ending == "incomplete"
+    assert all("client-0" in each.held for each in versions()[-100:])
+
+
 def test_an_office_with_nothing_to_teach_is_not_waited_for():
     result = by_turns([0, 200], [([0], 1), ([1], 999), ([1], 999)])
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)

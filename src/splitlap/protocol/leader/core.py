@@ -406,7 +406,8 @@ class Leader(Core):
         crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
         crew.take({x: (work[x][0], True) for x in work if directory.owners.get(x) in self._older})
         held = anchoring.holders if crew.has_anchors else ()
-        crew.follow(work, unknown, present, held, anchoring.recalled)
+        gone = {x: own for x, own in self.measures.work_given_up().items() if x in held}
+        crew.follow(work, unknown, present, held, anchoring.recalled, gone)
         if self.plan.admitting:
             anchoring.recall()
 

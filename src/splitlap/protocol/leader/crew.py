@@ -115,12 +115,13 @@ class Crew:
         present: set[str],
         held: Collection[str],
         recalled: Collection[str],
+        gone: Mapping[str, tuple[int, int]],
     ) -> None:
         """Applies the rules.
 
         `work` has the micro-batches, left and in all, of each office with text that is not given
         up. `unknown` more have never come. Those `held` have anchors. Those `recalled` were asked
-        for theirs, and there was no room.
+        for theirs, and there was no room. Those `gone` are given up, but what they taught is held.
         """
         self.is_outdated, keep = False, self._attendance.keep
         self._left = {office: left for office, left in self._left.items() if office in present}
@@ -157,11 +158,11 @@ class Crew:
         self.batch_share = 1 if is_whole else text / (text + rest)
 
         # One that left near its start has taught little, and must not hold the model back there.
-        stakes = {
-            office: min(sizes[office], 2 * self._steps[office] / max(progress, LITTLE))
-            for office in idle
-            if self._steps[office]
-        }
+        def stake(size: int, steps: int) -> float:
+            return min(size, 2 * steps / max(progress, LITTLE))
+
+        stakes = {x: stake(sizes[x], self._steps[x]) for x in idle if self._steps[x]}
+        of_gone = {x: stake(size, size - left) for x, (left, size) in gone.items() if left < size}
         in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
         in_turn |= (self._overtaken | self._ahead) & stakes.keys()
         missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
@@ -169,7 +170,7 @@ class Crew:
         missing = missing | roomless
         unheld = self._unheld(lacking & missing, text)
         self._missing_turn = {office: office not in unheld for office in sorted(missing)}
-        self._anchor(stakes if self.has_anchors else {}, in_turn, text)
+        self._anchor(stakes | of_gone if self.has_anchors else {}, in_turn | of_gone.keys(), text)
         self.resting &= self.anchored.keys()
         self.is_held = False
         # One that finished early cannot teach again, so it matters however small it is.

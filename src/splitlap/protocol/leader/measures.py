@@ -201,6 +201,11 @@ class Measures:
         }
         return work, len(remaining - self.accounts.keys())
 
+    def work_given_up(self) -> dict[str, tuple[int, int]]:
+        """Returns that of the enrolled offices that are no longer awaited, unless faulty."""
+        gone = self.roster.intersection(self.accounts) - self.remaining(self.attendance.given_up)
+        return {client: self._live.of(client, self.accounts[client]).work for client in gone}
+
     def passes(self, record: Record) -> dict[str, int]:
         """Counts the whole passes over each office's chats that this checkpoint has."""
         epochs, passes = self.job.train.epochs, {}

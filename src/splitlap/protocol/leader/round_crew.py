@@ -40,6 +40,7 @@ class RoundCrew(Crew):
         present: set[str],
         held: Collection[str],
         recalled: Collection[str],
+        gone: Mapping[str, tuple[int, int]],
     ) -> None:
         self.is_outdated = False
         self._left = {office: left for office, left in self._left.items() if office in present}
@@ -48,7 +49,7 @@ class RoundCrew(Crew):
         self._unmixed = Counter({x: made for x, made in self._unmixed.items() if x in self._apart})
         self._count_alone(is_minority=True, sizes={})
         stakes: dict[str, float] = {
-            x: size - left for x, (left, size) in work.items() if left < size
+            x: size - left for x, (left, size) in {**work, **gone}.items() if left < size
         }
         here = self._sizes.keys() & self._ready
         self._members = {office for office in here if self._left[office]}
