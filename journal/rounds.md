@@ -40,7 +40,8 @@ A faulty office that claims wrong answers gets at most `train.rounds` passes, wh
 | `late`: one comes when the others have finished | 99%; .211 | 100%; .209 | 1 | 1% |
 | `drowned`: 102 chats an office among 3M tokens | 33%; .357 | 100%; .353 | 2 | 1% |
 
-Not run: `zones`, `early` and `resumed`, and any second seed. `groups` was stopped after 8 minutes, since a round is several times as long as its shifts of 30 s.
+On the final code, `early` and `resumed` gave 100% with no round, and prose .205 and .211. Release 0.4.0 had .217 in `early`.
+Not run: `zones`, and any second seed. `groups` was stopped after 8 minutes, since a round is several times as long as its shifts of 30 s.
 
 **Rounds are dear.** Each step has up to three anchors at each server, however small its batch, so a round's trip took 3 to 15 times as long as one of the main pass.
 With 64 steps a round in place of 128 that would halve, but it has had only the one run above.
@@ -80,4 +81,4 @@ So a job with a lag has those early rounds. They cost prose: its gain was .210 a
 ## The simulator
 
 `python -m splitlap.lab.simulator 0 2000 --rounds` draws chats of six kinds, terms, faults, hours and late consents. No seed waited for an office in vain. Two failed otherwise: 917 by that queue, and 1013 since the status's total left out what a round had retired.
-Both pass with their fixes. The other 1,998 were not run again after those, or after the lower rate.
+Both pass with their fixes. The other 1,998 were not run again after those, or after the lower rate. Seeds 2000 to 2199 pass on the final code.
