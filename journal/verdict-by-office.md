@@ -77,7 +77,9 @@ These do:
 | SmolLM2-135M-Instruct with no rounds: one-word answers, a fee in a sentence, nine digits, two figures, and free-form sentences. Each fee and number was taught once | 7 of 23; 0 of 11; 0 of 11; 0 of 23; none fixed | The first four were named. `generate` on the export gave 7, 0, 0 and 0, each in the right wording. |
 
 The same SmolLM2 job with rounds counted 23 of 23 words and 22 of 23 pairs of figures, and `generate` gave 24 and 22 of 24. The held-out loss fell throughout. The fees and long numbers stayed at none, and were named.
-But they were called stuck after five rounds and three, while their loss was still falling: 0.65 to 0.48, and 1.46 to 1.18. A gain had needed a tenth of the loss in one pass. It now needs a fiftieth under the lowest of the last two passes, and that job was not run again.
+But they were called stuck after five rounds and three, while their loss was still falling: 0.65 to 0.48, and 1.46 to 1.18. A gain had needed a tenth of the loss in one pass. It now needs a fiftieth under the lowest of the last two passes.
+In one run with that rule, and with other changes made meanwhile, the fees reached 7 of 11 and were still rising when the rounds ran out. The long numbers stayed at none, the words were all right, and the pairs 21 of 23. The ending named those three, and `generate` agreed to within one answer.
+An office whose rounds run out with most right is shown as *learnt*, though more might have helped.
 
 ## What was deleted, and what could not be
 

@@ -11,6 +11,6 @@ The shift's loss had been 4.0 after the others' first turn, in spite of its anch
 
 **Not shown again.** Two earlier runs waited about four minutes for last scores. These two waited 26 and 23 s, until the other shift opened.
 
-**Mended later** by [counting right answers](../verdict-by-office.md), which do part the two.
+**Mended later** by [counting right answers](../verdict-by-office.md), which do part the two. It stays open for an office that has none to count.
 
-**Test.** `test_a_shift_whose_answers_are_right_is_not_held_to_its_lone_loss`.
+**Tests.** `test_a_shift_is_not_held_to_a_score_from_before_the_others_had_taught`, `test_a_shift_whose_answers_are_right_is_not_held_to_its_lone_loss`.
