@@ -71,6 +71,7 @@ A cut that the job sets stays, and gets few merges.
 
 Both have the frozen first layer, which pooled training lacks. Seeds differ by about 2 points, which is more than this gap. Lockstep was not run.
 No shallower cut is left to derive. To try next: a lower rank where the cover leaves few merges, and a merge's warm-up and damping, which were tuned for merges of one or two batches.
+`tasks` with 8 offices was stopped after 35 minutes on three shared cores, in its second round of answers, so its bar is not confirmed. Its held-out loss had fallen from 2.25 to 0.012.
 
 ## Plain SGD
 
