@@ -164,6 +164,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Ratings, sources and unread fields](ratings-and-sources.md)
 - [Readers hand on cells](cells.md)
 - [The probe learns short texts](probe-for-short-texts.md)
+- [One rule for withdrawing text](one-rule-of-withdrawal.md)
 
 ## Running a cluster
 
