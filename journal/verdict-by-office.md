@@ -49,7 +49,7 @@ It wants a round while some answer is wrong, until two passes have gained nothin
 The first rule counted only a new best as a gain. But a shift's best is from when it trained alone, and gave its own label to every question. It could never beat that, and once it had stopped gaining, no loss got it another round.
 Now it also gains by clearly winning answers back, and a fall since its own last pass asks for a round.
 
-That went too far. A tester's two offices that contradicted each other on 12 of 45 chats swapped those answers for 13 rounds, and neither was stuck, since most were right.
+That went too far. In an independent test, two offices that contradicted each other on 12 of 45 chats swapped those answers for 13 rounds, and neither was stuck, since most were right.
 So an office is now stuck at its third fall, unless that is clearly shallower than the one before. Stopping at the second would give up on shifts that need a few turns. The ending names every office with wrong answers, since noise and a small contradiction count alike.
 
 ## What is withheld
