@@ -82,3 +82,8 @@ So a job with a lag has those early rounds. They cost prose: its gain was .210 a
 
 `python -m splitlap.lab.simulator 0 2000 --rounds` draws chats of six kinds, terms, faults, hours and late consents. No seed waited for an office in vain. Two failed otherwise: 917 by that queue, and 1013 since the status's total left out what a round had retired.
 Both pass with their fixes. The other 1,998 were not run again after those, or after the lower rate. Seeds 2000 to 2199 pass on the final code.
+
+## A faulty office was awaited anew after each round
+
+`test_system_rogues.py` timed out. The leader's suspects lasted one generation, and each round is one, so an office that was paused as faulty was awaited again after every round, while its own wait before dialling doubled. Seven rounds took over 300 s.
+The rounds' book now carries the suspects, with what is left of their wait, from one round to the next. Ten runs of that test, with seven rounds each, took 27 to 32 s.

@@ -33,6 +33,9 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
     pupils: tuple[str, ...] = ()  # of the round that is open. With none, the main pass is
     ended_at: int = 0  # the checkpoint that first had the weights that the last round left
     marks: int = 0  # of those at which a job with a lag looks for pupils, the ones behind it
+    # Offices that are paused as faulty: why, the seconds for which each is still awaited, and its
+    # merged micro-batches. Each round is a generation, and must not begin that wait again.
+    suspects: dict[str, tuple[str, float, int]] = {}
 
     def calling(self, pupils: Mapping[str, int]) -> "RoundBook":
         """Closes the open round, and opens one for these offices, if there are any.

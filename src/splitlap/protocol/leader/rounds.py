@@ -21,7 +21,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from splitlap.protocol.leader.directory import Directory
+from splitlap.protocol.leader.directory import Directory, Suspect
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, count_unsent, unsent_in
@@ -50,6 +50,8 @@ class Rounds:
         self._idle_seconds, self._began_from = 0.0, measures.record.weights_from
         self._occasion = self._book.marks, False  # of the last check in the main pass
         self._called: set[str] = set()
+        for office, (reason, seconds, merged) in self._book.suspects.items():
+            directory.suspects[office] = Suspect(reason, measures.now + seconds, merged)
 
     @property
     def _book(self) -> RoundBook:
@@ -117,6 +119,7 @@ class Rounds:
 
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
+        is_for_rounds = bool(self.pupils or self._called) and not has_diverged
         if has_diverged:
             self._keep(self._book.calling({}))
         elif not self._measures.is_in_round:
@@ -124,6 +127,11 @@ class Rounds:
             self._keep(self._book.calling(rests))
         if self._called:
             self._pass_marks()
+        self._keep(replace(self._book, suspects=self._suspects() if is_for_rounds else {}))
+
+    def _suspects(self) -> dict[str, tuple[str, float, int]]:
+        suspects, now = self._directory.suspects.items(), self._measures.now
+        return {x: (own.reason, own.awaited_until - now, own.merged) for x, own in suspects}
 
     def _keep(self, book: RoundBook) -> None:
         self._measures.rounds = book
