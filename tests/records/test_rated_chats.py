@@ -8,11 +8,11 @@ import re
 import msgspec
 import pytest
 
-from splitlap.records.documents import Chat, Excerpt, Unusable, strings, with_strings
+from splitlap.records.documents import Chat, Excerpt, Text, Unusable, strings, with_strings
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, UNREAD
 from splitlap.records.front_ends import as_row
-from splitlap.records.layouts import BAD_ANSWER, NO_FILE, from_fields
+from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, from_fields
 from splitlap.records.ratings import UNCLEAR
 
 WRONG, RIGHT, LEASE = "You have 90 days.", "You have 21 days.", "Notice must be given in writing."
@@ -24,7 +24,7 @@ def said(text, **fields):
     return {"role": "assistant", "content": text} | fields
 
 
-def read(*rows, name="a.jsonl"):
+def read(*rows, name="a.jsonl", columns=()):
     """The answers that are learnt, the reasons, and the fields that are named as unread."""
     if name.endswith(".csv"):
         table = csv.writer(text := io.StringIO())
@@ -33,11 +33,12 @@ def read(*rows, name="a.jsonl"):
         content = text.getvalue()
     else:
         content = json.dumps(rows) if name.endswith(".json") else "\n".join(map(json.dumps, rows))
-    found = [each for _, each in readers.read(name, io.BytesIO(content.encode()))]
+    found = [each for _, each in readers.read(name, io.BytesIO(content.encode()), columns)]
     chats = [each for each in found if isinstance(each, Chat)]
     reasons = [str(each) for each in found if isinstance(each, Unusable)]
     unread = [x for why in reasons if why.startswith(UNREAD) for x in re.findall("`(.+?)`", why)]
     learnt = [each.content for chat in chats for each in chat.messages if each.learnt]
+    learnt += [each.text for each in found if isinstance(each, Text)]
     return learnt, [why for why in reasons if not why.startswith(UNREAD)], unread
 
 
@@ -92,6 +93,23 @@ def test_a_row_is_learnt_only_if_its_rating_allows(name):
         assert read(PAIR | mark, name=name)[:2] == ([WRONG], []), mark
 
 
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+@pytest.mark.parametrize(("field", "columns"), [("text", ()), ("notes", ()), ("memo", ["memo"])])
+def test_prose_obeys_the_same_ratings(name, field, columns):
+    for mark in (*BAD, {"label": False}, {"rejected": True}, {"weight": 0}):
+        if columns or field == "text" or "correction" not in mark:  # a second column of prose
+            assert read({field: LEASE} | mark, name=name, columns=columns)[:2] == ([], [MARKED_OFF])
+    for mark in {"rating": 1}, {"label": 0}:
+        learnt, (reason,), _ = read({field: LEASE} | mark, name=name, columns=columns)
+        assert not learnt and reason.startswith(UNCLEAR)
+    for mark in GOOD:
+        assert read({field: LEASE} | mark, name=name, columns=columns)[:2] == ([LEASE], []), mark
+
+
+def test_the_column_that_is_read_rates_nothing():
+    assert read({"id": 1, "feedback": LEASE})[:2] == ([LEASE], [])
+
+
 def test_a_message_is_learnt_only_if_its_rating_allows():
     for mark in BAD:
         row = {"messages": [ASKED, said(WRONG, **mark), ASKED, said(RIGHT)]}
@@ -139,6 +157,7 @@ def test_the_loser_of_a_pair_is_never_learnt():
 
 def test_an_object_rates_the_rows_that_it_lists():
     assert read({"rating": "thumbs_down", "data": [PAIR]})[:2] == ([], [BAD_ANSWER])
+    assert read({"label": False, "data": [{"text": LEASE}]})[:2] == ([], [MARKED_OFF])
     assert read({"version": 2, "data": [PAIR]}) == ([WRONG], [], ["version"])
 
 
@@ -182,6 +201,9 @@ def test_a_file_whose_fields_are_all_read_has_no_note():
         {"contexts": [LEASE]},
         {"contract": LEASE},
         {"input": LEASE},
+        {"metadata": {"context": LEASE}},
+        {"metadata": json.dumps({"Contract": LEASE})},
+        {"extra_info": {"retrieval": [{"documents": [{"text": LEASE}]}]}},
     ],
 )
 def test_a_question_comes_with_the_documents_that_its_answer_rests_on(source):
@@ -197,6 +219,15 @@ def test_a_question_comes_with_the_documents_that_its_answer_rests_on(source):
 def test_a_source_in_any_shape_comes_with_a_completion():
     for source in {"document": LEASE}, {"context": {"title": ["Lease"], "sentences": [[LEASE]]}}:
         assert from_fields(PAIR | source).messages[0].documents == (Excerpt(LEASE),)
+
+
+def test_a_source_counts_at_any_depth_of_any_layout():
+    inner = {"metadata": {"context": LEASE, "room": 4}}
+    rows = [PAIR | inner, {"question": "Due?", "answer": RIGHT} | inner]
+    rows += [{"messages": [ASKED | inner, said(RIGHT)]}, {"messages": [ASKED, said(RIGHT) | inner]}]
+    for row in rows:
+        assert from_fields(row).messages[0].documents == (Excerpt(LEASE),), row
+    assert read(rows[0])[2] == ["metadata.room"]
 
 
 def test_a_question_about_a_file_needs_its_text():

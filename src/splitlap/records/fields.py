@@ -1,6 +1,6 @@
 """The fields of a table's row or a JSON object: their names, and values as a cell writes them."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -10,6 +10,7 @@ from splitlap.records.documents import Unusable, field_name, tidy
 
 Row = Mapping[str, Any]
 
+DEEPEST = 4  # objects within objects, such as `metadata.feedback.rating`
 PROSE_WORDS = 4  # in the average filled cell
 PLAIN_SHARE = 0.35  # of those words, that are neither numbers nor capitalised
 
@@ -69,6 +70,18 @@ def unpacked(value: Any) -> Any:
         with suppress(Unusable):
             return decoded(value, "")
     return value
+
+
+def with_inner(fields: Row, contents: Container[str], depth: int = 0) -> Iterator[Row]:
+    """The row, and each object such as `metadata` that it holds outside its `contents`."""
+    yield fields
+    for name, cell in fields.items():
+        if name in contents or depth == DEEPEST:
+            continue
+        value = unpacked(cell)
+        for each in value if isinstance(value, list) else [value]:
+            if isinstance(each, dict):
+                yield from with_inner(named(each), contents, depth + 1)
 
 
 def levels(value: Any) -> Iterable[list[Any]]:

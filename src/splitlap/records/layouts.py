@@ -19,6 +19,7 @@ from splitlap.records.documents import (
     LONGEST_DOCUMENT,
     Chat,
     Document,
+    Excerpt,
     Function,
     Message,
     Text,
@@ -40,6 +41,7 @@ from splitlap.records.fields import (
     string,
     text_of,
     unpacked,
+    with_inner,
 )
 from splitlap.records.fields import Row as Row
 from splitlap.records.fields import by_name as by_name
@@ -100,7 +102,7 @@ MARKED_OFF = "is marked as not to be learnt"
 ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
 RATED_QUESTION = f"{UNCLEAR}, on a question; put it on the answer that it is about"
 NO_ANSWER = "has no answer; add a message whose role is `assistant`"
-NOT_TO_LEARN = BAD_ANSWER, NO_ANSWER, UNCLEAR  # a reread withdraws such a row
+NOT_TO_LEARN = BAD_ANSWER, MARKED_OFF, NO_ANSWER, UNCLEAR  # a reread withdraws such a row
 NO_FILE = "has a question about a file whose text is not there; put that in its `documents`"
 NO_ROLE = "has a message without `role` or `content`; give each message both"
 PARTLY_MARKED = "marks only a part of an answer to be learnt; mark whole messages"
@@ -150,10 +152,12 @@ def _lists_rows(value: Any) -> bool:
 
 
 def with_shared(row: Row, shared: dict[str, Any]) -> Row:
-    """A question's own fields come first, and prose needs none."""
-    own = named(row) if shared else {}
-    if not own.keys() & {*QUESTIONS, *CHATS, "q", "chosen"}:
+    """A row's own fields come first, and prose needs only what may rate it."""
+    if not shared:
         return row
+    own = named(row)
+    if not own.keys() & {*QUESTIONS, *CHATS, "q", "chosen"}:
+        shared = {name: value for name, value in shared.items() if name not in CONTENTS}
     own |= dict.fromkeys(SYSTEMS, first_of(own, SYSTEMS))
     return {**row, **{name: text for name, text in shared.items() if first_of(own, [name]) is None}}
 
@@ -213,9 +217,7 @@ def from_fields(row: Row) -> Document | None:
     if turns := _turns(fields):
         return _chat(turns, fields)
     if text := text_of(fields.get("text"), "text"):
-        if 0 in weights_in(fields, ROW_WEIGHTS):
-            raise Unusable(MARKED_OFF)
-        return Text(text)
+        return _unless_marked_off(Text(text), fields)
     if first_of(fields, QUESTIONS):
         raise Unusable("has a prompt but no completion; add the answer")
     return None
@@ -260,7 +262,22 @@ def _from_columns(columns: list[str], row: Row) -> Document | None:
     if not fields.keys() & columns:
         raise Unusable(f"has no `{columns[0][:30]}`; rename the field that holds the text")
     document = labelled([(name, text_of(fields.get(name), name[:30])) for name in columns])
-    return document if document.text else None
+    rest = {name: cell for name, cell in fields.items() if name not in columns}
+    return _unless_marked_off(document, rest) if document.text else None
+
+
+def _unless_marked_off(prose: Text, fields: Row) -> Text:
+    if _is_marked_bad(fields, prose.text):
+        raise Unusable(MARKED_OFF)
+    return prose
+
+
+def _is_marked_bad(fields: Row, taught: str) -> bool:
+    """Whether a row of any layout speaks against the text that it would teach."""
+    chosen, rejected = (_last_said(first_of(fields, x)) for x in (["chosen"], REJECTIONS))
+    is_rejected = rejected in (taught, "true") and chosen != taught
+    is_off = 0 in weights_in(fields, ROW_WEIGHTS)
+    return is_off or is_rejected or rating_in(fields, taught) is Rating.BAD
 
 
 def _cells(rows: list[dict[str, Any]]) -> list[Any]:
@@ -402,15 +419,13 @@ def _require_right(messages: list[Message], turns: list[Any], fields: dict[str, 
     """Raises if the row, or its only answers, are marked as bad or in a way that is unclear."""
     last = max((at for at, each in enumerate(messages) if each.role == "assistant"), default=0)
     answer, weights = messages[last], weights_in(fields, ROW_WEIGHTS)
-    chosen, rejected = (_last_said(first_of(fields, x)) for x in (["chosen"], REJECTIONS))
-    is_rejected = rejected in (answer.content, "true") and chosen != answer.content
-    if 0 in weights or is_rejected or rating_in(fields, answer.content) is Rating.BAD:
+    if _is_marked_bad(fields, answer.content):
         problem = RatedBad(BAD_ANSWER)
         problem.exchange = messages[last - 1].content, answer.content
         raise problem
     if weights - {1, None}:
         raise Unusable(ODD_WEIGHT)
-    if chosen not in (None, answer.content, "true"):
+    if _last_said(first_of(fields, ["chosen"])) not in (None, answer.content, "true"):
         raise unclear("chosen")
     if not any(each.learnt for each in messages) and is_rated_bad(named(turns[last])):
         raise Unusable(BAD_ANSWER)
@@ -445,11 +460,11 @@ def _with_sources(messages: list[Message], turns: list[Any], fields: Row) -> lis
     questions = [at for at, each in enumerate(messages) if each.role == "user"]
     if not questions:
         return messages
-    found = {questions[0]: excerpts_in(fields, beside, said)}
+    found = {questions[0]: _sources_in(fields, beside, said)}
     thinks = {questions[0]: fields.get("enable_thinking")}
     for at, turn in enumerate(map(named, turns)):
         question = max((each for each in questions if each <= at), default=questions[0])
-        found[question] = found.get(question, []) + excerpts_in(turn, (), said)
+        found[question] = found.get(question, []) + _sources_in(turn, ("passage", *SOURCES), said)
         if turn.get("enable_thinking") is not None:
             thinks[question] = turn["enable_thinking"]
     if any(first_of(named(turns[at]), ATTACHED) and not found[at] for at in questions):
@@ -462,6 +477,11 @@ def _with_sources(messages: list[Message], turns: list[Any], fields: Row) -> lis
         )
         for at, each in enumerate(messages)
     ]
+
+
+def _sources_in(fields: Row, beside: Sequence[str], said: list[str]) -> list[Excerpt]:
+    """Like a rating, a source counts at any depth."""
+    return [x for each in with_inner(fields, CONTENTS) for x in excerpts_in(each, beside, said)]
 
 
 def is_answer(turn: Row) -> bool:

@@ -7,13 +7,13 @@ if it can mean one thing: `"rating": 1` is a thumb up in one file, and one star 
 import re
 from collections.abc import Iterator
 from enum import Enum, auto
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 from splitlap.records.documents import Unusable
-from splitlap.records.fields import Row, is_filled, named, unpacked
+from splitlap.records.fields import DEEPEST, Row, is_filled, named, unpacked
 
 UNCLEAR = "has a rating or a mask that is not understood"  # begins that reason
-DEEPEST = 4  # objects within objects, such as `metadata.feedback.rating`
 
 
 class Rating(Enum):
@@ -122,6 +122,7 @@ def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
             yield from _marks_in(name, kind, value, answer, depth)
 
 
+@lru_cache(maxsize=1024)
 def kind_of(name: str) -> Kind:
     return next((kind for words, kind in NAMES.items() if words.search(name)), Kind.OTHER)
 

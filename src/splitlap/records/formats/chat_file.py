@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from splitlap.records import layouts
 from splitlap.records.documents import Chat, Message, Unusable, strings, tidy
 from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
-from splitlap.records.fields import Row, is_filled, levels, named, unpacked
+from splitlap.records.fields import Row, first_of, is_filled, levels, named, unpacked, with_inner
 from splitlap.records.formats.found import CHECK
 from splitlap.records.ratings import ROW_WEIGHTS, WEIGHTS, Kind, kind_of, marks, weights_in
 
@@ -74,7 +74,7 @@ def _unread(fields: Row, said: str, path: str = "") -> Iterator[str]:
             continue
         if name == layouts.OUTER and isinstance(value, dict):
             yield from _unread(value, said="")
-        elif name not in WORDS and name != layouts.SETTINGS:
+        elif name not in WORDS and name != layouts.SETTINGS and not _holds_source(name, value):
             yield path + name
         elif isinstance(written, str) and tidy(written).strip() in said:
             continue
@@ -83,6 +83,11 @@ def _unread(fields: Row, said: str, path: str = "") -> Iterator[str]:
                 yield from _unread(named(each), said, f"{path}{name}.")
         elif not all(_is_in(leaf, said) for level in levels(value) for leaf in level):
             yield path + name
+
+
+def _holds_source(name: str, value: Any) -> bool:
+    inner = with_inner({name: value}, layouts.CONTENTS)
+    return any(first_of(each, (*EXCERPTS, "passage", *layouts.SOURCES)) for each in inner)
 
 
 def _is_obeyed(name: str, value: Any, is_row: bool = True) -> bool:
