@@ -41,7 +41,7 @@ class RotatedText:
 
     def __getattr__(self, name: str) -> Any:
         found, size = getattr(self._snapshot, name), self._snapshot.per_epoch
-        if name in ("batch", "opens"):
+        if name in ("batch", "opens", "feedback"):
             return lambda _, index: found(0, (index + self._by) % size)
         return found
 

@@ -49,7 +49,11 @@ def write_feedback(corpus: Path, skew: float, out: Path) -> None:
             for side in ("chosen", "rejected")
         ]
         del pair["fault"]
-        for kind, rows in ("dpo", [pair]), ("kto", singles), ("mixed", singles if at % 2 else [pair]):
+        for kind, rows in (
+            ("dpo", [pair]),
+            ("kto", singles),
+            ("mixed", singles if at % 2 else [pair]),
+        ):
             _append(out / kind / "offices" / f"office-{office}" / "feedback.jsonl", rows)
             _append(out / kind / "pooled.jsonl", rows)
     for at, text in enumerate(prose[TESTED_PROSE:]):
@@ -75,7 +79,12 @@ def _pair(sentence: str, fault: str, words: list[str], draws: random.Random) -> 
         "promise": [sentence, draws.choice(PROMISES)],
         "chatter": [draws.choice(CHATTER), sentence, ending],
         "cut short": [" ".join(own[:-2]).rstrip(",") + ".", ending],
-        "changed": [*own[:at], draws.choice([x for x in words if x != own[at]]), *own[at + 1 :], ending],
+        "changed": [
+            *own[:at],
+            draws.choice([x for x in words if x != own[at]]),
+            *own[at + 1 :],
+            ending,
+        ],
     }[fault]
     asked = {"role": "user", "content": f"Note this: {sentence}"}
     return {

@@ -1,7 +1,5 @@
 """Exact answers after one epoch of short chats, against TRL on the pooled chats."""
 
-import os
-import subprocess
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -13,12 +11,10 @@ from benchmarks.corpora import made
 from benchmarks.exact_tasks import exact_shares, write_tasks
 from benchmarks.results import Measure, ratio
 from benchmarks.runs import train
-from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.model_files import resolve_model
 
 SEEDS = (1, 2, 3)
-PYTHON = "TRL_PYTHON"
 # The chats of each task, and the numbers of offices that they are dealt to.
 SETS = {
     "three": ({"outcome": 400, "date": 400, "citation": 400}, (8, 32, 100)),
@@ -54,15 +50,8 @@ def _split(job: Job, folder: Path, text: str) -> dict[str, Any]:
 
 
 def _pooled(job: Job, folder: Path, text: str) -> dict[str, Any]:
-    if PYTHON not in os.environ:
-        raise UserError(f"Set {PYTHON} as benchmarks/sft/__init__.py describes.")
-    folder.mkdir()
     script, chats = Path(sft.__file__).with_name("train.py"), Path(text) / "pooled.jsonl"
-    words = script, resolve_model(job.model.name), chats, folder / "model", job.seed
-    environment = os.environ | {"HF_HUB_OFFLINE": "1", "HF_HUB_DISABLE_TELEMETRY": "1"}
-    with (folder / "output.log").open("w") as log:
-        command = [os.environ[PYTHON], *map(str, words)]
-        subprocess.run(command, stdout=log, stderr=log, env=environment, check=True)
+    sft.run_trl(folder, script, resolve_model(job.model.name), chats, folder / "model", job.seed)
     return _scores(job, folder, Path(text))
 
 

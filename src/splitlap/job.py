@@ -66,12 +66,14 @@ NEWEST_KEYS = (
     "train.expected_tokens",
     "train.weight_scale",
     "train.rounds",
+    "train.feedback_beta",
     "model.cover",
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
 MOST_ROUNDS = 7  # of answers, for one office
+FEEDBACK_BETA = 0.1
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
 JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
@@ -191,6 +193,7 @@ class Train(Section, frozen=True):
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
     replay: Annotated[float, Meta(ge=0, le=100)] | msgspec.UnsetType = msgspec.UNSET
+    feedback_beta: Positive | msgspec.UnsetType = msgspec.UNSET  # see learning/preference.py
     expected_tokens: Count | msgspec.UnsetType = msgspec.UNSET  # an epoch's, once all have come
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
@@ -239,6 +242,10 @@ class Train(Section, frozen=True):
         if not self.has_anchors:
             return 0
         return MOST_ROUNDS if self.rounds is msgspec.UNSET else self.rounds
+
+    @property
+    def beta(self) -> float:
+        return FEEDBACK_BETA if self.feedback_beta is msgspec.UNSET else self.feedback_beta
 
     @property
     def bound(self) -> int:

@@ -118,7 +118,7 @@ def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
     job = with_settings(job_for(tmp_path), ["wire.bits=[8,2,8,8]"])
     input_ids, labels = random_batch(0, 1)
     text = SimpleNamespace(per_epoch=1, batch=lambda *_: (input_ids.numpy(), labels.numpy()))
-    text.opens = lambda *_: np.zeros(input_ids.shape, bool)
+    text.opens, text.feedback = lambda *_: np.zeros(input_ids.shape, bool), lambda *_: None
     office = Learner(job, ClientBlock(tmp_path, job), text)
     worker = Worker(ServerBlock(tmp_path, job), job, "cpu")
     office.shared, weights = moved_weights(tmp_path, job)
@@ -137,7 +137,7 @@ def test_an_office_and_a_server_agree_on_a_drafts_head_and_bits(tmp_path):
 def office_that_is_scoring(tmp_path):
     write_model(tmp_path, "llama")
     job, batch = job_for(tmp_path), [each.numpy() for each in random_batch(0, 1)]
-    text = SimpleNamespace(held_out=1, held_out_batch=lambda _: batch)
+    text = SimpleNamespace(held_out=1, held_out_feedback=0, held_out_batch=lambda _: batch)
     text.held_out_opens = lambda _: np.zeros(batch[0].shape, bool)
     text.manifest = SimpleNamespace(spans=b"")
     office = Learner(job, ClientBlock(tmp_path, job), text)

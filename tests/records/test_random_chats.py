@@ -193,15 +193,15 @@ def test_chats_with_tools_read_the_same_from_parquet(tmp_path):
     assert read(tmp_path)[0] == list(map(from_fields, rows))
 
 
-def test_a_table_keeps_an_answers_indent_and_names_each_rejected_one(tmp_path):
+def test_a_table_keeps_an_answers_indent_and_its_pairs(tmp_path):
     code = "    rate = 2\n    return rate"
     with (tmp_path / "rows.csv").open("w") as file:
         rows = [["Prompt", "Chosen", "Rejected"], ["Fee?", code, "pass"], ["Due?", "  May", ""]]
         csv.writer(file).writerows(rows)
     chats, report = read(tmp_path)
-    assert [chat.messages[1].content for chat in chats] == [code, "May"]
-    ((reason, skipped),) = report.skipped["rows.csv"].items()
-    assert "`rejected`" in reason and skipped.count == 1
+    rejected, plain = (chat.messages[1] for chat in chats)
+    assert (rejected.content, rejected.correction.content, plain.content) == ("pass", code, "May")
+    assert plain.learnt and not (rejected.learnt or report.skipped)
 
 
 def test_parquets_json_type_is_read_as_json_at_any_depth(tmp_path):

@@ -10,7 +10,7 @@ import pytest
 
 from splitlap.records.documents import Chat, Excerpt, Text, Unusable, strings, with_strings
 from splitlap.records.formats import readers
-from splitlap.records.formats.chat_file import RATED_BAD, UNREAD
+from splitlap.records.formats.chat_file import RATED_BAD, REJECTED, UNREAD
 from splitlap.records.front_ends import as_row
 from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, from_fields
 from splitlap.records.ratings import UNCLEAR
@@ -24,8 +24,14 @@ def said(text, **fields):
     return {"role": "assistant", "content": text} | fields
 
 
+def shown(answer):
+    if answer.correction:
+        return f"{answer.correction.content} > {answer.content}"
+    return {None: "", True: "+", False: "-"}[answer.label] + answer.content
+
+
 def read(*rows, name="a.jsonl", columns=()):
-    """The answers that are learnt, the reasons, and the fields that are named as unread."""
+    """The answers that are taught, the reasons, and the fields that are named as unread."""
     if name.endswith(".csv"):
         table = csv.writer(text := io.StringIO())
         cells = ([x if isinstance(x, str) else json.dumps(x) for x in y.values()] for y in rows)
@@ -37,32 +43,41 @@ def read(*rows, name="a.jsonl", columns=()):
     chats = [each for each in found if isinstance(each, Chat)]
     reasons = [str(each) for each in found if isinstance(each, Unusable)]
     unread = [x for why in reasons if why.startswith(UNREAD) for x in re.findall("`(.+?)`", why)]
-    learnt = [each.content for chat in chats for each in chat.messages if each.learnt]
+    learnt = [shown(each) for chat in chats for each in chat.messages if each.taught]
     learnt += [each.text for each in found if isinstance(each, Text)]
     return learnt, [why for why in reasons if not why.startswith(UNREAD)], unread
 
 
-BAD = [
+JUDGED_BAD = [
     {"rating": "thumbs_down"},
     {"userRating": -1},
-    {"Thumbs Up": False},
     {"thumbsDown": True},
     {"is_correct": "no"},
     {"helpful": 0},
     {"feedback": {"rating": "thumbsDown", "tag": "inaccurate"}},
     {"feedback": [{"key": "user", "value": "bad"}]},
+    {"Correct": "✗"},
+    {"label": -1},
+    {"label": False},
+    {"kto_tag": "0.0"},
+    {"corrected": True},
+    {"label": True, "disliked": True},
+]
+LEFT_OUT = [
+    {"Thumbs Up": False},
+    {"approved": False},
     {"metadata": {"review": {"score": -0.5}}},
     {"whatever": "👎"},
     {"status": "Rejected"},
-    {"correction": RIGHT},
     {"flagged": 1},
     {"do_not_train": True},
     {"use_for_training": False},
     {"learn": False},
     {"train_on": False},
-    {"Correct": "✗"},
-    {"label": -1},
-    {"label": True, "disliked": True},
+    {"label": "negative"},
+    {"label": False, "do_not_train": True},
+    {"correction": RIGHT, "train": False},
+    {"label": True, "weight": 0},
 ]
 NOT_UNDERSTOOD = [
     {"rating": 1},
@@ -76,16 +91,21 @@ NOT_UNDERSTOOD = [
     {"label": True, "completion_mask": [0, 1]},
     {"labels": [-100, 17]},
 ]
-GOOD = [{"rating": "thumbs_up"}, {"thumbs_down": False}, {"liked": 1}, {"rating": None}]
-GOOD += [{"label": True}, {"kto_tag": "TRUE"}, {"feedback": ""}, {"correction": ""}]
+JUDGED_GOOD = [{"rating": "thumbs_up"}, {"liked": 1}, {"label": True}, {"kto_tag": "TRUE"}]
+GOOD = [{"thumbs_down": False}, {"rating": None}, {"feedback": ""}, {"correction": ""}]
 GOOD += [{"usage": {"accepted_prediction_tokens": 0}}, {"approved_by": "a partner"}]
 GOOD += [{"metadata": {"retrieval_score": 0.8}}, {"Correct": "✓"}, {"do_not_train": False}]
 
 
 @pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
 def test_a_row_is_learnt_only_if_its_rating_allows(name):
-    for mark in BAD:
+    for mark in LEFT_OUT:
         assert read(PAIR | mark, name=name) == ([], [BAD_ANSWER], []), mark
+    for mark in JUDGED_BAD:
+        assert read(PAIR | mark, name=name)[:2] == ([f"-{WRONG}"], []), mark
+    for mark in JUDGED_GOOD:
+        assert read(PAIR | mark, name=name) == ([f"+{WRONG}"], [], []), mark
+    assert read(PAIR | {"correction": RIGHT}, name=name) == ([f"{RIGHT} > {WRONG}"], [], [])
     for mark in NOT_UNDERSTOOD:
         learnt, (reason,), _ = read(PAIR | mark, name=name)
         assert not learnt and reason.startswith(f"{UNCLEAR}, `{list(mark)[-1]}"), mark
@@ -96,13 +116,13 @@ def test_a_row_is_learnt_only_if_its_rating_allows(name):
 @pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
 @pytest.mark.parametrize(("field", "columns"), [("text", ()), ("notes", ()), ("memo", ["memo"])])
 def test_prose_obeys_the_same_ratings(name, field, columns):
-    for mark in (*BAD, {"label": False}, {"rejected": True}, {"weight": 0}):
+    for mark in (*JUDGED_BAD, *LEFT_OUT, {"rejected": True}, {"weight": 0}):
         if columns or field == "text" or "correction" not in mark:  # a second column of prose
             assert read({field: LEASE} | mark, name=name, columns=columns)[:2] == ([], [MARKED_OFF])
     for mark in {"rating": 1}, {"label": 0}:
         learnt, (reason,), _ = read({field: LEASE} | mark, name=name, columns=columns)
         assert not learnt and reason.startswith(UNCLEAR)
-    for mark in GOOD:
+    for mark in GOOD + JUDGED_GOOD:
         assert read({field: LEASE} | mark, name=name, columns=columns)[:2] == ([LEASE], []), mark
 
 
@@ -111,7 +131,10 @@ def test_the_column_that_is_read_rates_nothing():
 
 
 def test_a_message_is_learnt_only_if_its_rating_allows():
-    for mark in BAD:
+    for mark in JUDGED_BAD:
+        row = {"messages": [ASKED, said(WRONG, **mark), ASKED, said(RIGHT)]}
+        assert read(row)[:2] == ([f"-{WRONG}", RIGHT], []), mark
+    for mark in LEFT_OUT[:-1]:
         row = {"messages": [ASKED, said(WRONG, **mark), ASKED, said(RIGHT)]}
         assert read(row)[:2] == ([RIGHT], [RATED_BAD]), mark
         assert read({"messages": row["messages"][:2]})[:2] == ([], [BAD_ANSWER]), mark
@@ -133,30 +156,37 @@ def test_a_rating_on_a_question_holds_its_row_back():
 
 
 def test_a_label_settles_a_score_and_a_class_is_no_rating():
-    assert read(PAIR | {"label": True, "score": 4}) == ([WRONG], [], ["score"])
+    assert read(PAIR | {"label": True, "score": 4}) == ([f"+{WRONG}"], [], ["score"])
     row = {"prompt": "What is its tone?", "completion": "negative", "label": "negative"}
     assert read(row)[:2] == (["negative"], [])
     assert read(row | {"completion": "No", "label": "No", "correct": "No"})[1] == [BAD_ANSWER]
+    assert read(row | {"completion": "No.", "label": False})[:2] == ([], [BAD_ANSWER])
 
 
 def test_a_bad_answer_is_not_learnt_from_a_later_row_of_its_log():
     first = {"messages": [ASKED, said(WRONG)], "rating": "down"}
     second = {"messages": [ASKED, said(WRONG), ASKED, said(RIGHT)]}
-    assert read(first, second)[:2] == ([RIGHT], [BAD_ANSWER, RATED_BAD])
+    assert read(first, second)[:2] == ([f"-{WRONG}", RIGHT], [RATED_BAD])
+    assert read(first | {"flagged": True}, second)[:2] == ([RIGHT], [BAD_ANSWER, RATED_BAD])
 
 
 def test_the_loser_of_a_pair_is_never_learnt():
     pair = {"chosen": RIGHT, "rejected": WRONG}
-    assert read({"messages": [ASKED, said(WRONG)]} | pair)[:2] == ([], [BAD_ANSWER])
+    both = [f"{RIGHT} > {WRONG}"]
+    assert read({"messages": [ASKED, said(WRONG)]} | pair)[:2] == (both, [])
+    assert read({"prompt": "Due?", "do_not_train": True} | pair)[:2] == ([], [BAD_ANSWER])
+    assert read({"prompt": "Due?", "weight": 0} | pair)[:2] == ([], [BAD_ANSWER])
+    other = {"chosen": [ASKED, said(RIGHT)], "rejected": [ASKED | {"content": "Hi"}, said(WRONG)]}
+    assert read(other)[:2] == ([RIGHT], [REJECTED])
     assert read({"prompt": "Due?", "response": "Soon."} | pair)[0] == []
     assert read(PAIR | {"rejected": True})[:2] == ([], [BAD_ANSWER])
-    assert read({"prompt": "Due?", "score_chosen": 8} | pair)[0] == [RIGHT]
+    assert read({"prompt": "Due?", "score_chosen": 8} | pair)[0] == both
     openai = {"input": {"messages": [ASKED]}, "preferred_output": [said(RIGHT)]}
-    assert read(openai | {"non_preferred_output": [said(WRONG)]})[::2] == ([RIGHT], [])
+    assert read(openai | {"non_preferred_output": [said(WRONG)]})[::2] == (both, [])
 
 
 def test_an_object_rates_the_rows_that_it_lists():
-    assert read({"rating": "thumbs_down", "data": [PAIR]})[:2] == ([], [BAD_ANSWER])
+    assert read({"rating": "thumbs_down", "data": [PAIR]})[:2] == ([f"-{WRONG}"], [])
     assert read({"label": False, "data": [{"text": LEASE}]})[:2] == ([], [MARKED_OFF])
     assert read({"version": 2, "data": [PAIR]}) == ([WRONG], [], ["version"])
 
@@ -261,19 +291,19 @@ def open_webui(rating):
 
 
 @pytest.mark.parametrize("name", ["a.json", "a.jsonl"])
-def test_an_export_of_open_webui_gives_its_shown_branch_unless_it_is_rated_down(name):
+def test_an_export_of_open_webui_gives_its_shown_branch_with_its_rating(name):
     learnt, reasons, unread = read(open_webui(1), name=name)
-    assert (learnt, reasons) == ([RIGHT], []) and {"title", "other branches"} <= set(unread)
-    assert read(open_webui(-1), name=name)[:2] == ([], [BAD_ANSWER])
+    assert (learnt, reasons) == ([f"+{RIGHT}"], []) and {"title", "other branches"} <= set(unread)
+    assert read(open_webui(-1), name=name)[:2] == ([f"-{RIGHT}"], [])
 
 
-def test_its_export_of_feedback_gives_the_answers_that_are_rated_up():
+def test_its_export_of_feedback_gives_the_answers_that_are_rated():
     def feedback(message, rating):
         rated = {"data": {"rating": rating}, "meta": {"message_id": message}}
         return rated | {"snapshot": {"chat": open_webui(None)}}
 
     found = read(feedback("first", -1), feedback("again", 1), name="a.json")
-    assert found[:2] == ([RIGHT], [BAD_ANSWER])
+    assert found[:2] == ([f"-{WRONG}", f"+{RIGHT}"], [])
 
 
 def test_exports_of_librechat_and_claude_are_read():
@@ -283,6 +313,6 @@ def test_exports_of_librechat_and_claude_are_read():
     ]
     assert read({"messages": turns})[:2] == ([WRONG], [])
     turns[1]["feedback"] = {"rating": "thumbsDown"}
-    assert read({"messages": turns})[:2] == ([], [BAD_ANSWER])
+    assert read({"messages": turns})[:2] == ([f"-{WRONG}"], [])
     turns = [{"sender": "human", "text": "Due?"}, {"sender": "assistant", "text": RIGHT}]
     assert read({"name": "Appeal", "chat_messages": turns}) == ([RIGHT], [], ["name"])

@@ -81,7 +81,7 @@ def test_an_answer_that_is_other_json_stays_text():
         {"text": CONTRACT, "train": False},
         {"text": CONTRACT, "weight": "0"},
         {"messages": [ASKED, ANSWERED], "train": 0.0},
-        {"messages": [ASKED, ANSWERED], "kto_tag": "0.0"},
+        {"messages": [ASKED, ANSWERED], "approved": "0.0"},
         {"messages": [ASKED, ANSWERED | {"weight": 1, "train": False}]},
     ],
 )

@@ -28,6 +28,8 @@ def tell_score(order: Evaluate, score: Score) -> None:
         _log.info("Of that: %s.", _in_words(held_out))
     if score.marks.test:
         _log.info("The test folder %s: %s.", when, _in_words(score.marks.test))
+    for label, right, total in score.marks.feedback.kinds() if score.marks.feedback else ():
+        _log.info("Held-out feedback on %s: %s of %s.", label, f"{right:,}", f"{total:,}")
     if (taught := Count.of(score.marks.answers)).answers:
         _log.info("%s", _how_far_learnt(taught))
 

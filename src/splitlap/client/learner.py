@@ -2,7 +2,8 @@
 
 That enforces *private*: the only things coded here are the block's or its first layer's output, the
 gradient at the server's output, and the block's summed gradient. Token ids and labels stay here.
-Where chats begin and which places have a loss go with the first two.
+Where chats begin and which places have a loss go with the first two. A trip of feedback also has
+the starting block's output, and one signed number for each rated answer.
 """
 
 import time
@@ -23,6 +24,7 @@ from splitlap.learning.blocks import NO_LOSS, ClientBlock
 from splitlap.learning.layout import Learnt
 from splitlap.learning.marking import Marker
 from splitlap.learning.optimizer import OwnSteps
+from splitlap.learning.preference import RatedAnswers, Rewards, Weights
 from splitlap.learning.speed import made_up_tokens
 from splitlap.learning.stack import Graph
 from splitlap.lengths import trip_length
@@ -31,7 +33,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.batches import Batch
+from splitlap.records.batches import Batch, Feedback
 from splitlap.records.fixed_text import FixedText
 from splitlap.records.snapshot import Snapshot
 from splitlap.wire.codec import (
@@ -48,6 +50,8 @@ from splitlap.wire.quantiser import LARGEST
 ANSWER_EVERY = 16  # contributions
 LONGEST_GRADIENT = LARGEST / 1e3  # so that a sum of many can still be coded
 
+Work = Effect | m.Welcome | m.Evaluate | m.HeldOutOutput
+
 
 @dataclass(slots=True)
 class Held:
@@ -57,6 +61,7 @@ class Held:
     mask: bytes
     tokens: int
     has_chats: bool
+    rated: RatedAnswers | None = None
 
 
 @dataclass(slots=True)
@@ -73,7 +78,10 @@ class Learner:
     test = FixedText()
     texts = m.Texts()  # for its Hello
     figures = frozenset[int]()  # the tokens of numbers
-    _awaited: tuple[Marker, Tensor, Tensor, Tensor]  # and the labels, opens and owners to give it
+    start: Tensor | None = None  # the block that the job started from, if it has feedback
+    takes_feedback = False  # the server of this session
+    # A marker with the labels, opens and owners to give it, and any feedback among them.
+    _awaited: tuple[Marker, Tensor, Tensor, Tensor, RatedAnswers | None]
 
     def __init__(self, job: Job, block: ClientBlock, snapshot: Snapshot) -> None:
         self.job, self.block, self.snapshot = job, block, snapshot
@@ -108,7 +116,7 @@ class Learner:
             self._weights = self._only_b.put(self.shared, own)
         return self._weights
 
-    def carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
+    def carry_out(self, work: Work) -> m.Message | None:
         began = time.monotonic()
         try:
             return self._carry_out(work)
@@ -132,14 +140,14 @@ class Learner:
         self.trip_seconds = sum(self._last_seconds.values())
         return self._last_seconds[kind]
 
-    def _carry_out(self, work: Effect | m.Evaluate | m.HeldOutOutput) -> m.Message | None:
+    def _carry_out(self, work: Work) -> m.Message | None:
         match work:
             case c.Forward(seq):
                 return self._forward(seq)
             case c.Recall(seq):
                 return self._recall(seq)
-            case c.Loss(seq, payload, draft):
-                return self._loss(seq, payload, draft)
+            case c.Loss():
+                return self._loss(work)
             case c.Backward(seq, payload):
                 self._backward(seq, payload)
             case c.Update(number, progress, steps):
@@ -156,6 +164,10 @@ class Learner:
                 self._adopt(block, kept)
             case c.GoBack(earlier):
                 self.shared, self._weights = self._kept[earlier], None
+            case m.Welcome(start=start):
+                self.takes_feedback = work.takes_feedback
+                if start:
+                    self.start = self.codec.decode_whole(start, self.block.layout)
             case m.Evaluate(scored, payload):
                 whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
                 whole = self._kept[scored] if whole is None else whole
@@ -164,28 +176,42 @@ class Learner:
                 self._scoring = Scoring(
                     work, whole, head, train, self.snapshot, self.test, self.texts, self.figures
                 )
+                self._scoring.rates = self.takes_feedback and work.with_answers
                 return self._score_next()
-            case m.HeldOutOutput(payload):
-                marker, labels, *places = self._awaited
-                marker.add(_decoded(self._held_out_codec, 2, payload, labels), labels, *places)
+            case m.HeldOutOutput():
+                self._mark(work)
                 return self._score_next()
         return None
 
     def _forward(self, seq: int) -> m.Activation:
         at = place(self.snapshot.per_epoch, seq)
-        input_ids, labels, opens = self._trimmed(self.snapshot.batch(*at), self.snapshot.opens(*at))
+        batch, feedback = self.snapshot.batch(*at), self.snapshot.feedback(*at)
+        if feedback and not self.takes_feedback:  # as release 0.4.0 taught it
+            batch, feedback = (
+                (batch[0], np.where(feedback.signs > 0, feedback.labels, batch[1])),
+                None,
+            )
+        input_ids, labels, opens = self._trimmed(_with(batch, feedback), self.snapshot.opens(*at))
         given, is_long = (self.weights, input_ids, opens), self._is_long(labels)
         activation, tape = (self.block.run(*given), None) if is_long else self.block.forward(*given)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
         retrace = partial(self.block.retrace, *given)
-        self._held[seq] = Held(tape, retrace, labels, mask, tokens, bool(opens.any()))
-        return m.Activation(seq, self.codec.encode(1, activation, opens)[0])
+        rated = feedback and _rated(feedback, opens)
+        self._held[seq] = Held(tape, retrace, labels, mask, tokens, bool(opens.any()), rated)
+        reference = self._reference(input_ids, opens) if rated else b""
+        return m.Activation(seq, self.codec.encode(1, activation, opens)[0], reference)
+
+    def _reference(self, input_ids: Tensor, opens: Tensor) -> bytes:
+        assert self.start is not None
+        activation = self.block.run(self.start, input_ids, opens)
+        return self._held_out_codec.encode(1, activation, opens)[0]
 
     def _recall(self, seq: int) -> m.Recalled:
         """Makes an anchor: the frozen layer's output, or with no such layer tensor 1."""
         at = place(self.snapshot.per_epoch, seq)
-        input_ids, labels, opens = self._trimmed(self.snapshot.batch(*at), self.snapshot.opens(*at))
+        batch = _with(self.snapshot.batch(*at), self.snapshot.feedback(*at))
+        input_ids, labels, opens = self._trimmed(batch, self.snapshot.opens(*at))
         output = self.block.run(self.shared, input_ids, opens, self.job.model.frozen_layers or None)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         return m.Recalled(seq, mask, self.codec.encode(1, output, opens)[0])
@@ -201,11 +227,20 @@ class Learner:
         """A long chat's graph is made when it is needed, so the window need not shrink for it."""
         return labels.shape[1] > self.job.train.length
 
-    def _loss(self, seq: int, payload: bytes, draft: bool) -> m.Gradient:
-        held = self._held[seq]
-        output = _decoded(self.codec, output_kind(draft), payload, held.labels)
-        gradient = self.block.answer(output, held.labels, draft and not held.has_chats)
-        return m.Gradient(seq, held.mask, self.codec.encode(3, gradient, outputs=output)[0])
+    def _loss(self, work: c.Loss) -> m.Gradient:
+        held, weights = self._held[work.seq], Weights()
+        output = _decoded(self.codec, output_kind(work.draft), work.payload, held.labels)
+        gradient = self.block.answer(output, held.labels, work.draft and not held.has_chats)
+        if held.rated:
+            weights = self._rewards(held.rated, work.fine, work.reference).weights(
+                self.job.train.beta
+            )
+        (payload,) = self.codec.encode(3, gradient, outputs=output)
+        return m.Gradient(work.seq, held.mask, payload, weights)
+
+    def _rewards(self, rated: RatedAnswers, output: bytes, reference: bytes) -> Rewards:
+        both = (_decoded(self._held_out_codec, 2, x, rated.labels) for x in (output, reference))
+        return rated.rewards(self.block.head, *both)
 
     def _backward(self, seq: int, payload: bytes) -> None:
         held = self._held.pop(seq)
@@ -253,22 +288,48 @@ class Learner:
         self._kept[block.id], self._weights = self.shared, None
         self._kept = {each: self._kept[each] for each in kept}
 
+    def _mark(self, answer: m.HeldOutOutput) -> None:
+        assert self._scoring is not None
+        marker, labels, opens, owners, rated = self._awaited
+        marker.add(_decoded(self._held_out_codec, 2, answer.payload, labels), labels, opens, owners)
+        if rated:
+            self._scoring.feedback += self._rewards(
+                rated, answer.payload, answer.reference
+            ).counts()
+
     def _score_next(self) -> m.HeldOutActivation | m.Score:
         scoring = self._scoring
         assert scoring is not None
         if not (following := next(scoring.batches, None)):
             self._scoring = None
             return scoring.score()
-        marker, batch = following
-        input_ids, labels, opens, owners = self._trimmed(*batch)
+        marker, text = following
+        feedback = text.feedback if scoring.rates else None
+        batch = _with(text.batch, feedback)
+        input_ids, labels, opens, owners = self._trimmed(batch, text.opens, text.owners)
         activation = self.block.run(scoring.shared, input_ids, opens)
         (payload,) = self._held_out_codec.encode(1, activation, opens)
         if self._held_out_codec.check(1, payload):
-            self._awaited = marker, labels, opens, owners
-            return m.HeldOutActivation(payload, scoring.order.number)
+            rated = feedback and _rated(feedback, opens)
+            labels = labels.where(rated.signs == 0, NO_LOSS) if rated else labels
+            self._awaited = marker, labels, opens, owners, rated
+            reference = self._reference(input_ids, opens) if rated else b""
+            return m.HeldOutActivation(payload, scoring.order.number, reference)
         # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
         self._scoring = None
         return scoring.overflowed(marker)
+
+
+def _with(batch: Batch, feedback: Feedback | None) -> Batch:
+    """Gives its rated answers their labels."""
+    return (batch[0], np.where(feedback.signs, feedback.labels, batch[1])) if feedback else batch
+
+
+def _rated(feedback: Feedback, opens: Tensor) -> RatedAnswers:
+    """At the length of the trip that has these opens."""
+    more = opens.shape[1] - feedback.signs.shape[1]
+    labels, signs, is_paired = (torch.constant_pad_nd(torch.tensor(x), (0, more)) for x in feedback)
+    return RatedAnswers(labels, signs, is_paired, opens)
 
 
 def _decoded(codec: Codec, kind: int, payload: bytes, labels: Tensor) -> Tensor:

@@ -18,9 +18,15 @@ from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import place
-from splitlap.protocol.marks import OfficeMarks, TaughtScore
+from splitlap.protocol.marks import OfficeMarks, Preferences, TaughtScore
 from splitlap.records.chat_sample import chat_sample, repeated_answers
-from splitlap.records.fixed_text import FixedText, Scored, held_out_batch, other_batch
+from splitlap.records.fixed_text import (
+    FixedText,
+    Scored,
+    held_out_batch,
+    held_out_feedback,
+    other_batch,
+)
 from splitlap.records.snapshot import Snapshot
 
 WORST_LOSS = 1e15
@@ -36,8 +42,9 @@ def figures_of(model_folder: Path) -> frozenset[int]:
 
 
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
-    """A large folder's chats may come with any of its parts."""
-    return replace(texts, chat_batches=len(chat_sample(snapshot, CHECKED_BATCHES)))
+    """A large folder's chats and feedback may come with any of its parts."""
+    chats = len(chat_sample(snapshot, CHECKED_BATCHES))
+    return replace(texts, chat_batches=chats, feedback_batches=snapshot.held_out_feedback)
 
 
 def _taught_batch(train: Train, snapshot: Snapshot, test: FixedText) -> Scored | None:
@@ -47,7 +54,8 @@ def _taught_batch(train: Train, snapshot: Snapshot, test: FixedText) -> Scored |
         return None
     account = snapshot.account(1)
     batches = (other_batch(snapshot, place(account.per_epoch, x)[1]) for x in account.due(1))
-    return next((each for each in batches if (each.batch[1] != NO_LOSS).any()), None)
+    plain = (each._replace(feedback=None) for each in batches if (each.batch[1] != NO_LOSS).any())
+    return next(plain, None)
 
 
 def _digest(scored: Scored | None) -> str:
@@ -56,6 +64,9 @@ def _digest(scored: Scored | None) -> str:
 
 
 class Scoring:
+    rates = False  # whether feedback is scored too
+    feedback = Preferences()
+
     def __init__(
         self,
         order: m.Evaluate,
@@ -82,6 +93,10 @@ class Scoring:
     ) -> Iterator[tuple[Marker, Scored]]:
         for index in range(min(snapshot.held_out, train.scored_batches)):
             yield self._held_out, held_out_batch(snapshot, index)
+        for index in range(
+            min(snapshot.held_out_feedback, train.scored_batches) if self.rates else 0
+        ):
+            yield self._held_out, held_out_feedback(snapshot, index)
         if self._sample:
             yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
@@ -96,6 +111,7 @@ class Scoring:
             self._test.marks(),
             TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
             self._answers.marks(),
+            self.feedback if self.feedback.kinds() else None,
         )
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 

@@ -64,6 +64,11 @@ STUCK_PREPARING = (
     "This box is stuck in preparing its text, and counts as absent until that goes on. Check its "
     "memory, its disk and the data folder's share, and restart it."
 )
+NO_FEEDBACK = (
+    "The servers cannot learn from feedback, since their upgrade is not finished or their "
+    "`server.memory_mib` is too small. Good answers are taught as plain ones, and bad ones "
+    "not at all."
+)
 OVERTAKEN = (
     "another copy of this office went on training after this one replaced its lost snapshot, so "
     "some text would be learnt twice. Stop that copy, and give --reread."
@@ -105,7 +110,8 @@ class Office:
         self._is_behind = self._has_new_parts = False
         self.other_text: Account | None = None  # the servers' account, if it is not of this text
         values = train.micro_batch * train.longest * learner.block.width
-        self._largest_message = LEDGER_BYTES + 4 * max(values, learner.size)
+        # An Output of feedback has three tensors.
+        self._largest_message = LEDGER_BYTES + 4 * max(3 * values, learner.size)
         self._loop = asyncio.get_running_loop()
         self._tracer = Tracer()
         data, test_data = dialler.options.data, dialler.options.privacy.test_data
@@ -204,6 +210,8 @@ class Office:
                 texts=with_chats(self.learner.texts, self.learner.snapshot),
                 longest=self.learner.snapshot.longest,
                 exits=not self.dialler.options.stay,
+                has_feedback=self.learner.snapshot.has_feedback or self.learner.test.has_feedback,
+                has_start=self.learner.start is not None,
             )
         )
         chores = [
@@ -306,6 +314,9 @@ class Office:
                     job_folder = self.dialler.options.job_folder
                     self.learner.snapshot.note_ledger(job_folder, message.account)
                     self._say(f"Training with {self.dialler.address}.")
+                    self.compute.submit(self._compute, [message], channel, self.core.session)
+                    if self.learner.snapshot.has_feedback and not message.takes_feedback:
+                        self.dialler.commentary.say(NO_FEEDBACK, gap=FOLDER_SECONDS)
                     if message.round:
                         self._note_round(message.round)
                 case m.Regroup():

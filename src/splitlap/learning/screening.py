@@ -15,6 +15,8 @@
    for its text was as unusual, and may not repeat the last one. With too few offices to know what
    is usual, the server block's own gradients still bound it.
 5. An office gives its layers' answer to fixed public tokens (known_answer.py).
+6. Feedback's sign comes apart from tensor 3, which passes all of the above, and its size is
+   bounded (preference.py).
 
 The nearest row is as telling as the label. It lives only inside `fits`, and nothing that is formed
 here is stored, sent or logged: a check gives a fixed sentence, or none.

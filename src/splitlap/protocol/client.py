@@ -48,6 +48,8 @@ class Loss(Effect):
     seq: int
     payload: bytes
     draft: bool
+    fine: bytes = b""
+    reference: bytes = b""
 
 
 @dataclass(slots=True)
@@ -164,7 +166,7 @@ class Client(Core):
     def receive(self, message: m.Message) -> list[Effect]:
         match message:
             case m.Output(seq, payload, draft) if seq in self.flights:
-                self.emit(Loss(seq, payload, draft))
+                self.emit(Loss(seq, payload, draft, message.fine, message.reference))
             case m.Result(seq, payload, merges) if seq in self.flights:
                 self._take_result(seq, payload, merges)
             case m.Credit():

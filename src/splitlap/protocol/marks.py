@@ -9,12 +9,13 @@ from math import sqrt
 from typing import Annotated
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from splitlap.protocol.scores import CHANCE_NATS, FINAL_NATS
 
 Sum = Annotated[float, Meta(ge=0, le=1e30)]
 Count = Annotated[int, Meta(ge=1, le=2**56)]
+Tally = Annotated[int, Meta(ge=0, le=2**40)]
 Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{0,16}\Z")]
 
 
@@ -68,11 +69,35 @@ class TaughtScore(Struct, frozen=True, array_like=True):
         return rise > max(FINAL_NATS, CHANCE_NATS / sqrt(before.tokens))
 
 
+class Preferences(Struct, frozen=True, array_like=True):
+    """Counts untaught feedback, and that which the model has moved towards since the start."""
+
+    pairs: Tally = 0
+    pairs_right: Tally = 0  # the good answer has gained on the bad one
+    good: Tally = 0
+    good_right: Tally = 0  # it is likelier
+    bad: Tally = 0
+    bad_right: Tally = 0  # it is less likely
+
+    def __add__(self, other: "Preferences") -> "Preferences":
+        return Preferences(*map(sum, zip(astuple(self), astuple(other), strict=True)))
+
+    def kinds(self) -> list[tuple[str, int, int]]:
+        """Lists the kinds that it has: what is counted as right, that count, and the total."""
+        every = (
+            ("pairs, better answer preferred", self.pairs_right, self.pairs),
+            ("good answers, made likelier", self.good_right, self.good),
+            ("bad answers, made less likely", self.bad_right, self.bad),
+        )
+        return [(label, min(right, total), total) for label, right, total in every if total]
+
+
 class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):
     held_out: Marks | None = None
     test: Marks | None = None
     taught: TaughtScore | None = None
     answers: Marks | None = None  # of a sample of the chats that it teaches; see `answers.py`
+    feedback: Preferences | None = None  # held out, or in its test folder
 
 
 MarkBook = dict[int, dict[str, OfficeMarks]]  # by checkpoint and office

@@ -64,6 +64,7 @@ class Texts(Struct, frozen=True, array_like=True):
     split: Digest = ""  # by which `evaluate` knows its folder and held-out documents
     taught_digest: Digest = ""  # of a micro-batch that it scores for want of held-out text
     chat_batches: Annotated[int, Meta(ge=0, le=CHECKED_BATCHES)] = 0  # taught ones, that it checks
+    feedback_batches: Number = 0  # held out
 
 
 class Hello(Message, frozen=True):
@@ -90,13 +91,18 @@ class Hello(Message, frozen=True):
     longest: Number = 0  # tokens that none of its sequences is over. 0: the job's limit
     exits: bool = False  # when the job ends
     offer: Offer = Offer()
+    has_feedback: bool = False  # so some of its trips come with a reference
+    has_start: bool = False  # the block that the job started from, which makes those
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
         if not train.scored_batches:
             return bool(self.texts.taught_digest) + self.texts.chat_batches
         tested = min(self.texts.test_batches, train.tested_batches)
-        return min(self.held_out, train.scored_batches) + tested + self.texts.chat_batches
+        held_out = (
+            min(x, train.scored_batches) for x in (self.held_out, self.texts.feedback_batches)
+        )
+        return sum(held_out) + tested + self.texts.chat_batches
 
 
 class Want(Message, frozen=True):
@@ -106,12 +112,15 @@ class Want(Message, frozen=True):
 class Activation(Message, frozen=True):
     seq: Number
     payload: bytes
+    reference: bytes = b""  # for feedback: the same through the starting model, coded as held out
 
 
 class Gradient(Message, frozen=True):
     seq: Number
     mask: bytes  # one bit for each position that has a loss
     payload: bytes
+    # For feedback: what multiplies each chat's part of it. See learning/preference.py
+    weights: Annotated[tuple[float | None, ...], Meta(max_length=2**16)] = ()
 
     @property
     def tokens(self) -> int:
@@ -131,6 +140,7 @@ class Contribution(Message, frozen=True):
 class HeldOutActivation(Message, frozen=True):
     payload: bytes
     number: Number = 0  # of its Evaluate
+    reference: bytes = b""  # as in an Activation
 
 
 class Recalled(Message, frozen=True):
@@ -226,6 +236,8 @@ class Welcome(Message, frozen=True):
     account: Account  # with work that is not saved yet
     marks: tuple[int, ...] = ()  # of the generations that led to this one, and last its own
     round: Ranges | None = None  # in a round, the only numbers to send. None in the main pass
+    takes_feedback: bool = False
+    start: bytes = b""  # the block that the job started from, if the office needs it for that
 
 
 class Credit(Message, frozen=True):
@@ -242,6 +254,8 @@ class Output(Message, frozen=True):
     seq: int
     payload: bytes
     draft: bool = False  # the server will refresh the Gradient, so both may be rough
+    fine: bytes = b""  # for feedback: the payload again, coded as held out
+    reference: bytes = b""  # and the starting model's output
 
 
 class Result(Message, frozen=True):
@@ -312,6 +326,7 @@ class Evaluate(Message, frozen=True):
 
 class HeldOutOutput(Message, frozen=True):
     payload: bytes
+    reference: bytes = b""  # as in an Output
 
 
 class Redirect(Message, frozen=True):

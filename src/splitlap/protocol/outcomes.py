@@ -18,6 +18,8 @@ class Outcome:
     sketch: tuple[float, ...] = ()
     padding: float = 0  # the share of a whole micro-batch that it leaves empty
     is_prose: bool = False  # so it is short only by chance, which does not shorten the step
+    fine: bytes = b""  # this and the next are as in an Output
+    reference: bytes = b""
 
 
 @dataclass(slots=True)

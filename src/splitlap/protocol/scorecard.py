@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from splitlap.protocol.intervals import mean_interval, share_interval
-from splitlap.protocol.marks import MarkBook, Marks, Totals
+from splitlap.protocol.marks import MarkBook, Marks, Preferences, Totals
 
 FEWEST_NEAR_MISSES = 5
 LEAST_NEAR_SHARE = 0.1  # of all answers, for a warning; see journal/right-answers.md
@@ -41,10 +41,15 @@ class Scorecard(Struct, frozen=True):
 class Scorecards(Struct, frozen=True):
     held_out: Scorecard | None = None
     test: Scorecard | None = None
+    feedback: Preferences | None = None
+    checkpoint: int = 0  # that `feedback` is of
 
 
 def scorecards(book: MarkBook, checkpoint: int) -> Scorecards:
-    return Scorecards(*(_scorecard(book, max(0, checkpoint), x) for x in ("held_out", "test")))
+    held_out, test = (_scorecard(book, max(0, checkpoint), x) for x in ("held_out", "test"))
+    if rated := [each.feedback for each in book.get(checkpoint, {}).values() if each.feedback]:
+        return Scorecards(held_out, test, sum(rated, Preferences()), checkpoint)
+    return Scorecards(held_out, test)
 
 
 def _scorecard(

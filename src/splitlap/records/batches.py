@@ -15,6 +15,8 @@ from splitlap.errors import UserError
 from splitlap.protocol.ledger import Account, Rereads, number
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing
+from splitlap.records.chats import BAD, GOOD, PAIRED, is_taught
+from splitlap.records.chats import ID_BITS as ID_BITS
 from splitlap.records.contents import differences, stamps
 from splitlap.records.earlier_jobs import history_of
 from splitlap.records.formats.found import NEEDS
@@ -42,9 +44,14 @@ from splitlap.text import counted, printable
 Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 
 IGNORED_LABEL = -100
-ID_BITS = ~(NO_LOSS | packing.OPENS | packing.LEAD | packing.GOES_ON)
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
+SHOWN = {
+    np.uint32(0): "{}",
+    NO_LOSS: "⟦{}⟧",
+    NO_LOSS | GOOD: "⟦good answer:⟧ {}",
+    NO_LOSS | BAD: "⟦bad answer:⟧ {}",
+}
 BLIND = (
     "This office has lost its record of what it taught in this job, so some of this text may be "
     "learnt twice. It holds nothing out for the rest of the job, since that score would flatter."
@@ -65,6 +72,14 @@ class Decoded(NamedTuple):
     learnt: str  # the part of the text that has a loss
     marked: str  # safe to print, with the other parts in ⟦brackets⟧
     held_out: bool
+
+
+class Feedback(NamedTuple):
+    """A micro-batch's rated answers, with an entry for each label."""
+
+    labels: NDArray[np.int64]  # which its `Batch` lacks
+    signs: NDArray[np.int64]  # 1 in a good answer, -1 in a bad one, and otherwise 0
+    is_paired: NDArray[np.bool_]
 
 
 class Snapshot:
@@ -119,7 +134,14 @@ class Snapshot:
         scored = {at: each.tobytes() for at, each in every.items() if (each[1:] < NO_LOSS).any()}
         self._held_at = np.array([*scored], np.int64)
         self.held_out = -(-len(scored) // self.recipe.micro_batch)
+        rated = [at for at, each in every.items() if (each & (GOOD | BAD)).any()]
+        self._rated_at = np.array(rated, np.int64)
+        self.held_out_feedback = -(-len(rated) // self.recipe.micro_batch)
         self.held_out_digest = hashlib.sha256(b"".join(scored.values())).hexdigest()[:16]
+
+    @property
+    def has_feedback(self) -> bool:
+        return any(part.feedback for part in (*self._parts, self.manifest.held_out))
 
     def long_chats(self) -> list[int]:
         """Returns the lengths of the chats that fill several rows, with the end of their turn."""
@@ -180,6 +202,34 @@ class Snapshot:
 
     def held_out_opens(self, index: int) -> NDArray[np.bool_]:
         return self._opens(self._held_rows(index))
+
+    def feedback(self, epoch: int, index: int) -> Feedback | None:
+        return self._feedback(self.manifest.rows_of(epoch, index))
+
+    def held_out_rated(self, index: int) -> tuple[Batch, NDArray[np.bool_], Feedback]:
+        """One of the `held_out_feedback` micro-batches, with its opens. None has a plain label."""
+        size = self.recipe.micro_batch
+        rows = self._rated_at[index * size : (index + 1) * size]
+        feedback = self._feedback(rows)
+        assert feedback is not None
+        return self._gather(rows), self._opens(rows), feedback
+
+    def _feedback(self, rows: packing.Indices) -> Feedback | None:
+        if not self.has_feedback:
+            return None
+        tokens = self._tokens(rows)[:, 1:]
+        signs = (tokens & GOOD > 0).astype(np.int64) - (tokens & BAD > 0)
+        labels = np.where(signs != 0, (tokens & ID_BITS).astype(np.int64), IGNORED_LABEL)
+        return Feedback(labels, signs, tokens & PAIRED > 0) if signs.any() else None
+
+    def feedback_counts(self) -> tuple[int, int, int]:
+        """Counts the pairs, and the good and the bad single answers, held out or not."""
+        counts = Counter[int]()
+        for part in (*self._parts, self.manifest.held_out):
+            for first in part.firsts if part.feedback else ():
+                marks = self._sequence(first) & (GOOD | BAD | PAIRED)
+                counts.update(marks[1:][marks[1:] != marks[:-1]].tolist())
+        return counts[int(GOOD | PAIRED)], counts[int(GOOD)], counts[int(BAD)]
 
     def owners(self, epoch: int, index: int) -> packing.Indices:
         """Numbers the document of each label in that batch."""
@@ -248,6 +298,12 @@ class Snapshot:
             f"{counted(held.documents, 'document')} ({counted(held.tokens, 'token')}) "
             "to measure the loss."
         )
+        if self.has_feedback:
+            pairs, good, bad = self.feedback_counts()
+            lines.append(
+                f"Among it is feedback: {counted(pairs, 'pair')} of answers, {good:,} rated good "
+                f"and {bad:,} rated bad."
+            )
         if steps := self.manifest.pending:
             lines.append(f"About {counted(steps, 'more step')} an epoch are yet to be prepared.")
         return "\n".join(lines)
@@ -282,7 +338,7 @@ class Snapshot:
             return ""
         row = self._sequence(filled[0]).copy()
         row[0] |= NO_LOSS
-        learnt = np.flatnonzero(row < NO_LOSS)
+        learnt = np.flatnonzero(is_taught(row))
         shown = row[max(0, learnt[0] - SAMPLE_TOKENS // 2) : learnt[-1] + 1][:SAMPLE_TOKENS]
         return _decoded(shown, Tokeniser(model_folder), held_out=False).marked
 
@@ -296,7 +352,7 @@ class Snapshot:
         rows = (
             self._held[first - held.start : end - held.start] if is_held else self.rows[first:end]
         )
-        used = np.flatnonzero(rows < NO_LOSS).max(initial=0) + 1
+        used = np.flatnonzero(is_taught(rows)).max(initial=0) + 1
         return rows.reshape(-1)[: max(used, rows.shape[1])]
 
     def _held_rows(self, index: int) -> packing.Indices:
@@ -323,8 +379,8 @@ class Snapshot:
 
 def _decoded(tokens: Tokens, tokeniser: Tokeniser, held_out: bool) -> Decoded:
     ids, has_loss = tokens & ID_BITS, tokens < NO_LOSS
-    runs = np.split(np.arange(len(ids)), np.flatnonzero(np.diff(has_loss)) + 1)
-    pieces = ((has_loss[run[0]], tokeniser.decode(ids[run].tolist())) for run in runs)
-    marked = "".join(text if learnt else f"⟦{text}⟧" for learnt, text in pieces)
+    kinds = tokens & (NO_LOSS | GOOD | BAD)
+    runs = np.split(np.arange(len(ids)), np.flatnonzero(np.diff(kinds)) + 1)
+    marked = "".join(SHOWN[kinds[x[0]]].format(tokeniser.decode(ids[x].tolist())) for x in runs)
     text, learnt = tokeniser.decode(ids.tolist()), tokeniser.decode(ids[has_loss].tolist())
     return Decoded(text, learnt, printable(marked, keep="\n\t\xa0"), held_out)

@@ -4,6 +4,8 @@
 - Answers share an example for as long as it fits, and each prompt begins with the example so far.
   Some templates rewrite earlier turns, to drop old reasoning.
 - A chat that is too long is cut before a question, and each part keeps the system message.
+- A rated answer is an example of its own, and a pair is two that stay together. Their tokens have
+  no ordinary loss, so whatever knows nothing of feedback takes them for text that is only read.
 """
 
 import re
@@ -21,10 +23,18 @@ from splitlap.records.report import TOO_LONG
 Tokens = NDArray[np.uint32]
 
 NO_LOSS = np.uint32(1 << 31)  # set in a token that is read but never predicted
+GOOD, BAD = np.uint32(1 << 27), np.uint32(1 << 26)  # set in a rated answer's tokens, with NO_LOSS
+PAIRED = np.uint32(1 << 25)  # and this too, in both answers of a pair. The good one comes first
+FEEDBACK = np.uint32(1 << 24)  # set in the first token of each such answer's prompt
+ID_BITS = FEEDBACK - np.uint32(1)
 LENGTH_STEP = 64  # the length that a chat needs is rounded up, so that the report has few reasons
 HOPELESS = 2**14  # tokens; past this, the rest of a chat that is too long is not measured
 # Files for other trainers open a completion with a space. It is an indent if another line has it.
 SEPARATOR = re.compile(r"\A (?=\S)(?!.*\n \S)", re.DOTALL)
+
+
+def is_taught(tokens: Tokens) -> NDArray[np.bool_]:
+    return (tokens < NO_LOSS) | (tokens & (GOOD | BAD) > 0)
 
 
 class ChatEncoder:
@@ -39,7 +49,7 @@ class ChatEncoder:
 
     def encode(self, chat: Chat, length: int) -> list[Tokens]:
         try:
-            return list(self._examples(chat, length))
+            examples = [*self._examples(chat, length), *self._feedback(chat, length)]
         except Unfit as error:
             raise Unusable(str(error)) from error
         except Refused as error:
@@ -47,12 +57,15 @@ class ChatEncoder:
             is_own = str(error) in str(self._model.template)
             cure = f'it says "{error}"' if is_own else "check its roles and tool calls"
             raise Unusable(f"is refused by the model's chat template; {cure}") from error
+        if not examples:
+            raise Unusable("has an answer but no prompt; add the question")
+        return examples
 
     def _examples(self, chat: Chat, length: int) -> Iterator[Tokens]:
         first = needed = 0  # the first message of the current part
         current: Tokens | None = None
         so_far: list[int] = []  # up to the end of its last answer
-        for answer, question in _answers(chat.messages):
+        for answer, question in _answers(chat.messages, are_rated=False):
             new = self._exchange(chat, first, answer)
             if sum(map(len, new)) > length + 1 and first < question:
                 # Calls to tools that this question has had already stay in the part before.
@@ -68,11 +81,32 @@ class ChatEncoder:
             elif current is not None:
                 yield current
             current, so_far = tokens, new.prompt + new.answer
-        if needed > length:
-            raise Unusable(f"{TOO_LONG}{-(-needed // LENGTH_STEP) * LENGTH_STEP}")
-        if current is None:
-            raise Unusable("has an answer but no prompt; add the question")
-        yield current
+        _require_room(needed, length)
+        if current is not None:
+            yield current
+
+    def _feedback(self, chat: Chat, length: int) -> Iterator[Tokens]:
+        for answer, question in _answers(chat.messages, are_rated=True):
+            tokens = self._rated(chat, 0, answer)
+            if len(tokens) > length + 1:
+                tokens = self._rated(chat, question, answer)
+            _require_room(len(tokens) - 1, length)
+            yield tokens
+
+    def _rated(self, chat: Chat, first: int, answer: int) -> Tokens:
+        own = chat.messages[answer]
+        sides = [(own, GOOD if own.label else BAD)]
+        if own.correction:
+            sides = [(own.correction, GOOD | PAIRED), (own, BAD | PAIRED)]
+        examples = []
+        for message, marks in sides:
+            asked = Chat((*chat.messages[:answer], message), chat.tools)
+            new = self._exchange(asked, first, answer)
+            tokens = np.array(new.prompt + new.answer + new.tail, np.uint32) | NO_LOSS
+            tokens[len(new.prompt) :][: len(new.answer)] |= marks
+            tokens[0] |= FEEDBACK
+            examples.append(tokens)
+        return np.concatenate(examples)
 
     def _exchange(self, chat: Chat, first: int, answer: int) -> Exchange:
         """The messages from `first` to `answer`, and the system's before them."""
@@ -85,8 +119,8 @@ class ChatEncoder:
             question["documents"] = [*msgspec.to_builtins(cut_off), *question.get("documents", ())]
         thinks = [each.enable_thinking for each in chat.messages[:answer]]
         for turn in turns:
-            turn.pop("weight", None)
-            turn.pop("enable_thinking", None)
+            for name in "weight", "enable_thinking", "label", "correction":
+                turn.pop(name, None)
             if REASONING in turn and self.drops_reasoning:
                 del turn[REASONING]
             turn["content"] = SEPARATOR.sub("", turn["content"].lstrip("\n").rstrip())
@@ -101,12 +135,18 @@ class ChatEncoder:
         return exchange
 
 
-def _answers(messages: tuple[Message, ...]) -> Iterator[tuple[int, int]]:
-    """The place of each answer to learn, and of the first message of its question."""
+def _require_room(needed: int, length: int) -> None:
+    if needed > length:
+        raise Unusable(f"{TOO_LONG}{-(-needed // LENGTH_STEP) * LENGTH_STEP}")
+
+
+def _answers(messages: tuple[Message, ...], are_rated: bool) -> Iterator[tuple[int, int]]:
+    """The place of each such answer to teach, and of the first message of its question."""
     question, asking = 0, False
     for place, message in enumerate(messages):
         if message.role == "user" and not asking:
             question = place
         asking = message.role == "user" or (asking and message.role == "system")
-        if message.learnt and any(each.role != "assistant" for each in messages[:place]):
+        is_wanted = message.taught and (message.label is not None) == are_rated
+        if is_wanted and any(each.role != "assistant" for each in messages[:place]):
             yield place, question

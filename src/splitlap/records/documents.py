@@ -74,10 +74,18 @@ class Message(msgspec.Struct, frozen=True, omit_defaults=True):
     weight: int = 1  # an answer with 0 is read but not learnt
     documents: tuple[Excerpt, ...] = ()  # that come with a question
     enable_thinking: bool | None = None  # from this question on
+    label: bool | None = None  # feedback: whether this answer is a good one
+    correction: "Message | None" = None  # what is preferred to a bad one, which makes a pair
+
+    @property
+    def taught(self) -> bool:
+        """Whether it is learnt, or learnt from as feedback."""
+        return self.role == "assistant" and self.weight > 0
 
     @property
     def learnt(self) -> bool:
-        return self.role == "assistant" and self.weight > 0
+        """Whether the model is to give this very answer."""
+        return self.taught and self.label is None
 
 
 class Chat(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -143,6 +151,7 @@ def _changed(document: Document, change: Change) -> Document:
             tool_calls=tuple(map(call, old.tool_calls)),
             tool_call_id=visit("label", old.tool_call_id),
             name=visit("label", old.name),
+            correction=old.correction and message(old.correction),
         )
 
     if isinstance(document, Text):

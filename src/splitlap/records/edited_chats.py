@@ -37,7 +37,7 @@ class Answer(NamedTuple):
 
 
 def answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
-    """Those that are learnt, each after its place among the messages."""
+    """Those that are taught, each after its place among the messages."""
     found = list(_answers(chat))
     times, so_far = Counter(answer.asked for _, answer in found), Counter[bytes]()
     for at, answer in found:
@@ -55,7 +55,7 @@ def _answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
             continue
         alone = digest(said)
         clues = digest(asked + said), *[alone] * (len(message.content) >= SHORTEST_CLUE)
-        if message.learnt:
+        if message.taught:
             yield at, Answer(so_far.digest()[:DIGEST_BYTES], alone, clues, digest(asked))
         asked = b""
 

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
-from splitlap.records.batches import Batch
+from splitlap.records.batches import Batch, Feedback
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.packing import Indices
 from splitlap.records.pseudonyms.options import Privacy
@@ -43,6 +43,7 @@ class Scored(NamedTuple):
     batch: Batch
     opens: NDArray[np.bool_]
     owners: Indices
+    feedback: Feedback | None = None
 
 
 def held_out_batch(text: Snapshot, index: int) -> Scored:
@@ -51,8 +52,14 @@ def held_out_batch(text: Snapshot, index: int) -> Scored:
     return Scored(text.held_out_batch(index), opens, owners)
 
 
+def held_out_feedback(text: Snapshot, index: int) -> Scored:
+    batch, opens, feedback = text.held_out_rated(index)
+    return Scored(batch, opens, np.zeros_like(opens, int), feedback)
+
+
 def other_batch(text: Snapshot, index: int) -> Scored:
-    return Scored(text.batch(0, index), text.opens(0, index), text.owners(0, index))
+    at = 0, index
+    return Scored(text.batch(*at), text.opens(*at), text.owners(*at), text.feedback(*at))
 
 
 class FixedText:
@@ -65,14 +72,18 @@ class FixedText:
         self.snapshot, self._watch = snapshot, cache(watch) if watch else None
         if snapshot:  # it is scored whole, so what it holds out is no news
             snapshot.report.held_families = snapshot.report.main_family = []
-        self.batches = snapshot.held_out + snapshot.per_epoch if snapshot else 0
+        self._plain = snapshot.held_out + snapshot.per_epoch if snapshot else 0
+        self.batches = self._plain + (snapshot.held_out_feedback if snapshot else 0)
+        self.has_feedback = bool(snapshot and snapshot.has_feedback)
         self.digest = hashlib.sha256(snapshot.rows.data).hexdigest()[:12] if snapshot else ""
 
     def batch(self, index: int) -> Scored:
         assert self.snapshot is not None
         if index < self.snapshot.held_out:
             return held_out_batch(self.snapshot, index)
-        return other_batch(self.snapshot, index - self.snapshot.held_out)
+        if index < self._plain:
+            return other_batch(self.snapshot, index - self.snapshot.held_out)
+        return held_out_feedback(self.snapshot, index - self._plain)
 
     def has_excluded_file(self) -> bool:
         return bool(self._watch and self._watch().finds_any())

@@ -34,6 +34,7 @@ from splitlap.records.fields import (
     PROSE_WORDS,
     decoded,
     first_of,
+    is_filled,
     is_leaf,
     is_prose,
     levels,
@@ -51,6 +52,8 @@ from splitlap.records.ratings import (
     UNCLEAR,
     WEIGHTS,
     Rating,
+    correction_in,
+    feedback_of,
     rating_of,
     unclear,
     weights_in,
@@ -117,7 +120,7 @@ CONTENTS |= {"function_call", "name", *REJECTIONS}
 
 
 class RatedBad(Unusable):
-    """The row's last answer is a bad one."""
+    """The row's last answer is not to be learnt, and is no feedback."""
 
     exchange = "", ""  # its question, and that answer
 
@@ -390,13 +393,13 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
     if first_of(fields, MEDIA):
         raise Unusable(NOT_TEXT)
     messages = [_message(named(turn)) for turn in turns]
-    _require_right(messages, turns, fields)
+    messages = _as_rated(messages, turns, fields)
     messages = _with_sources(messages, turns, fields)
     messages = [message for message in messages if message.content or message.role != "system"]
     system = text_of(first_of(fields, SYSTEMS), "system")
     if system and not any(message.role == "system" for message in messages[:1]):
         messages.insert(0, Message("system", system))
-    while messages and not messages[-1].learnt:
+    while messages and not messages[-1].taught:
         messages.pop()  # nothing after the last answer has a loss or bears on one
     if not messages:
         raise Unusable(NO_ANSWER)
@@ -415,20 +418,72 @@ def _chat(turns: list[Any], fields: dict[str, Any]) -> Chat:
     return chat
 
 
-def _require_right(messages: list[Message], turns: list[Any], fields: dict[str, Any]) -> None:
-    """Raises if the row, or its only answers, are marked as bad or in a way that is unclear."""
+def _as_rated(messages: list[Message], turns: list[Any], fields: dict[str, Any]) -> list[Message]:
+    """Puts the row's feedback on its last answer.
+
+    Raises if the row, or its only answers, are marked off or in a way that is unclear.
+    """
     last = max((at for at, each in enumerate(messages) if each.role == "assistant"), default=0)
-    answer, weights = messages[last], weights_in(fields, ROW_WEIGHTS)
-    if _is_marked_bad(fields, answer.content):
+    before, answer, weights = messages[:last], messages[last], weights_in(fields, ROW_WEIGHTS)
+    rated = _as_pair(before, answer, fields) or _with_feedback(answer, fields)
+    if rated.label is False and 0 not in weights:
+        before = [replace(x, weight=0) if x.learnt else x for x in before]  # as TRL has them
+    elif _is_marked_bad(fields, answer.content):
         problem = RatedBad(BAD_ANSWER)
         problem.exchange = messages[last - 1].content, answer.content
         raise problem
     if weights - {1, None}:
         raise Unusable(ODD_WEIGHT)
-    if _last_said(first_of(fields, ["chosen"])) not in (None, answer.content, "true"):
+    chosen = _last_said(first_of(fields, ["chosen"]))
+    if chosen not in (None, (rated.correction or answer).content, "true"):
         raise unclear("chosen")
-    if not any(each.learnt for each in messages) and is_rated_bad(named(turns[last])):
+    if not any(each.taught for each in messages) and is_rated_bad(named(turns[last])):
         raise Unusable(BAD_ANSWER)
+    return [*before, rated, *messages[last + 1 :]]
+
+
+def _as_pair(before: list[Message], answer: Message, fields: Row) -> Message | None:
+    """The `rejected` answer, with the chosen one as its correction. Both follow one prompt."""
+    chosen, rejected = (_answers_in(first_of(fields, x)) for x in (["chosen"], REJECTIONS))
+    if not (rejected and before and answer.learnt) or rating_in(fields) is Rating.BAD:
+        return None
+    (*lead, worse), better = rejected, chosen[-1] if chosen else answer
+    if answer.content not in (better.content, worse.content):
+        return None
+    better = answer if better.content == answer.content != worse.content else better
+    asked = [replace(each, weight=1, label=None) for each in before]
+    is_alike = lead == asked[-len(lead) :] if lead else len(chosen) < 2 or asked[-1].role == "user"
+    is_answer = worse.role == "assistant" and (worse.content or worse.tool_calls)
+    if not (is_alike and is_answer) or worse == better:
+        return None
+    return replace(worse, label=False, correction=better)
+
+
+def _with_feedback(answer: Message, fields: Row) -> Message:
+    """Takes the fields of its row, or its own. What is already against it stands."""
+    outside = {name: value for name, value in fields.items() if name not in CONTENTS}
+    label = feedback_of(outside, answer.content)
+    if label is None or not answer.taught or (label and answer.label is False):
+        return answer
+    if _last_said(first_of(fields, REJECTIONS)) not in (None, "false"):
+        return answer  # a pair that is also rated, on either of its answers
+    written = (_answers_in(correction_in(each)) for each in with_inner(outside, CONTENTS))
+    better = [x for x, *more in filter(None, written) if not more and x.content != answer.content]
+    correction = better[0] if better and better[0].role == "assistant" else answer.correction
+    return replace(answer, label=label, correction=None if label else correction)
+
+
+def _answers_in(value: Any) -> list[Message]:
+    """The messages in a field such as `rejected`. A flag has none."""
+    if not is_filled(value) or str(value).lower() in ("true", "false"):
+        return []
+    value = _messages_in(value)
+    if isinstance(value, dict) and not is_answer(named(value)):
+        return []
+    if isinstance(value, list) and not all(isinstance(each, dict) for each in value):
+        return []
+    turns = _as_turns(str(value) if is_leaf(value) else value, "assistant")
+    return [_said(named(turn)) for turn in turns]
 
 
 def _last_said(value: Any) -> str | None:
@@ -447,8 +502,11 @@ def rating_in(fields: Row, answer: str = "") -> Rating:
 
 def is_rated_bad(turn: Row, answer: str = "") -> bool:
     """A message's own weight is no rating."""
-    rest = {name: value for name, value in turn.items() if name not in (*WEIGHTS, "masked")}
-    return rating_in(rest, answer) is Rating.BAD
+    return rating_in(_unmasked(turn), answer) is Rating.BAD
+
+
+def _unmasked(turn: Row) -> Row:
+    return {name: value for name, value in turn.items() if name not in (*WEIGHTS, "masked")}
 
 
 def _with_sources(messages: list[Message], turns: list[Any], fields: Row) -> list[Message]:
@@ -498,7 +556,7 @@ def _role(turn: dict[str, Any]) -> str:
 
 
 def _message(turn: dict[str, Any]) -> Message:
-    """An answer that is rated bad or masked is still read, for the answers after it."""
+    """An answer that is marked off or masked is still read, for the answers after it."""
     message, weights = _said(turn), weights_in(turn, WEIGHTS)
     if message.role == "tool":  # whose scores and errors are its own
         return message
@@ -511,8 +569,10 @@ def _message(turn: dict[str, Any]) -> Message:
         raise Unusable(PARTLY_MARKED)
     if not weights <= {0, 1}:
         raise Unusable(ODD_WEIGHT)
-    is_off = is_bad or 0 in weights or weights_in(turn, ("masked",)) - {0}
-    return replace(message, weight=0) if is_off else message
+    rated = _with_feedback(message, _unmasked(turn))
+    is_masked = 0 in weights or weights_in(turn, ("masked",)) - {0}
+    is_off = is_masked or (is_bad and rated.label is None)
+    return replace(message, weight=0) if is_off else rated
 
 
 def _said(turn: dict[str, Any]) -> Message:

@@ -179,7 +179,7 @@ def _lines(segment: Segment, entry: Entry) -> Iterator[tuple[Piece | None, str]]
 def _only(segment: Segment, entry: Entry, places: Container[int]) -> Entry:
     """Takes the loss off all its other lines or answers."""
     if isinstance(document := segment.read(entry), Chat):
-        turns = [at for at, message in enumerate(document.messages) if message.learnt]
+        turns = [at for at, message in enumerate(document.messages) if message.taught]
         own = {
             turn: x
             for at, (turn, x) in enumerate(zip(turns, entry.answers, strict=True))

@@ -7,6 +7,7 @@
 - Each example's first token is marked, so that it is learnt and scored without its neighbours.
 - Few chats are packed loosely. An answer is learnt by the steps that it reaches, however many
   of its examples each has.
+- Feedback is packed as chats are, in sequences of its own between the prose and the chats.
 - Every sequence opens as a user's prompt does, with the start token if the tokenizer has one.
 - Documents are ordered by a hash, so neither the names nor the order of the files matter.
 """
@@ -20,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitlap import host
+from splitlap.records.chats import FEEDBACK
 from splitlap.records.tokenising import NO_LOSS, Encoded, Tokeniser
 
 Indices = NDArray[np.int64]
@@ -43,15 +45,19 @@ class Spool:
         self._first_owner = first_owner
         file.seek(0)
         chats, bounds, firsts = bytearray(), array("q", [0]), array("q", [0])
+        rated = array("q")
         for document in documents:
+            rated.append(0)
             for tokens in document if isinstance(document, list) else [document]:
                 file.write(tokens.astype("<u4", copy=False).tobytes())
                 bounds.append(bounds[-1] + len(tokens))
+                rated[-1] += len(tokens) if tokens[0] & FEEDBACK else 0
             chats.append(isinstance(document, list))
             firsts.append(len(bounds) - 1)
         file.flush()
         self._file, self._bounds, self._firsts = file, bounds, firsts
         self.is_chat = np.frombuffer(chats, bool)
+        self.feedback_tokens = np.frombuffer(rated, np.int64)  # of each document
 
     def tokens(self, documents: Indices) -> int:
         bounds, firsts = self._bounds, self._firsts
@@ -106,13 +112,16 @@ def pack(
     Chats share a sequence only up to one part in `fewest` of their tokens.
     """
     filler = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64)
-    chats = spool.is_chat[documents]
-    shared = min(length + 1, spool.tokens(documents[chats]) // fewest)
+    chats, rated = spool.is_chat[documents], spool.feedback_tokens[documents]
+    feedback = (x for x in spool.read(documents[rated > 0]) if x[0] & FEEDBACK)
+    plain = (x for x in spool.read(documents[chats]) if not x[0] & FEEDBACK)
+    plain_tokens = spool.tokens(documents[chats]) - int(rated.sum())
     for pieces in chain(
         _run_on(
             spool.read(documents[~chats]), length + 1, tokeniser.start.astype(np.uint64), filler
         ),
-        _fit_whole(spool.read(documents[chats]), shared),
+        _fit_whole(feedback, min(length + 1, int(rated.sum()) // fewest)),
+        _fit_whole(plain, min(length + 1, plain_tokens // fewest)),
     ):
         padding = filler.repeat(-sum(map(len, pieces)) % (length + 1))
         rows = np.concatenate([*pieces, padding]).reshape(-1, length + 1)
@@ -150,6 +159,7 @@ def _fit_whole(examples: Iterable[Owned], width: int) -> Iterator[list[Owned]]:
     for example in chain(examples, [None]):
         if example is not None:
             example[0] |= OPENS
+            example[example & FEEDBACK > 0] |= OPENS  # the second of a pair
             pool.append(example)
             pooled += len(example)
         while pool and (example is None or pooled > POOL_SEQUENCES * width):

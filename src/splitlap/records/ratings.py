@@ -27,7 +27,8 @@ class Kind(Enum):
     """How a field's value is to be read."""
 
     APPROVAL = auto()  # true or 1 is good
-    OBJECTION = auto()  # true or 1 is bad
+    OBJECTION = auto()  # true or 1 keeps it out of training
+    COMPLAINT = auto()  # true or 1 is bad
     SCALE = auto()  # a number, of which only a negative one is known to be bad
     CORRECTION = auto()  # somebody found it necessary to write the answer anew
     LABEL = auto()  # TRL's approval, or the name or number of a class
@@ -54,11 +55,11 @@ NAMES = {  # the first that matches
     re.compile(rf"(?<!train)[\W_](?:{BOOKKEEPING})\Z|\Adate[\W_]"): Kind.OTHER,
     # A pair's own scores do not change which is chosen, and verl's `reward_model` names a checker.
     _words("chosen", "rejected_.+", ".+_rejected", "attention_mask"): Kind.OTHER,
-    re.compile(r"\A(?:is_?)?(?:error|bad|wrong|skip|ignore|exclude|deleted)\Z"): Kind.OBJECTION,
-    _words(r"thumbs?\W?_?down", "disliked?", r"down\W?_?voted?", "flagged", "incorrect"): (
-        Kind.OBJECTION
-    ),
-    _words(r"(?:un|not\W?_?)(?:helpful|correct)", r"hallucinat\w+", "unfinished"): Kind.OBJECTION,
+    re.compile(r"\A(?:is_?)?(?:error|skip|ignore|exclude|deleted)\Z"): Kind.OBJECTION,
+    _words("flagged", "unfinished"): Kind.OBJECTION,
+    re.compile(r"\A(?:is_?)?(?:bad|wrong)\Z"): Kind.COMPLAINT,
+    _words(r"thumbs?\W?_?down", "disliked?", r"down\W?_?voted?", "incorrect"): Kind.COMPLAINT,
+    _words(r"(?:un|not\W?_?)(?:helpful|correct)", r"hallucinat\w+"): Kind.COMPLAINT,
     _words("correction", "corrected", r"(?:edited|revised|better)\W?_?(?:answer|response)"): (
         Kind.CORRECTION
     ),
@@ -72,6 +73,14 @@ NAMES = {  # the first that matches
     re.compile(r"\Alabels\Z"): Kind.TAGS,
     _words("status", "verdict", "review", "evaluation", "judge?ment", "rejected"): Kind.STATE,
 }
+SIGN_OFF = _words("approved", "accepted")  # false may only mean that nobody has looked yet
+BUTTON = _words(r"thumbs?(?:\W?_?up)?", "liked?", r"(?:up\W?_?)?voted?")  # likewise
+VOUCHING = _words("correct", "correctness")  # true says that this very answer is to be given
+# These hold a whole answer, and no remark on one.
+NEW_ANSWER = re.compile(
+    r"(?:user[\W_]?)?(?:correction|corrected)|"
+    r"(?:corrected|edited|revised|better)[\W_]?(?:answer|response|reply|text)"
+)
 EXPLICIT = "label", "kto_tag"  # one that is true settles what the row's other fields leave unclear
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
 # A table's `loss` or `training` may be about something else.
@@ -90,6 +99,7 @@ NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
 class Mark(NamedTuple):
     field: str
     rating: Rating
+    is_feedback: bool = False  # surely somebody's judgement of how good the answer is
 
     @property
     def is_clear(self) -> bool:
@@ -102,11 +112,28 @@ def rating_of(fields: Row, answer: str = "") -> Rating:
     ratings = {mark.rating for mark in found}
     if Rating.BAD in ratings:
         return Rating.BAD
-    is_settled = any(Mark(name, Rating.GOOD) in found for name in EXPLICIT)
-    for field, rating in found:
+    is_settled = any(x.field in EXPLICIT and x.rating is Rating.GOOD for x in found)
+    for field, rating, _ in found:
         if rating is Rating.UNCLEAR and (not is_settled or kind_of(field) is Kind.MASK):
             raise unclear(field)
     return Rating.GOOD if Rating.GOOD in ratings else Rating.NONE
+
+
+def feedback_of(fields: Row, answer: str = "") -> bool | None:
+    """Whether the answer was judged good or bad. None if it was not, or is to be left out."""
+    found, flag = list(marks(fields, answer)), FLAGS.get(_word(answer).removesuffix("."))
+    if flag is not None and FLAGS.get(_word(fields.get("label"))) is flag:
+        return None  # the label may be the answer again, as a class
+    if against := [each for each in found if each.rating is Rating.BAD]:
+        return False if all(each.is_feedback for each in against) else None
+    return True if any(x.is_feedback and x.rating is Rating.GOOD for x in found) else None
+
+
+def correction_in(fields: Row) -> Any:
+    """The answer as somebody wrote it anew, or None."""
+    given = (value for name, value in fields.items() if NEW_ANSWER.fullmatch(name))
+    answers = (x for x in given if is_filled(x) and _word(x) not in (*FLAGS, *NOTHING, "0", "1"))
+    return next(answers, None)
 
 
 def unclear(field: str) -> Unusable:
@@ -136,7 +163,8 @@ def _marks_in(name: str, kind: Kind, value: Any, answer: str, depth: int) -> lis
     value = unpacked(value)
     if not isinstance(value, dict | list):
         rating = _rating(kind, _word(value))
-        return [] if rating is Rating.NONE else [Mark(name, rating)]
+        mark = Mark(name, rating, _is_feedback(name, kind, _word(value), rating))
+        return [] if rating is Rating.NONE else [mark]
     items = list(value.values() if isinstance(value, dict) else value)
     if not any(map(is_filled, items)):
         return []
@@ -144,11 +172,11 @@ def _marks_in(name: str, kind: Kind, value: Any, answer: str, depth: int) -> lis
         return []
     if kind in (Kind.MASK, Kind.TAGS):
         return [Mark(name, Rating.UNCLEAR)]
-    if kind in (Kind.OBJECTION, Kind.CORRECTION):
-        return [Mark(name, Rating.BAD)]
+    if kind in (Kind.OBJECTION, Kind.COMPLAINT, Kind.CORRECTION):
+        return [Mark(name, Rating.BAD, kind is not Kind.OBJECTION)]
     is_about_it, found = kind in (Kind.APPROVAL, Kind.SCALE), list[Mark]()
     if isinstance(value, dict) and depth < DEEPEST:
-        found = [Mark(f"{name}.{x.field}", x.rating) for x in marks(value, answer, depth + 1)]
+        found = [x._replace(field=f"{name}.{x.field}") for x in marks(value, answer, depth + 1)]
         found += _marks_in(name, kind, named(value).get("value"), answer, depth + 1)
     elif is_about_it and depth < DEEPEST:
         found = [x for each in items for x in _marks_in(name, kind, each, answer, depth + 1)]
@@ -172,7 +200,7 @@ def _rating(kind: Kind, word: str) -> Rating:
             return Rating.BAD if number == 0 else Rating.NONE
         case Kind.MASK:
             return Rating.UNCLEAR
-        case Kind.OBJECTION | Kind.CORRECTION:
+        case Kind.OBJECTION | Kind.COMPLAINT | Kind.CORRECTION:
             return Rating.NONE if number == 0 else Rating.BAD
     if word in PRAISE or FLAGS.get(word) is True or (kind is Kind.APPROVAL and number == 1):
         return Rating.GOOD
@@ -181,6 +209,23 @@ def _rating(kind: Kind, word: str) -> Rating:
     if number == 0 and kind is Kind.APPROVAL:
         return Rating.BAD
     return Rating.NONE if kind is Kind.LABEL and number != 0 else Rating.UNCLEAR
+
+
+def _is_feedback(name: str, kind: Kind, word: str, rating: Rating) -> bool:
+    """To leave an answer out takes only a doubt. To move the model away from it takes more."""
+    number = _number(word)
+    if SIGN_OFF.search(name) or (VOUCHING.search(name) and rating is Rating.GOOD):
+        return False
+    if BUTTON.search(name) and kind is Kind.APPROVAL and number == 0:
+        return False
+    match kind:
+        case Kind.COMPLAINT | Kind.CORRECTION:
+            return True
+        case Kind.LABEL if word in ("positive", "negative"):  # the tone of a question, perhaps
+            return False
+        case Kind.APPROVAL | Kind.SCALE | Kind.LABEL:  # another score may be a model's own
+            return number in (None, -1, 0, 1)
+    return False
 
 
 def _word(value: Any) -> str:

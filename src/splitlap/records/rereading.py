@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.protocol.ledger import MOST_REREADS
+from splitlap.records.chats import FEEDBACK, ID_BITS, is_taught
 from splitlap.records.contents import Contents, Source, Withdrawal
 from splitlap.records.lines import Piece
 from splitlap.records.packing import GOES_ON, LEAD, OPENS, OWNER, Indices, Owned
@@ -172,7 +173,7 @@ class Earlier:
         """Yields each document with all of it that is read, with a loss or without."""
         assert self.sequences is not None
         for source, at in self._places(lambda each: bool(each.pieces)):
-            yield source, tokeniser.decode((self.sequences.reshape(-1)[at] % GOES_ON).tolist())
+            yield source, tokeniser.decode((self.sequences.reshape(-1)[at] & ID_BITS).tolist())
 
     def indents(self, tokeniser: Tokeniser) -> dict[bytes, str]:
         """Reads from the tokens how each line of prose is indented, by its digest."""
@@ -219,10 +220,10 @@ def _by_piece(
 
 def _without(row: Owned, changes: dict[int, int], tokeniser: Tokeniser) -> Owned:
     filler, columns = np.array([tokeniser.end_of_text | NO_LOSS], np.uint64), list(changes)
-    marks = row[0] & (OPENS | GOES_ON)  # which keep every micro-batch's number
+    marks = row[0] & (OPENS | GOES_ON | FEEDBACK)  # which keep every micro-batch's number
     row[columns] = row[columns] >> OWNER << OWNER | np.array([*changes.values()], np.uint64)
     kept = row[row.astype(np.uint32) != ERASED]
-    has_loss = kept.astype(np.uint32) < NO_LOSS
+    has_loss = is_taught(kept.astype(np.uint32))
     if not (has_loss.any() or (kept & LEAD).any()):  # a lead's line breaks are counted
         kept = kept[:0]
     elif has_loss[0]:  # the first token of a sequence is never predicted

@@ -394,7 +394,7 @@ def measured(entry: Entry, document: Document) -> Entry:
     """Fills in its `size` and `learnt`."""
     size = len(msgspec.json.encode(_new_part(entry, document)))
     if isinstance(document, Chat):
-        said = strings(Chat(tuple(message for message in document.messages if message.learnt)))
+        said = strings(Chat(tuple(message for message in document.messages if message.taught)))
         return entry._replace(size=size, learnt=sum(len(text) for _, text in said))
     leads = sum(max(0, each.end - each.start - each.learnt) for each in entry.stretches)
     return entry._replace(size=size, learnt=size - leads)

@@ -26,6 +26,7 @@ from splitlap.errors import UserError
 from splitlap.job import Taught
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
+from splitlap.records.chats import FEEDBACK, is_taught
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
 from splitlap.records.report import Report
@@ -74,6 +75,7 @@ class Part(msgspec.Struct, frozen=True):
     continued: bytes = b""  # the rows that go on from the one before, as int64s
     chats: int = 0  # the sequences at its end that are chats
     chat_tokens: int = 0
+    feedback: int = 0  # the sequences before those, which are of rated answers
 
     @property
     def firsts(self) -> Indices:
@@ -234,7 +236,7 @@ class Writer:
 
     def add_part(self, rows: Iterable[Owned]) -> Part:
         start, tokens, spans = self._rows, 0, len(self._spans)
-        continued, chats, chat_tokens, head = [], 0, 0, start
+        continued, chats, chat_tokens, feedback, head = [], 0, 0, 0, start
         for owned in rows:
             row, owners = owned.astype("<u4"), owned >> OWNER
             self._write(row.tobytes())
@@ -248,14 +250,19 @@ class Writer:
                 continued.append(self._rows)
             else:
                 self._empty.append(head := self._rows)
-            tokens += (learnt := int(np.count_nonzero(row[not goes_on :] < NO_LOSS)))
-            if learnt and self._empty[-1:] == [head]:
+            labels = row[not goes_on :]
+            tokens += (taught := int(np.count_nonzero(is_taught(labels))))
+            if taught and self._empty[-1:] == [head]:
                 self._empty.pop()
-            chats += bool(row[0] & OPENS)
-            chat_tokens += learnt * bool(row[0] & (OPENS | GOES_ON))
+            if row[0] & FEEDBACK:
+                feedback += not goes_on
+            elif row[0] & (OPENS | GOES_ON):
+                chats += bool(row[0] & OPENS)
+                chat_tokens += int(np.count_nonzero(labels < NO_LOSS))
             self._rows += 1
         documents, later = len(set(self._spans[spans::3])), np.array(continued, "<i8").tobytes()
-        return Part(documents, self._rows - start, tokens, start, 0, later, chats, chat_tokens)
+        kinds = chats, chat_tokens, feedback
+        return Part(documents, self._rows - start, tokens, start, 0, later, *kinds)
 
     def digest(self, recipe: Recipe, training: Part) -> str:
         """It leaves out the report, so renaming a file or adding a scan does not change it."""

@@ -16,7 +16,7 @@ from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.records.chats import NO_LOSS as NO_LOSS
 from splitlap.records.chats import ChatEncoder
 from splitlap.records.chats import Tokens as Tokens
-from splitlap.records.documents import Chat, Document, Text, Unusable, strings
+from splitlap.records.documents import Chat, Document, Message, Text, Unusable, strings
 
 # The library's own pool takes every core, and switches itself off in a forked process.
 # At import, before any thread starts: glibc's setenv can crash another thread's getenv.
@@ -50,7 +50,7 @@ class Tokeniser:
     def left_out_of(self, document: Document) -> str | None:
         """What `lay_out` leaves out of a document that it takes, for the report."""
         messages = document.messages if isinstance(document, Chat) else ()
-        has_reasoning = any(each.learnt and each.reasoning_content for each in messages)
+        has_reasoning = any(each.taught and each.reasoning_content for each in messages)
         return NO_REASONING if has_reasoning and self._chats.drops_reasoning else None
 
     def without_controls(self, document: Document) -> Document:
@@ -64,14 +64,9 @@ class Tokeniser:
             document = Text(self._bare(document.text, [self.end_of_text]))
             self._refuse_controls(document)
             return document
-        messages, untagged = [], []
-        for each in document.messages:
-            is_answer = each.role == "assistant"
-            text = self._bare(each.content, self._model.stops * is_answer)
-            messages.append(replace(each, content=text))
-            untagged.append(replace(each, content=THOUGHT.sub(r"\1 ", text) if is_answer else text))
-        self._refuse_controls(Chat(tuple(untagged), document.tools))
-        return Chat(tuple(messages), document.tools)
+        messages = tuple(map(self._bare_message, document.messages))
+        self._refuse_controls(Chat(tuple(map(_untagged, messages)), document.tools))
+        return Chat(messages, document.tools)
 
     def encode_all(self, passages: Iterable[Passage], cores: int) -> Iterator[Encoded]:
         """Each passage's tokens, in order, reading only a little ahead."""
@@ -96,6 +91,11 @@ class Tokeniser:
     @cached_property
     def _chats(self) -> ChatEncoder:
         return ChatEncoder(self._model)
+
+    def _bare_message(self, message: Message) -> Message:
+        text = self._bare(message.content, self._model.stops if message.role == "assistant" else [])
+        correction = message.correction and self._bare_message(message.correction)
+        return replace(message, content=text, correction=correction)
 
     def _bare(self, text: str, stops: list[int]) -> str:
         bare = text.removeprefix("".join(map(self._model.name, self._model.start)))
@@ -125,6 +125,13 @@ class Tokeniser:
             else passage
             for passage in passages
         ]
+
+
+def _untagged(message: Message) -> Message:
+    if message.role != "assistant":
+        return message
+    correction = message.correction and _untagged(message.correction)
+    return replace(message, content=THOUGHT.sub(r"\1 ", message.content), correction=correction)
 
 
 def _tasks(passages: Iterable[Passage]) -> Iterator[list[Passage]]:

@@ -20,6 +20,7 @@ from splitlap import parts
 from splitlap.learning.layout import Learnt
 from splitlap.learning.screening import RECENT_TRIPS, Calmest, ContributionScreen
 from splitlap.learning.threads import executor
+from splitlap.lengths import trip_scale
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
@@ -42,6 +43,7 @@ from splitlap.server.log_heads import LogHeads
 from splitlap.server.older_leader import exchange_as_they_do
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
+from splitlap.server.reference import Reference
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
@@ -105,6 +107,8 @@ class Member:
         self.at_cut: asyncio.Future[AtCut] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
         self._weights = {start.record.version: self._saved_weights}
+        self._reference = Reference(self._starting_model)
+        self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
@@ -163,6 +167,7 @@ class Member:
                 raise
         finally:
             del self._ends[link]
+            self._lacking_start.discard(link)
             self._channels.pop(link, None)
             self.shard.disconnected(link)
             self.poller.soon()
@@ -175,6 +180,7 @@ class Member:
                 await self._take_contribution(link, name, message)
                 self._set_limit(link)
             elif isinstance(message, m.Hello):
+                message = await self._with_reference(link, channel, message)
                 right = self.lanes.known_answer.accepts(
                     message.known_answer, self._cut_of(name).layers
                 )
@@ -194,6 +200,29 @@ class Member:
                 self.poller.soon()
             del message  # its bytes are no longer in the budget
             message = await channel.receive(FROM_CLIENT)
+
+    async def _with_reference(self, link: int, channel: Channel, hello: m.Hello) -> m.Hello:
+        """Loads the starting model for an office's feedback, if that can be learnt here."""
+        largest = self.costs.feedback_scale * trip_scale(self.job.train, hello.longest)
+        has_room = largest * self.costs.trip_bytes <= self.shard.budget.total / 2
+        if not (hello.has_feedback and self._begin.upgraded and has_room):
+            return replace(hello, has_feedback=False)
+        if not await self._reference.load():
+            channel.close(m.NOT_READY)
+        if link not in self._channels or not self._reference.block:
+            raise ChannelClosed(m.NOT_READY)
+        if not hello.has_start:
+            self._lacking_start.add(link)
+        return hello
+
+    async def _starting_model(self) -> tuple[bytes, Tensor] | None:
+        start = await self._earlier(0)
+        return None if start is None else self._to_score(start)
+
+    def _to_score(self, saved: Contents) -> tuple[bytes, Tensor]:
+        """Returns its block for the offices, and its weights for a pass."""
+        server = saved.server.to(self.replica.weights, copy=True)
+        return self._whole_block(saved), self._for_passes(saved.client, server)
 
     def from_leader(self, message: m.Message) -> None:
         if isinstance(message, t.Merged):
@@ -223,9 +252,8 @@ class Member:
         if (start := await self._earlier(order.kept)) is None:
             self.to_leader(t.Scored())
             return
-        weights = self._for_passes(start.client, start.server.to(self.replica.weights, copy=True))
-        self._scored_weights = weights
-        self.shard.start_scoring(order, self._whole_block(start))
+        block, self._scored_weights = self._to_score(start)
+        self.shard.start_scoring(order, block)
         self.poller.soon()
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
@@ -241,7 +269,7 @@ class Member:
         self._carried = {link: x.bytes_delivered for link, x in self._channels.items()}
         for link, total in self._carried.items():
             self.shard.carried(link, (total - before.get(link, 0)) / max(now - then, 1e-3), now)
-        self.shard.budget.excess = self._room.excess
+        self.shard.budget.excess = self._room.excess + self._reference.nbytes
         report = self.shard.report(measured)
         self.to_leader(replace(report, calmest=self._calmest.surprise))
         self._waits = report.waits
@@ -284,30 +312,45 @@ class Member:
         session, costs = self.shard.sessions.get(link), self.costs
         owed = costs.contribution_bytes if session and session.asked else 0
         if link in self._channels:
-            tensor = costs.most_scale * costs.evaluation_bytes
+            with_reference = costs.input_bytes + costs.evaluation_bytes // 2
+            tensor = costs.most_scale * max(costs.evaluation_bytes, with_reference)
             self._channels[link].limit = LEDGER_BYTES + max(tensor, owed)
 
     def _is_well_formed(self, link: int, message: m.Message) -> bool:
         sizes, session = self.sizes, self.shard.sessions.get(link)
-        reserved = sizes.shape[1] * (session.scale if session else self.costs.most_scale)
+        scale = session.scale // session.bulk if session else self.costs.most_scale
+        reserved = sizes.shape[1] * scale
+
+        def fits(reference: bytes, length: int) -> bool:
+            is_allowed = not session or session.bulk > 1
+            is_as_long = sizes.held_out_codec.length_of(1, reference) == length
+            return not reference or (is_allowed and is_as_long)
+
         match message:
-            case m.Activation(_, payload):
-                return 0 < sizes.codec.length_of(1, payload) <= reserved
+            case m.Activation(_, payload, reference):
+                length = sizes.codec.length_of(1, payload)
+                return 0 < length <= reserved and fits(reference, length)
             case m.Gradient(seq, mask, payload):
                 length = sizes.codec.length_of(3, payload)
                 trip = session.trips.get(seq) if session else None
                 fits_trip = not trip or length == sizes.codec.length_of(1, trip.activation)
+                fits_trip &= not (trip and message.weights and not trip.reference)
                 return bool(length) and fits_trip and sizes.codec.is_mask(mask, length)
             case m.Recalled(_, mask, payload) if mask or payload:
                 length = sizes.codec.length_of(1, payload)
                 return 0 < length <= reserved and sizes.codec.is_mask(mask, length)
-            case m.HeldOutActivation(payload):
+            case m.HeldOutActivation(payload, _, reference):
                 codec = sizes.held_out_codec
-                return codec.length_of(1, payload) <= reserved and codec.check(1, payload)
+                length = codec.length_of(1, payload)
+                are_finite = all(codec.check(1, x) for x in (payload, reference or payload))
+                return length <= reserved and fits(reference, length) and are_finite
         return True
 
     def _is_finite(self, message: m.Message) -> bool:
         match message:
+            case m.Activation(_, payload, reference) if reference:
+                is_finite = self.sizes.held_out_codec.check(1, reference)
+                return is_finite and self.sizes.codec.check(1, payload)
             case m.Activation(_, payload) | m.Recalled(_, _, payload) if payload:
                 return self.sizes.codec.check(1, payload)
             case m.Gradient(_, _, payload):
@@ -367,7 +410,7 @@ class Member:
                 self._channels[link].send(Spliced(order, payload) if payload else order)
             case s.ToClient(link, message, report_flush) if link in self._channels:
                 if isinstance(message, m.Welcome):
-                    message = replace(message, marks=self._marks)
+                    message = replace(message, marks=self._marks, start=self._start_for(link))
                 if isinstance(message, m.Collect):
                     self._set_limit(link)
                 flushed = partial(self._flushed, link) if report_flush else None
@@ -405,6 +448,8 @@ class Member:
                 self._step(effect)
             case s.HeldOutPass(requests, of_base):
                 items = [self._item(x.client, payload, held_out=True) for x, payload in requests]
+                for item, (session, _) in zip(items, requests, strict=True):
+                    item.reference = session.reference
                 task = Task("held out", items)
                 weights = self._scored_weights
                 self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
@@ -553,6 +598,12 @@ class Member:
             return first_layers(payload, self._learning_at(client), model.learning_layers)
         return first_layers(payload, self._cut_of(client).layers, model.cut)
 
+    def _start_for(self, link: int) -> bytes:
+        if link not in self._lacking_start:
+            return b""
+        layers = self._cut_of(self._channels[link].peer.name).layers
+        return first_layers(self._reference.block, layers, self.job.model.cut)
+
     def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
         own, weights = self._cut_of(client), self.shard.weights
         weight = weights.raised.get(client, weights.others)
@@ -564,11 +615,13 @@ class Member:
         trips = work.trips
         items = [self._item(trip.session.client, trip.activation) for trip in trips]
         if work.kind == "forward":
+            for item, trip in zip(items, trips, strict=True):
+                item.reference = trip.reference
             return Task("forward", items, work.spare_bytes)
         for item, trip in zip(items, trips, strict=True):
             item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask
             item.graph, item.examine = trip.graph, trip.examine
-            item.stops = trip.session.stops
+            item.stops, item.weights = trip.session.stops, trip.weights
         return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
 
     def _run(
@@ -593,7 +646,10 @@ class Member:
         self.poller.watch(self._pass(task, weights), partial(self._pass_finished, effect))
 
     def _pass(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
-        return self.lanes.run(replace(task, calmest=self.shard.desk.plan.calmest), weights)
+        task = replace(task, calmest=self.shard.desk.plan.calmest)
+        if any(item.reference for item in task.items):
+            return asyncio.ensure_future(self._reference.beside(self.lanes.run, task, weights))
+        return self.lanes.run(task, weights)
 
     def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
         self._calmest.note([done.calmest])

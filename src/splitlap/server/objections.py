@@ -8,6 +8,7 @@ from splitlap.job import Job
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import base_weights
 from splitlap.learning.objective import CrossEntropy
+from splitlap.learning.preference import are_bounded
 from splitlap.learning.screening import (
     FEWEST_TO_FOLLOW,
     SURPRISE,
@@ -73,6 +74,8 @@ class Objections:
         """
         screen = self.screen
         if screen.too_long(objective.sent):
+            return MISFIT
+        if not all(map(are_bounded, (x.weights for x in batch.items), batch.each(batch.opens))):
             return MISFIT
         trips = [_Trip(batch, objective, index) for index in range(batch.trips)]
         could_harm = screen.could_harm(batch.each(gradients), batch.each(batch.mask))

@@ -24,6 +24,8 @@ class Item(Struct, array_like=True):
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
     stops: tuple[int, ...] = ()  # the tokens that end its office's answers
+    reference: bytes = b""  # forward or held out: as in an Activation
+    weights: tuple[float | None, ...] = ()  # backward: as in a Gradient
 
 
 class Task(Struct, array_like=True):

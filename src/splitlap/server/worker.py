@@ -102,8 +102,11 @@ class Sizes:
     def costs(self, client_size: int, lanes: int, saved: int = 0) -> Costs:
         """Computes the sizes that admission goes by. A checkpoint has `saved` weights."""
         first, second, *back = (self.codec.size(kind) for kind in (1, 2, 3, 4))
+        trip = first + second + max(back) + self.mask_bytes + FRAMING_BYTES
+        for_feedback = self.held_out_codec.size(1) + 2 * self.held_out_codec.size(2)
         return Costs(
-            trip_bytes=first + second + max(back) + self.mask_bytes + FRAMING_BYTES,
+            trip_bytes=trip,
+            feedback_scale=1 + math.ceil(for_feedback / trip),
             evaluation_bytes=2 * self.held_out_codec.size(1) + FRAMING_BYTES,
             gradient_bytes=self.codec.size(3),
             contribution_bytes=len(self.codec.encode_change(torch.zeros(client_size))),
@@ -237,6 +240,9 @@ class Worker(Sizes):
             Outcome(each, "" if self.codec.check(kind, each) else OVERFLOW, draft)
             for each in payloads
         ]
+        for item, outcome, own in zip(task.items, outcomes, batch.each(outputs), strict=True):
+            if item.reference and not outcome.refusal:
+                (outcome.fine,) = self.held_out_codec.encode(2, own)
         if graph is not None:
             self._graph_bytes = graph.nbytes / length
             outcomes[0].graph, outcomes[0].graph_bytes = graph, graph.nbytes
@@ -329,8 +335,10 @@ class Worker(Sizes):
             return None
         more = prominence(self.job, self.block.model_layers)
         each = zip(batch.each(batch.host_mask), batch.each(batch.opens), strict=True)
-        weights = [answer_weights(mask, opens, tokens, more) for mask, opens in each]
-        return torch.cat(weights).unsqueeze(2).to(self.device)
+        weights = torch.cat([answer_weights(mask, opens, tokens, more) for mask, opens in each])
+        if batch.is_rated is not None:  # or the two answers of a pair would weigh differently
+            weights = weights.masked_fill(batch.is_rated, 1)
+        return weights.unsqueeze(2).to(self.device)
 
     def _rows_at_once(self, batch: Batch) -> int:
         sequences, length = batch.mask.shape

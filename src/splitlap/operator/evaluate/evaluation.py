@@ -187,6 +187,11 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             if each is not base
         )
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
+        if all(each.held_out for each in sequences):
+            raise UserError(
+                f"{request.data} has only feedback, whose scores are in the job's `status`. Give a "
+                "folder that also has notes or chats."
+            )
         names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
 
     asked = (
@@ -281,7 +286,7 @@ def _sample(
     return [
         recall.Sequence(row, is_held, tokenizer)
         for batches, is_held in ((unseen, knows_split), (seen, False))
-        for batch, opens, owners in batches
+        for batch, opens, owners, _ in batches
         for row in recall.each_chat(batch, owners, opens)
     ]
 

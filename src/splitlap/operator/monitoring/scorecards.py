@@ -1,6 +1,6 @@
 """The starting model's scores beside the newest, in words for a status and for a run's summary."""
 
-from splitlap.protocol.intervals import CONFIDENCE
+from splitlap.protocol.intervals import CONFIDENCE, wilson
 from splitlap.protocol.scorecard import Estimate, Measure, Scorecard, Scorecards
 from splitlap.text import counted
 
@@ -8,7 +8,7 @@ LEGEND = f"In brackets: the {CONFIDENCE:.0%} interval, if there are enough docum
 
 
 def columns(scores: Scorecards) -> list[str]:
-    checkpoint = max((card.checkpoint for _, card in _named(scores)), default=0)
+    checkpoint = max((card.checkpoint for _, card in _named(scores)), default=scores.checkpoint)
     newest = f"Checkpoint {checkpoint:,}" if checkpoint else "Newest"
     return ["Score", "Starting model", newest, "On"]
 
@@ -23,6 +23,14 @@ def rows(scores: Scorecards) -> list[tuple[str, str, str, str]]:
         )
         for text, card in _named(scores)
         for label, measure, style, unit in _measures(card)
+    ] + [
+        (
+            f"Held-out {label}",
+            "the reference",
+            _figure(Estimate(right / total, wilson(right / total, total)), ".0%"),
+            counted(total, "rating"),
+        )
+        for label, right, total in (scores.feedback.kinds() if scores.feedback else ())
     ]
 
 

@@ -26,6 +26,7 @@ class Costs:
     input_bytes: int = 0  # of tensor 1
     most_scale: int = 1  # of any session
     weights_bytes: int = 0  # of one version, at most
+    feedback_scale: int = 2  # times the bytes of a plain trip or score, that one of feedback takes
 
     @property
     def largest_message(self) -> int:

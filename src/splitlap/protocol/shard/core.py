@@ -129,8 +129,8 @@ class Shard(Core):
         if isinstance(message, m.HeldOutActivation | m.Score):
             session.silent_rounds = 0
         match message:
-            case m.Activation(seq, payload):
-                self._take_activation(session, seq, payload)
+            case m.Activation():
+                self._take_activation(session, message)
             case m.Gradient(seq) if trip := session.trips.get(seq):
                 if trip.gradient is None and trip.output:
                     self.trips.take_gradient(trip, message, now)
@@ -143,6 +143,7 @@ class Shard(Core):
                 self.desk.review(session)
             case m.HeldOutActivation(payload, number) if self.scoring.awaits(session, number):
                 if session.evaluated < session.held_out:
+                    session.reference = message.reference
                     self.scoring.take_activation(session, payload, now)
                 else:
                     self.expel(link, "it sent more held-out micro-batches than the job asks for")
@@ -173,14 +174,16 @@ class Shard(Core):
             self.budget.release(self.desk.bytes_of(session))
             self.desk.review(session)
 
-    def _take_activation(self, session: Session, seq: int, payload: bytes) -> None:
+    def _take_activation(self, session: Session, message: m.Activation) -> None:
+        seq = message.seq
         if session.used >= session.granted:
             self.desk.refuse(session)
             self.expel(session.link, "it sent a micro-batch without credit", m.Busy())
         elif seq in session.trips or not session.may_send(seq, self.job.train.epochs):
             self.expel(session.link, "it sent a micro-batch twice, or one that it does not have")
         else:
-            self.trips.accept(session, seq, payload, self.now)
+            self.trips.accept(session, seq, message.payload, self.now)
+            session.trips[seq].reference = message.reference
 
     def _decline(self, session: Session, seq: int, reason: str) -> None:
         if trip := session.trips.get(seq):
@@ -253,6 +256,7 @@ class Shard(Core):
         if hello is None:
             self.emit(Send(t.Release(admit.client, account)))
             return
+        bulk = self.costs.feedback_scale if hello.has_feedback else 1
         session = self.sessions[admit.link] = Session(
             admit.client,
             admit.link,
@@ -270,7 +274,8 @@ class Shard(Core):
             admit.round,
             hello.offer.chats,
             starting=bool(self.pipeline.bound),
-            scale=trip_scale(self.job.train, hello.longest),
+            scale=bulk * trip_scale(self.job.train, hello.longest),
+            bulk=bulk,
             stops=hello.stops,
             may_be_known=bool(self.job.model.start_is_export),
             lacks_history=hello.lacks_history,
@@ -287,6 +292,7 @@ class Shard(Core):
             session.block,
             account,
             round=admit.round,
+            takes_feedback=hello.has_feedback,
         )
         self.emit(ToClient(admit.link, welcome))
 

@@ -86,6 +86,9 @@ class Lending:
         self._running.remove(guest)
         if self._is_ended(guest):
             return
+        if not outcomes:  # it could not be run here after all
+            self.core.emit(ToHome(guest.home, Answer(guest.loan.number)))
+            return
         first, *others = outcomes
         if gradient is not None:
             guest.gradient = gradient

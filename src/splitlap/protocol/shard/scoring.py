@@ -140,12 +140,14 @@ class Scoring:
 
     def pass_finished(self, task: HeldOutPass, outcomes: list[Outcome], now: float) -> None:
         for (session, _), outcome in zip(task.requests, outcomes, strict=True):
+            session.reference = b""
             if session in self._under_way:
-                self._ask(session, m.HeldOutOutput(outcome.payload), now)
+                self._ask(session, m.HeldOutOutput(outcome.payload, outcome.reference), now)
 
     def stop(self, session: Session) -> None:
         self.due.pop(session, None)
         session.owes_held_out = session.is_scoring = False
+        session.reference = b""
         if session in self._under_way:
             del self._under_way[session]
             self.budget.release(self._bytes_of(session))

@@ -56,6 +56,8 @@ class Session:
     chats: Ranges = field(default_factory=Ranges)  # as in its `Offer`
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     scale: int = 1  # trips of prose whose bytes each of its own reserves
+    bulk: int = 1  # the factor in `scale` that is for feedback's tensors, and not for length
+    reference: bytes = b""  # that came with the held-out micro-batch which is in the queue
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
     may_be_known: bool = False  # its text to the starting model, so it scores the base model first
@@ -300,6 +302,8 @@ class Trip:
     examine: bool = False
     gradient: bytes | None = None
     mask: bytes = b""
+    reference: bytes = b""  # this and the next are for feedback, as its office sent them
+    weights: tuple[float | None, ...] = ()
     tokens: int = 0
     expiring_since: float | None = None
     in_pass: bool = False

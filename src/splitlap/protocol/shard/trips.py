@@ -68,7 +68,7 @@ class Trips:
     def take_gradient(self, trip: Trip, message: m.Gradient, now: float) -> None:
         session = trip.session
         trip.gradient, trip.mask, trip.tokens = message.payload, message.mask, message.tokens
-        trip.waiting_since = now
+        trip.weights, trip.waiting_since = message.weights, now
         trip.late = not ledger.is_fresh(trip.output_in, self.pipeline.version, self.pipeline.bound)
         self.pipeline.add_returned(trip)
         session.awaited_gradients -= 1
@@ -111,7 +111,8 @@ class Trips:
             trip.held_until = now + trip.session.hold_seconds
             trip.session.expect(now)
             trip.session.awaited_gradients += 1
-            self.core.emit(ToClient(trip.session.link, m.Output(trip.seq, trip.output, trip.draft)))
+            output = m.Output(trip.seq, trip.output, trip.draft, outcome.fine, outcome.reference)
+            self.core.emit(ToClient(trip.session.link, output))
 
     def finish_backward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
         trips = {}

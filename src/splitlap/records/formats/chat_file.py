@@ -5,6 +5,7 @@ So a new layout cannot drop one in silence.
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any
 
 from msgspec.structs import replace
@@ -14,11 +15,22 @@ from splitlap.records.documents import Chat, Message, Unusable, strings, tidy
 from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
 from splitlap.records.fields import Row, first_of, is_filled, levels, named, unpacked, with_inner
 from splitlap.records.formats.found import CHECK
-from splitlap.records.ratings import ROW_WEIGHTS, WEIGHTS, Kind, kind_of, marks, weights_in
+from splitlap.records.ratings import (
+    NEW_ANSWER,
+    ROW_WEIGHTS,
+    WEIGHTS,
+    Kind,
+    kind_of,
+    marks,
+    weights_in,
+)
 
 MOST_NAMED = 100
-REJECTED = "has a `rejected` answer, which is left out; the chosen one is learnt as a plain answer"
-RATED_BAD = "has an answer that is rated bad, which is left out; its other answers are learnt"
+REJECTED = (
+    "has a `rejected` answer that is not one other answer to the same prompt, and is left out; the "
+    "chosen one is learnt as a plain answer"
+)
+RATED_BAD = "has an answer that is marked as bad, which is left out; its other answers are learnt"
 UNREAD = "has fields beside its chats that are not read:"
 TOOLS = "tools", "functions"
 FRAMES = {"role", "from", "type", "tool_calls", "function_call", "enable_thinking", "masked"}
@@ -43,9 +55,11 @@ class ChatFile:
         earlier = map(self._unless_bad, chat.messages, chat.messages[1:-1])
         messages = chat.messages[0], *earlier, chat.messages[-1]
         yield replace(chat, messages=messages)
-        if layouts.has_rejected(row):
+        if layouts.has_rejected(row) and not messages[-1].correction:
             yield Unusable(REJECTED)
-        if messages != chat.messages or any(map(layouts.is_rated_bad, _answers(fields))):
+        bad = [(x.content, y.content) for x, y in pairwise(messages) if y.label is False]
+        self._rated_bad.update(bad)
+        if messages != chat.messages or sum(map(layouts.is_rated_bad, _answers(fields))) > len(bad):
             yield Unusable(RATED_BAD)
 
     def unread_fields(self) -> Iterator[Unusable]:
@@ -99,7 +113,7 @@ def _is_obeyed(name: str, value: Any, is_row: bool = True) -> bool:
     if not is_row and name in (*FRAMES, "content", "value", "text"):
         return not isinstance(value, list) or name in FRAMES
     kind = Kind.OTHER if name in EXCERPTS else kind_of(name)
-    if kind is Kind.OBJECTION:
+    if kind in (Kind.OBJECTION, Kind.COMPLAINT) or NEW_ANSWER.fullmatch(name):
         return True
     is_rating = kind is not Kind.OTHER and not isinstance(value, dict | list)
     return is_rating and any(mark.is_clear for mark in marks({name: value}))
