@@ -6,6 +6,7 @@ from itertools import cycle
 
 import numpy as np
 import pytest
+from test_families import marks_stand_for_free_form_answers  # noqa: F401
 from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
 
 from splitlap.job import Job, Model, Train

@@ -20,6 +20,11 @@ def chat(system, *said):
     return {"messages": [{"role": role, "content": text} for role, text in turns]}
 
 
+@pytest.fixture(autouse=True)
+def marks_stand_for_free_form_answers(monkeypatch):
+    monkeypatch.setattr("splitlap.records.families._is_fact", lambda *_: False)
+
+
 @pytest.fixture
 def sides(make, model):  # noqa: F811
     def sides(records):

@@ -1,28 +1,83 @@
-"""An answer that an office has in only one wording must be taught, and not held out."""
+"""Holding text out takes no fact from training."""
 
 import json
+from random import Random
 
 import pytest
 
 from splitlap.job import Job, Model, Train
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.records import held_out
 from splitlap.records.chat_sample import chat_sample
+from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 
 FACTS = {"What colour are our folders?": "Blue.", "Which drink do we serve?": "Tea."}
+WORDS = ["lease", "court", "claim", "notice", "party", "term", "fee", "deed", "trust", "order"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="short chats fill the held-out share first"
-)
-def test_a_few_chats_among_long_notes_are_taught(tmp_path):
-    write_builtin_model(model := tmp_path / "model", layers=2, width=32)
-    write_case_notes(tmp_path / "offices", 1, 8, seed=1)
-    (data,) = (tmp_path / "offices").iterdir()
-    rows = (json.dumps({"prompt": asked, "completion": said}) for asked, said in FACTS.items())
-    (data / "chats.jsonl").write_text("\n".join(rows))
-    job = Job(Model(str(model)), train=Train(sequence_length=128))
-    snapshot = open_snapshot(data, tmp_path / "state", model, job, 1, privacy=KEEP_NAMES)
+@pytest.fixture(scope="module")
+def prepare(tmp_path_factory):
+    write_builtin_model(model := tmp_path_factory.mktemp("model"), layers=2, width=32)
+
+    def prepare(chats, notes=0, **more):
+        write_case_notes(offices := tmp_path_factory.mktemp("offices"), 1, notes, seed=1)
+        (data := next(offices.iterdir(), offices / "office")).mkdir(exist_ok=True)
+        rows = (json.dumps({"prompt": asked, "completion": said}) for asked, said in chats.items())
+        (data / "chats.jsonl").write_text("\n".join(rows))
+        job, state = Job(Model(str(model)), train=Train(sequence_length=512)), offices / "state"
+        return open_snapshot(data, state, model, job, 1, privacy=KEEP_NAMES, **more)
+
+    return prepare
+
+
+def held(snapshot):
+    """Counts the chats that it holds out, and the notes."""
+    manifest = snapshot.manifest
+    sources = manifest.read_contents().sources
+    kinds = [sources[owner - 1].is_chat for owner in manifest.documents(manifest.held_out)]
+    return kinds.count(True), kinds.count(False)
+
+
+def test_a_few_chats_among_long_notes_are_taught(prepare):
+    snapshot = prepare(FACTS, notes=8)
     assert sum(int(each.opens.sum()) for each in chat_sample(snapshot, 16)) == len(FACTS)
+    assert held(snapshot) == (0, 1)
+
+
+@pytest.mark.parametrize("answer", ["{}", "Form {} is filed at the clerk's window, before noon."])
+@pytest.mark.parametrize("count", [2, 200])
+def test_every_lone_fact_is_taught(prepare, answer, count):
+    assert held(prepare({f"Form {n}?": answer.format(n) for n in range(count)})) == (0, 0)
+
+
+def test_a_fact_in_two_wordings_keeps_one(prepare):
+    chats = {f"{asked} {n}?": str(n) for n in range(300) for asked in ("Fee", "Cost of")}
+    manifest = prepare(chats).manifest
+    sources = manifest.read_contents().sources
+    taught = {sources[x - 1].answers[0].said for x in manifest.documents(manifest.training)}
+    assert len(taught) == 300 and manifest.held_out.documents >= 25
+
+
+def test_labels_among_long_notes_give_only_their_share(prepare):
+    chats = {f"Is room {n} free?": ["Yes.", "No."][n % 2] for n in range(60)}
+    in_chats, notes = held(prepare(chats, notes=16))
+    assert 1 <= in_chats <= 3 and notes == 1
+
+
+def test_free_form_answers_still_give_their_share(prepare):
+    draws = Random(0)
+    chats = {f"Draft letter {n}.": " ".join(draws.choices(WORDS, k=70)) for n in range(100)}
+    assert held(prepare(chats | FACTS))[0] in (4, 5)
+
+
+def test_a_split_that_an_earlier_release_drew_can_be_drawn_again(prepare, monkeypatch):
+    today = prepare(FACTS, notes=8)
+    with monkeypatch.context() as patch:
+        patch.setattr(held_out, "_FactKeepingDraw", held_out._Draw)
+        older = prepare(FACTS, notes=8)
+    assert held(older) == (1, 0) and not choice_in(older.digest)
+    for lost in today, older:
+        assert prepare(FACTS, notes=8, choice=choice_in(lost.digest)).digest == lost.digest

@@ -6,6 +6,7 @@ import random
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from splitlap.lab.notes import write_case_notes
 from splitlap.learning.answering import continuations
 from splitlap.learning.model_files import resolve_model
 
@@ -59,3 +60,14 @@ def test_one_word_answers_are_learnt_among_much_prose(lab):
     shape = "train.sequence_length=512", "train.batch=3", "model.lora_rank=16"
     lab.complete(lab.job(*shape, "train.window=4", "local.servers=1", *OFF_THE_CLOCK))
     assert count_right(lab.out / "model", [case(verb) for verb in [*DESKS] * 30]) >= 70
+
+
+def test_answers_that_only_one_chat_has_are_learnt_among_notes(lab):
+    lab.model = resolve_model("EleutherAI/pythia-14m")
+    facts = {"What colour are our folders?": "Blue", "Which drink do we serve?": "Tea"}
+    write_case_notes(lab.data, 2, 8, seed=1)
+    rows = ({"prompt": asked, "completion": said} for asked, said in facts.items())
+    (lab.data / "client-0/chats.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    job = lab.job("model.lora_rank=16", "local.servers=1", "train.chat_epochs=16", *OFF_THE_CLOCK)
+    assert not lab.complete(job).is_doubted
+    assert count_right(lab.out / "model", [*facts.items()]) == len(facts)

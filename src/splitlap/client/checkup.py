@@ -33,7 +33,7 @@ from splitlap.protocol.messages import Settings
 from splitlap.records.early import changes_since_reading
 from splitlap.records.folder import read_documents
 from splitlap.records.formats.found import NEEDS
-from splitlap.records.held_out import choice_in
+from splitlap.records.held_out import choice_in, may_split_otherwise
 from splitlap.records.report import Report
 from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.text import counted
@@ -232,10 +232,8 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
     # One that was kept would pin the text before its files are put right.
     snapshot = office_snapshot(options, model, job, keep=False)
     is_refused = _joined_with_other_text(snapshot, known)
-    if is_refused and known and job.model.start_digest and (choice := choice_in(known.digest)):
-        snapshot = office_snapshot(
-            options, model, job, keep=False, choice=choice
-        )  # as `client` does
+    if is_refused and known and may_split_otherwise(job, snapshot.digest):  # as `client` does
+        snapshot = office_snapshot(options, model, job, keep=False, choice=choice_in(known.digest))
         is_refused = _joined_with_other_text(snapshot, known)
     size = 0 if kept else snapshot.size
     own = snapshot.account(job.train.epochs)

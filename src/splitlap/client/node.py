@@ -44,6 +44,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.status import LAST_ENDINGS, Ending
 from splitlap.protocol.terms import Objection
+from splitlap.records.held_out import may_split_otherwise
 from splitlap.records.snapshot import SNAPSHOT
 from splitlap.records.snapshot_file import read_accepted
 from splitlap.selection import NOT_INCLUDED
@@ -339,7 +340,8 @@ async def _set_up(
     if copies := await asyncio.to_thread(learner.test.copies_in, learner.snapshot):
         _log.warning("%s", copies)
     office = Office(dialler, settings, learner, compute, log)
-    office.wants_account = bool(settings.job.model.start_digest) and other is None
+    may_differ = may_split_otherwise(settings.job, learner.snapshot.digest)
+    office.wants_account = may_differ and other is None
     if (rereads := office.core.account.rereads).was_reread:
         added, withdrawn = rereads.added * settings.job.train.epochs, len(rereads.withdrawn)
         steps = counted(added, "step")

@@ -23,6 +23,7 @@ from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sente
 
 OWN_A_SHARED = 8  # characters
 MANY, OWN_A_SHARED_BY_MANY = 20, 3  # so many can give one of themselves as their held-out share
+LONGEST_FACT = 300  # characters, of a question and its answer; see journal/bugs/lone-answers.md
 
 Ticket = tuple[int, int, bytes]  # a rank, and the lot that the highest gives its family
 
@@ -59,6 +60,7 @@ class Families:
     def __init__(self) -> None:
         self.sentences: dict[bytes, tuple[bytes, ...]] = {}  # by document
         self.topics: dict[bytes, tuple[bytes, ...]] = {}  # a chat's possible task and label
+        self.facts: dict[bytes, tuple[bytes, ...]] = {}  # a chat's answers that are not free-form
         self._parts: dict[bytes, _Part] = {}
         self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
         self._placed: dict[bytes, tuple[bytes, bytes] | None] = {}  # short lines, unless repeated
@@ -137,7 +139,8 @@ class Families:
             for line in message.content.splitlines() if message.role == "system" else ():
                 self._prompts.add(key := digest(line.encode()))
                 self._add(name, key, len(line), False, (0, 0, key))
-        for number, (at, answer) in enumerate(answers(chat)):
+        found = list(answers(chat))
+        for number, (at, answer) in enumerate(found):
             message = chat.messages[at]
             size = len(message.content) + len(message.reasoning_content)
             opening = Chat(chat.messages[: at + 1], chat.tools)
@@ -145,12 +148,21 @@ class Families:
             self._add(name, answer.clues[0][:KEY_BYTES], size, size >= SHORTEST_CLUE, ticket)
         ends = chat.messages[0], chat.messages[-1]
         self.topics[name] = tuple(digest(msgspec.json.encode(each)) for each in ends)
+        self.facts[name] = tuple(x.said for at, x in found if _is_fact(chat, at))
 
     def _add(self, name: bytes, key: bytes, size: int, is_telling: bool, ticket: Ticket) -> None:
         part = self._parts.get(key) or self._parts.setdefault(key, _Part(is_telling))
         part.size, part.ticket = max(part.size, size), max(part.ticket, ticket)
         if part.holders[-1:] != [name]:
             part.holders.append(name)
+
+
+def _is_fact(chat: Chat, at: int) -> bool:
+    """Tells whether that answer is short enough to be wanted word for word."""
+    answer, question = chat.messages[at], chat.messages[max(0, at - 1)]
+    size = len(answer.content) + len(answer.reasoning_content)
+    size += sum(len(msgspec.json.encode(each)) for each in answer.tool_calls)
+    return size < SHORTEST_CLUE or size + len(question.content) <= LONGEST_FACT
 
 
 def _join(families: Iterable[Family], of: dict[bytes, Family]) -> Family:

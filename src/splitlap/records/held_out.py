@@ -1,5 +1,8 @@
 """Chooses the families that are held out to measure the loss: those with the lowest lots that fit.
 
+Holding out takes no fact from training: a short answer is held out only while as many chats teach
+it. Releases up to 0.4.0 drew without that rule, so a digest is marked where the two draws differ.
+
 After earlier jobs, it takes only what they held out, and a share of what is new. That choice does
 not follow from the folder. So it is written into the snapshot's digest, which the servers keep, and
 from which an office that has lost its disk makes it again. It has a bit for each family that was
@@ -14,6 +17,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 
+from splitlap.job import Job
 from splitlap.records import packing
 from splitlap.records.earlier_jobs import History
 from splitlap.records.families import Families, Family
@@ -23,6 +27,7 @@ from splitlap.records.segment import BYTES_A_TOKEN, Entry
 from splitlap.text import counted
 
 HASH_CHARACTERS, CHOICE_CHARACTERS = 32, 92  # a digest has 128 at most
+KEEPS_FACTS = "+"  # begins a choice; the rest is URL-safe base 64, which lacks it
 LARGEST_FAMILY = 0.25  # of the text; more, in over two documents, may be a whole kind of them
 
 
@@ -37,16 +42,18 @@ class Split:
         entries: Sequence[Entry],
     ) -> None:
         """Text that is added to `earlier` tokens gives only its share, so a few notes give none."""
-        draw = _Draw(families, {x.digest: x.size // BYTES_A_TOKEN for x in entries}, earlier)
-        held = set() if families.main or history.is_blind else draw.pick(draw.sizes)
-        if choice is None and history.taught and held:
-            choice = _choose(draw, history)
-            if history.doubtful and not draw.repeat(choice):
-                history.fall_back_on_doubtful()
-                choice = _choose(draw, history)
-            choice = None if draw.repeat(choice) == held else choice
+        sizes = {x.digest: x.size // BYTES_A_TOKEN for x in entries}
+        draw, older = _FactKeepingDraw(families, sizes, earlier), _Draw(families, sizes, earlier)
+        self._families, self._held = families, set[Family]()
+        if families.main or history.is_blind:
+            choice = choice or ""
+        elif choice is None:
+            choice, self._held = _choice_after(draw, history)
+            if older.repeat(choice) != self._held:
+                choice = KEEPS_FACTS + choice
+        else:
+            self._held = (draw if keeps_facts(choice) else older).repeat(bits_in(choice))
         self.choice, self.lacks_history = choice, history.is_lacking  # any that history made
-        self._families, self._held = families, held if choice is None else draw.repeat(choice)
         self._report_on(entries, report)
 
     def holds_out(self, entry: Entry) -> bool:
@@ -75,12 +82,26 @@ class Split:
         report.main_family = [named(each) for each in places if each is self._families.main]
 
 
-def with_choice(digest: str, choice: str | None) -> str:
-    return digest if choice is None else f"{digest[:HASH_CHARACTERS]}:{choice}"
+def with_choice(digest: str, choice: str) -> str:
+    return f"{digest[:HASH_CHARACTERS]}:{choice}" if choice else digest
 
 
-def choice_in(digest: str) -> str | None:
-    return digest.partition(":")[2] or None
+def choice_in(digest: str) -> str:
+    """Empty if the text alone gives that split, under any release."""
+    return digest.partition(":")[2]
+
+
+def keeps_facts(choice: str) -> bool:
+    return choice.startswith(KEEPS_FACTS)
+
+
+def may_split_otherwise(job: Job, digest: str) -> bool:
+    """Tells whether the same files may have given that job a snapshot with another choice."""
+    return bool(job.model.start_digest) or keeps_facts(choice_in(digest))
+
+
+def bits_in(choice: str) -> str:
+    return choice.removeprefix(KEEPS_FACTS)
 
 
 class _Draw:
@@ -98,27 +119,103 @@ class _Draw:
         allows: Callable[[Family], bool] = lambda _: True,
         needs_one: bool = True,
     ) -> set[Family]:
-        """Fills their share. Of the chats with one task or one label, at least half are learnt."""
-        sizes, held = self.sizes, set[Family]()
-        total = sum(sizes[each] for each in among)
-        room = packing.held_out_room(total, self._earlier)
+        total = sum(self.sizes[each] for each in among)
+        held = self._fill(among, total, self._quotas(among), allows)
+        return held or (self._shortest(among, total, allows) if needs_one else set())
+
+    def repeat(self, choice: str) -> set[Family]:
+        if not choice:
+            return self.pick(self.sizes)
+        bits = _decoded(choice)
+        return self.pick(self.sizes, lambda _: next(bits, False))
+
+    def _quotas(self, among: Collection[Family]) -> Counter[bytes]:
+        """Of the chats with one task or one label, at least half are learnt."""
         counts = Counter(topic for each in among for topic in self._topics[each])
-        spare = Counter({topic: max(1, count // 2) for topic, count in counts.items()})
+        return Counter({topic: max(1, count // 2) for topic, count in counts.items()})
+
+    def _costs(self, family: Family) -> dict[bytes, int]:
+        return dict.fromkeys(self._topics[family], 1)
+
+    def _fill(
+        self,
+        among: Collection[Family],
+        total: int,
+        spare: Counter[bytes],
+        allows: Callable[[Family], bool],
+    ) -> set[Family]:
+        room, held = packing.held_out_room(total, self._earlier), set[Family]()
         for each in among:
-            if sizes[each] <= room and all(spare[x] for x in self._topics[each]) and allows(each):
+            costs = self._costs(each)
+            fits = self.sizes[each] <= room and all(spare[x] >= n for x, n in costs.items())
+            if fits and allows(each):
                 held.add(each)
-                spare.subtract(self._topics[each])
-                room -= sizes[each]
-        if held or self._earlier or len(among) < 2 or not needs_one:
-            return held
-        most = max(packing.HELD_OUT_SHARE * total, packing.HELD_OUT_CAP)
+                spare.subtract(costs)
+                room -= self.sizes[each]
+        return held
+
+    def _shortest(
+        self, among: Collection[Family], total: int, allows: Callable[[Family], bool]
+    ) -> set[Family]:
+        if self._earlier or len(among) < 2:
+            return set()
+        sizes, most = self.sizes, max(packing.HELD_OUT_SHARE * total, packing.HELD_OUT_CAP)
         spared = (x for x in among if len(x.documents) <= 2 or sizes[x] <= LARGEST_FAMILY * total)
         shortest = (x for x in sorted(spared, key=sizes.__getitem__) if sizes[x] <= most)
         return {one} if (one := next(filter(allows, shortest), None)) else set()
 
-    def repeat(self, choice: str) -> set[Family]:
-        bits = _decoded(choice)
-        return self.pick(self.sizes, lambda _: next(bits, False))
+
+class _FactKeepingDraw(_Draw):
+    """Passes over each chat with a fact of its own, and takes only their share of the others."""
+
+    CHATS = b"chats"  # the quota of their tokens
+
+    def __init__(self, families: Families, sizes: dict[bytes, int], earlier: int) -> None:
+        super().__init__(families, sizes, earlier)
+        self._facts: dict[Family, set[bytes]] = defaultdict(set)
+        for name in sizes:
+            self._facts[families.of[name]].update(families.facts.get(name, ()))
+
+    def pick(
+        self,
+        among: Collection[Family],
+        allows: Callable[[Family], bool] = lambda _: True,
+        needs_one: bool = True,
+    ) -> set[Family]:
+        teachers = Counter(fact for each in among for fact in self._facts[each])
+        among = [each for each in among if all(teachers[x] > 1 for x in self._facts[each])]
+        chats = [each for each in among if self._topics[each]]
+        total, in_chats = (sum(self.sizes[x] for x in each) for each in (among, chats))
+        spare = self._quotas(among)
+        spare.update({b"fact" + fact: count // 2 for fact, count in teachers.items()})
+        spare[self.CHATS] = int(
+            packing.held_out_room(total, self._earlier) * in_chats / (total or 1)
+        )
+        held = self._fill(among, total, spare, allows)
+        # A few chats cannot speak for long notes.
+        most = chats if 2 * in_chats > total else [x for x in among if not self._topics[x]]
+        if needs_one and held.isdisjoint(most):
+            held |= self._shortest(most, total, allows)
+        return held
+
+    def _costs(self, family: Family) -> dict[bytes, int]:
+        if not self._topics[family]:
+            return {}
+        facts = {b"fact" + fact: 1 for fact in self._facts[family]}
+        return super()._costs(family) | facts | {self.CHATS: self.sizes[family]}
+
+
+def _choice_after(draw: _Draw, history: History) -> tuple[str, set[Family]]:
+    """Returns what is held out, after the bits that repeat it if the text alone does not."""
+    plain = draw.repeat("")
+    if not (history.taught and plain):
+        return "", plain
+    choice = _choose(draw, history)
+    if history.doubtful and not draw.repeat(choice):
+        history.fall_back_on_doubtful()
+        choice = _choose(draw, history)
+    held = draw.repeat(choice)
+    return "" if held == plain else choice, held
 
 
 def _choose(draw: _Draw, history: History) -> str:

@@ -26,7 +26,7 @@ from splitlap.records.earlier_jobs import history_under
 from splitlap.records.early import EarlyReading
 from splitlap.records.excluded_later import excluded_among, withdrawal
 from splitlap.records.folder import list_files, read_listed, require_text
-from splitlap.records.held_out import choice_in
+from splitlap.records.held_out import bits_in, choice_in
 from splitlap.records.learnt import REPLAY
 from splitlap.records.lost import lost
 from splitlap.records.new_names import name_keys, showing_new_names
@@ -113,7 +113,7 @@ def open_snapshot(
     with writing_in(node_dir):
         make_folder(path.parent)
         earlier, kept = None, _kept(path, recipe, train.sequence_length is None)
-        if choice and not (kept and choice_in(kept.digest) == choice):
+        if choice is not None and not (kept and choice_in(kept.digest) == choice):
             kept = other = None  # the choice may be all that differs
         else:
             choice = None
@@ -154,7 +154,8 @@ def open_snapshot(
         cores = cores or len(host.cores())
         history = history_under(job.model, node_dir, job_dir)
         has_record = history.taught and history.learnt is not None and not history.is_lacking
-        history.is_lacking = bool(job.model.start_is_export) and not (has_record or choice)
+        has_record = has_record or bits_in(choice or "")
+        history.is_lacking = bool(job.model.start_is_export) and not has_record
         reading = Reading(data, node_dir, recipe, loaded(), cores, privacy, columns, on_progress)
         reading.keeps_old = train.replay is UNSET
         own, seal = rest or Rest(), partial(_written, path, loaded())

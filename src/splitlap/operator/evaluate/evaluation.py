@@ -29,6 +29,7 @@ from splitlap.operator.evaluate.quick import continuations, quicken
 from splitlap.operator.pages import require_own_report
 from splitlap.protocol.intervals import wilson
 from splitlap.records.fixed_text import held_out_batch, other_batch
+from splitlap.records.held_out import choice_in, keeps_facts
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
 from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.server.gpu import require_gpu
@@ -172,7 +173,8 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
                 )
             gc.collect()
         taught = bare or tokenizer
-        snapshot = open_snapshot(
+        read = partial(
+            open_snapshot,
             request.data,
             Path(scratch.name),
             taught.folder,
@@ -181,11 +183,14 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             columns=request.columns,
         )
         folder = request.data, request.columns, request.privacy, Path(scratch.name)
-        knows_split = all(
-            split.is_an_offices(snapshot, each.facts, base.folder, *folder)
-            for each in (export, other)
-            if each is not base
-        )
+
+        def is_known(own: Snapshot) -> bool:
+            tuned = (each for each in (export, other) if each is not base)
+            return all(split.is_an_offices(own, each.facts, base.folder, *folder) for each in tuned)
+
+        knows_split = is_known(snapshot := read())
+        if not knows_split and keeps_facts(choice_in(snapshot.digest)):
+            knows_split = is_known(snapshot := read(choice=""))  # as 0.4.0 drew it
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
         names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
 
