@@ -6,20 +6,17 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from statistics import NormalDist
 
 import msgspec
-import numpy as np
 
 from benchmarks.bench import Bench, path_setting
+from benchmarks.random_models import SHAPES, write_random_model
 from splitlap.job import Job, with_settings
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
 from splitlap.storage.files import write_file
 
 PIECE_CHARACTERS = 1000
-SMALL_PHI = dict(hidden_size=128, intermediate_size=512, num_hidden_layers=3, num_attention_heads=2)
-RANDOM_SHAPES = {"random": {}, "random-small": SMALL_PHI}  # by model.name; the first is phi-1_5's
 
 
 def made(path: Path, make: Callable[[Path], None]) -> Path:
@@ -75,37 +72,7 @@ def use_random_weights_if_asked(bench: Bench) -> None:
 
 def with_random_weights(job: Job, corpus: Path, folder: Path) -> Job:
     """Writes the random model that the job names, if it names one, into `folder`."""
-    if (shape := RANDOM_SHAPES.get(job.model.name)) is None:
+    if job.model.name not in SHAPES:
         return job
-    model = made(folder / job.model.name, partial(write_random_phi, corpus, **shape))
+    model = made(folder / job.model.name, partial(write_random_model, job.model.name, corpus))
     return with_settings(job, [path_setting("model.name", model)])
-
-
-def write_random_phi(corpus: Path, out: Path, **shape: int) -> None:
-    """Writes the same bytes on any processor, so that no machine need be sent them.
-
-    The model knows how common each token is, or a server would check every trip as one-sided.
-    """
-    import torch  # seconds of imports
-    from transformers import AutoModelForCausalLM, PhiConfig
-
-    from splitlap.learning.builtin import byte_tokenizer
-
-    tokenizer = byte_tokenizer()
-    end = tokenizer.eos_token_id
-    config = PhiConfig(bos_token_id=end, eos_token_id=end, **shape)  # by default phi-1.5's
-    with torch.device("meta"):
-        model = AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
-    # Integers pick quantiles, since torch's normal draws round differently on each instruction set.
-    quantiles = torch.tensor(NormalDist(0, config.initializer_range).quantiles(257)).bfloat16()
-    draws = np.random.default_rng(0)
-    for name, weights in model.to_empty(device="cpu").named_parameters():
-        if weights.dim() == 2:
-            weights.data = quantiles[torch.from_numpy(draws.integers(256, size=weights.shape))]
-        else:
-            weights.data.fill_(name.endswith("weight"))
-    ids = torch.tensor(tokenizer("".join(islice(texts(corpus), 100)), verbose=False).input_ids)
-    model.lm_head.bias.data[:] = (ids.bincount(minlength=config.vocab_size).double() + 1e-3).log()
-    model.model.final_layernorm.weight.data /= 4  # or its random logits would outweigh those
-    model.save_pretrained(out)
-    tokenizer.save_pretrained(out)

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.bench import path_setting
-from benchmarks.corpora import SMALL_PHI, write_random_phi
+from benchmarks.random_models import write_random_model
 from benchmarks.runs import events, train
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job, Model, with_settings
@@ -57,7 +57,7 @@ def run_timed_job(device: str, out: Path, small: bool, settings: list[str]) -> l
     """Prints the job's figures, writes them all to job.json, and returns what went wrong."""
     data, model, folder = out / "offices", out / "model", out / "run"
     write_case_notes(data, OFFICES, NOTES, seed=1)
-    write_random_phi(data, model, **(SMALL_PHI if small else {}))
+    write_random_model("random-small" if small else "random", data, model)
     own = [path_setting("local.data", data), f"local.device={device}", "train.max_seconds=60"]
     job = with_settings(Job(model=Model(name=str(model))), [*SETTINGS, *own, *settings])
     figures = train(job, folder)

@@ -12,7 +12,6 @@ from unittest.mock import patch
 
 from benchmarks import paced_tier
 from benchmarks.paced import started_by
-from benchmarks.paced_tier import LANES, PASS_SECONDS, SPREAD
 from benchmarks.runs import events
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.notes import write_case_notes
@@ -27,7 +26,7 @@ SETTINGS = [
     *("train.sequence_length=64", "train.epochs=1", "train.held_out_batches=0"),
     *("train.batch=32", "train.window=16", "train.max_lag=4"),
 ]
-ENTRIES = {"lends": "benchmarks.paced_tier:node", "alone": "benchmarks.paced_loans:alone"}
+ENTRIES = {"lends": paced_tier.ENTRY, "alone": "benchmarks.paced_loans:alone"}
 
 
 def alone(arguments: list[str]) -> int:
@@ -45,11 +44,11 @@ def measure(folder: Path, entry: str, settings: list[str]) -> str:
     applied = [each for each in events(folder / "run", "server-*") if each["event"] == "apply"]
     times = [each["time"] for each in applied]
     rate = len(applied) / (max(times) - min(times))
-    speed = sum(1 / (1 + SPREAD * (number % 3 - 1)) for number in range(job.local.servers))
+    capacity = paced_tier.capacity(job.local.servers)
     largest = max(Counter(each["client"] for each in applied).values())
     return (
         f"{len(applied)} trips, {largest / len(applied):.1%} of them one office's, "
-        f"{rate:.2f} trips/s, {speed * LANES / 2 / PASS_SECONDS / rate:.2f} times the floor, "
+        f"{rate:.2f} trips/s, {capacity / rate:.2f} times the floor, "
         f"{sum('lender' in each for each in applied) / len(applied):.1%} lent, "
         f"{summary.rollbacks} rollbacks, {len(audit_folder(folder / 'run').violations)} violations"
     )

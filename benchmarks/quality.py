@@ -17,8 +17,9 @@ from typing import Any
 import msgspec
 
 from benchmarks.bench import Bench, Figures, path_setting, trip_length
-from benchmarks.corpora import RANDOM_SHAPES, made, texts, write_texts
+from benchmarks.corpora import made, texts, write_texts
 from benchmarks.footprint import watch_footprint
+from benchmarks.random_models import SHAPES
 from benchmarks.runs import from_logs
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
@@ -72,7 +73,7 @@ def timed_run(job: Job, folder: Path, release: bool = False) -> dict[str, Any]:
 
 def gain(job: Job, adapter: Path) -> float:
     assert job.local.data
-    if Path(job.model.name).name in RANDOM_SHAPES:
+    if Path(job.model.name).name in SHAPES:
         return math.nan
     held_out, length = Path(job.local.data).with_name(HELD_OUT_FILE), trip_length(job)
     loss = partial(_loss, job.model.name, held_out, length)

@@ -35,6 +35,7 @@ class Measure:
     unit: str = ""
     least: float | None = None
     most: float | None = None
+    is_headline: bool = False  # printed again on the last line, for scripts
 
     def meets(self, value: float) -> bool | None:
         if math.isnan(value) or (self.least is None and self.most is None):
@@ -64,7 +65,7 @@ def report(request: Request, measured: dict[Bench, list[Measure]]) -> None:
             raise UserError(f"--only {pattern} names none of the arms: {', '.join(first.arms)}.")
     seeds = [f"seed {bench.seed}" for bench in measured] if len(measured) > 1 else []
     table = Table(request.scenario, *seeds, "measured", "target", "", box=box.SIMPLE_HEAD)
-    rows = []
+    rows, headlines = [], []
     for same in zip(*measured.values(), strict=True):
         measure, values = same[0], [each.value for each in same]
         mean = statistics.fmean(values)
@@ -73,13 +74,15 @@ def report(request: Request, measured: dict[Bench, list[Measure]]) -> None:
         shown = map(measure.show, [*values, mean] if seeds else values)
         verdict = {True: "met", False: "MISSED", None: ""}[met]
         table.add_row(measure.name, *shown, measure.target, verdict)
+        if measure.is_headline and not math.isnan(mean):
+            headlines.append(f"{measure.name}: {measure.show(mean)}")
     notes = [note for bench in measured for note in _notes(bench)]
     if first.job.local.shaper == "stream":
         notes.append("The stream shaper only imitates loss, and only on client links.")
     if request.settings:
         notes.append(f"Changed from the job file: {' '.join(request.settings)}")
     console = Console(markup=False, highlight=False, width=160)
-    console.print(table, *notes, sep="\n")
+    console.print(table, *notes, *headlines, sep="\n")
     arms = {f"seed-{bench.seed}": bench.arms for bench in measured}
     result = {"scenario": request.scenario, "measures": rows, "notes": notes, "arms": arms}
     write_file(request.out / "result.json", msgspec.json.format(msgspec.json.encode(result)))

@@ -42,7 +42,7 @@ def run_figures(summary: Summary, folder: Path) -> dict[str, Any]:
     notes = [f"the audit found: {each.message}" for each in violations[:3]]
     if not summary.succeeded:
         notes.append(summary.describe().splitlines()[0])
-    if missed := {fault["kind"] for fault in _faults(folder) if fault["event"] == "missed"}:
+    if missed := {fault["kind"] for fault in fault_events(folder) if fault["event"] == "missed"}:
         notes.append(f"the job ended before these faults: {', '.join(sorted(missed))}")
     status = read_status(folder)
     clients = status.clients if status else []
@@ -61,7 +61,7 @@ def events(folder: Path, nodes: str = "*") -> Iterator[dict[str, Any]]:
         yield from read_events(node)
 
 
-def _faults(folder: Path) -> list[dict[str, Any]]:
+def fault_events(folder: Path) -> list[dict[str, Any]]:
     file = folder / "faults.jsonl"
     return msgspec.json.Decoder().decode_lines(file.read_bytes()) if file.exists() else []
 
@@ -112,7 +112,7 @@ def _seconds_to_resume(folder: Path) -> dict[str, float]:
             )
     ended = max(event["time"] for event in events(folder, "server-*"))
     longest: dict[str, float] = {}
-    for fault in _faults(folder):
+    for fault in fault_events(folder):
         if fault["event"] == "begin" and fault["nodes"][0].startswith("server"):
             resumed = min((at for at in began.values() if at > fault["time"]), default=ended)
             longest[fault["kind"]] = max(resumed - fault["time"], longest.get(fault["kind"], 0))

@@ -7,13 +7,14 @@ taken in, since the pipeline only drains after that. Release 0.2 logs the same e
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
 from typing import Any
 
 from benchmarks.bench import Figures
 from benchmarks.results import Measure
-from benchmarks.runs import events
+from benchmarks.runs import events, fault_events
 from splitlap.errors import RunError
 
 Event = dict[str, Any]
@@ -31,19 +32,29 @@ class Slice:
         self.end = min(stopped, max((x["time"] for x in self._logged["accept"]), default=0))
         if not self._within("apply", self.begin, self.end):
             raise RunError(f"{folder} has no trip after its first scoring. Let it run longer.")
+        faults = (x["time"] for x in fault_events(folder) if x["event"] == "begin")
+        self._first_fault = min(faults, default=math.inf)
 
     def figures(self) -> dict[str, Any]:
-        """Those under `steady` are from when the whole tier had stepped once."""
+        """Those under `steady` are from when the whole tier had stepped once.
+
+        The first fault, if there is one, parts those under `before` from those under `after`.
+        """
         steps = [x for x in self._logged["step"] if x["time"] < self.end]
         first = max(steps, key=lambda step: step["servers"], default={"time": self.begin})
-        steady = self._figures_from(max(self.begin, first["time"]))
-        return self._figures_from(self.begin) | {"steady": steady}
+        steady = max(self.begin, first["time"])
+        figures = self._figures(self.begin, self.end) | {"steady": self._figures(steady, self.end)}
+        if self.begin < self._first_fault < self.end:
+            begin = steady if steady < self._first_fault else self.begin
+            figures["before"] = self._figures(begin, self._first_fault)
+            figures["after"] = self._figures(self._first_fault, self.end)
+        return figures
 
-    def _figures_from(self, begin: float) -> dict[str, Any]:
-        end, middle = self.end, (begin + self.end) / 2
+    def _figures(self, begin: float, end: float) -> dict[str, Any]:
+        middle = (begin + end) / 2
         trips, loads = (self._within(kind, begin, end) for kind in ("apply", "load"))
         ages = [trip["applied_at"] - trip["computed_at"] for trip in trips]
-        undone = self._undone(trips)
+        undone, times = self._undone(trips), [begin, *(trip["time"] for trip in trips), end]
         saved = Counter(x["client"] for x in trips) - Counter(x["client"] for x in undone)
         return {
             "slice_seconds": end - begin,
@@ -52,6 +63,7 @@ class Slice:
             "undone": len(undone),
             # With those that were undone later, to compare with a fault in the second half.
             "first_half_pace": len(self._within("apply", begin, middle)) / (middle - begin),
+            "longest_gap": max(later - earlier for earlier, later in pairwise(times)),
             "lanes_busy": _mean([load["busy_share"] for load in loads]),
             "mean_age": _mean(ages),
             "fresh_share": _mean([age == 0 for age in ages]),

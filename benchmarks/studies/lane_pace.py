@@ -21,7 +21,8 @@ import torch
 from msgspec.structs import replace
 from tokenizers import Tokenizer
 
-from benchmarks.corpora import made, texts, write_random_phi
+from benchmarks.corpora import made, texts
+from benchmarks.random_models import write_random_model
 from splitlap.job import Job, Model, Train
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.model import describe, initial_weights
@@ -124,7 +125,7 @@ def prepare(given: argparse.Namespace) -> tuple[Lanes, Path, Job]:
     lanes = Lanes("cpu", len(os.sched_getaffinity(0)))
     if given.model == "random":
         folder = Path(tempfile.gettempdir(), "random-phi")
-        given.model = str(made(folder, lambda out: write_random_phi(given.corpus, out)))
+        given.model = str(made(folder, lambda out: write_random_model("random", given.corpus, out)))
     train = Train(sequence_length=TOKENS, batch=32, optimizer="soap", schedule="linear")
     job = Job(model=Model(name=given.model, client_layers=given.cut), train=train)
     return lanes, resolve_model(given.model), job

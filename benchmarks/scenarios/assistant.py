@@ -1,0 +1,111 @@
+"""The cooperative's own job: an assistant, notes and chats, and offices that leave.
+
+It needs separate machines: `python -m benchmarks.apart prepare assistant --seconds 260`. The job is
+not told of that end, so it gets the settings of a whole one. Each office has a few chats among its
+notes, and every twentieth has only chats. Half-way through the slice, a quarter of the offices are
+switched off. The model is random, and only timed. The arms after the second run only if named.
+"""
+
+import random
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks.bench import Bench, Figures, path_setting
+from benchmarks.corpora import PIECE_CHARACTERS, made, texts
+from benchmarks.results import Measure, ratio
+from benchmarks.runs import endure
+from benchmarks.slices import slice_measures
+from splitlap.errors import UserError
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.storage.files import write_file
+
+SEEDS = (1,)
+CHAT_SHARE, ONLY_CHATS_EVERY, LEAVING_EVERY = 0.03, 20, 4
+QUESTION_SHARE, ANSWER_SHARE = 0.14, 0.06  # of the piece of text that a chat is made from
+ARMS = {
+    "async": (),
+    "lockstep": ("train.mode=sync",),
+    "lag": ("train.max_lag=2",),
+    "no-lag": ("train.max_lag=0",),
+}
+
+
+def measure(bench: Bench) -> Iterator[Measure]:
+    if not bench.request.seconds:
+        raise UserError(
+            "assistant is a slice. Use `benchmarks.apart prepare` with --seconds. "
+            "On one machine, run assistant-corner or assistant-paced."
+        )
+    use_offices(bench)
+    runs = run_arms(bench, endure, bench.request.seconds / 2)
+    yield from (Measure(f"{name}: stop", run["stop_seconds"], "s") for name, run in runs.items())
+    yield from measures(runs)
+
+
+def use_offices(bench: Bench, characters: int = PIECE_CHARACTERS) -> None:
+    local, corpus = bench.job.local, bench.request.corpus
+    deal = partial(_deal, corpus, characters, local.clients or 1, local.skew)
+    folder = bench.request.out / f"offices-{local.clients}-{local.skew}"
+    bench.use(path_setting("local.data", made(folder, deal)))
+
+
+def run_arms(
+    bench: Bench, work: Callable[..., dict[str, Any]], leaves_at: float
+) -> dict[str, Figures]:
+    leaving = range(LEAVING_EVERY - 1, bench.job.local.clients or 0, LEAVING_EVERY)
+    kills = (Fault(kind="kill", target=f"client-{n}", at=leaves_at, seconds=1e6) for n in leaving)
+    faults, runs = FaultPlan(fault=tuple(kills)), {}
+    for name, settings in ARMS.items():
+        optional = name not in ("async", "lockstep")
+        if run := bench.arm(name, work, *settings, optional=optional, faults=faults):
+            runs[name] = run
+    return runs
+
+
+def measures(runs: dict[str, Figures]) -> Iterator[Measure]:
+    present = {}
+    for name, run in runs.items():
+        before, after = (Figures(run.get(half, {})) for half in ("before", "after"))
+        present[name], away = before["trips_a_second"], after["trips_a_second"]
+        yield from slice_measures(name, run)
+        yield Measure(f"{name}: all present", present[name], "trips/s")
+        yield Measure(f"{name}: lanes busy then", before["lanes_busy"] or 0, "%", 0.95)
+        yield Measure(f"{name}: a quarter away", away, "trips/s")
+        yield Measure(f"{name}: lanes busy with them away", after["lanes_busy"] or 0, "%", 0.95)
+        yield Measure(f"{name}: pace that remains", ratio(away, present[name]), "%", 0.9)
+        yield Measure(f"{name}: longest without a trip", after["longest_gap"], "s", most=5)
+    if {"async", "lockstep"} <= present.keys():
+        yield Measure("pace over lockstep", ratio(present["async"], present["lockstep"]), "x", 1.6)
+    for name, run in reversed(runs.items()):
+        yield Measure(
+            f"{name}: whole slice", run["trips_a_second"], "trips/s", is_headline=True
+        )
+
+
+def _deal(corpus: Path, characters: int, offices: int, skew: float, out: Path) -> None:
+    pieces = [
+        text[start : start + characters]
+        for text in texts(corpus)
+        for start in range(0, len(text), characters)
+    ]
+    draws = random.Random(1)
+    draws.shuffle(pieces)
+    weights = [rank**-skew for rank in range(1, offices + 1)]
+    counts = [int(len(pieces) * weight / sum(weights)) for weight in weights]
+    for number, count in enumerate(counts):
+        share = CHAT_SHARE if (number + 1) % ONLY_CHATS_EVERY else 1
+        own = [pieces.pop() for _ in range(count)]
+        rows = [_chat(x, characters) if draws.random() < share else {"text": x} for x in own]
+        (folder := out / f"client-{number}").mkdir(parents=True)
+        write_file(folder / "notes.jsonl", msgspec.json.Encoder().encode_lines(rows))
+
+
+def _chat(piece: str, characters: int) -> dict[str, Any]:
+    asked = round(QUESTION_SHARE * characters)
+    answer = piece[asked : asked + round(ANSWER_SHARE * characters)].strip() or "No."
+    turns = ("user", f"What follows? {piece[:asked]}"), ("assistant", answer)
+    return {"messages": [{"role": role, "content": content} for role, content in turns]}
