@@ -81,9 +81,7 @@ def measures(runs: dict[str, Figures]) -> Iterator[Measure]:
     if {"async", "lockstep"} <= present.keys():
         yield Measure("pace over lockstep", ratio(present["async"], present["lockstep"]), "x", 1.6)
     for name, run in reversed(runs.items()):
-        yield Measure(
-            f"{name}: whole slice", run["trips_a_second"], "trips/s", is_headline=True
-        )
+        yield Measure(f"{name}: whole slice", run["trips_a_second"], "trips/s", is_headline=True)
 
 
 def _deal(corpus: Path, characters: int, offices: int, skew: float, out: Path) -> None:
