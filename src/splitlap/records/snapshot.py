@@ -154,7 +154,7 @@ def open_snapshot(
         cores = cores or len(host.cores())
         history = history_under(job.model, node_dir, job_dir)
         has_record = history.taught and history.learnt is not None and not history.is_lacking
-        has_record = has_record or bits_in(choice or "")
+        has_record = bool(has_record or bits_in(choice or ""))
         history.is_lacking = bool(job.model.start_is_export) and not has_record
         reading = Reading(data, node_dir, recipe, loaded(), cores, privacy, columns, on_progress)
         reading.keeps_old = train.replay is UNSET
