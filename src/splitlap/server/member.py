@@ -20,7 +20,6 @@ from splitlap import parts
 from splitlap.learning.layout import Learnt
 from splitlap.learning.screening import RECENT_TRIPS, Calmest, ContributionScreen
 from splitlap.learning.threads import executor
-from splitlap.lengths import trip_scale
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
@@ -203,9 +202,7 @@ class Member:
 
     async def _with_reference(self, link: int, channel: Channel, hello: m.Hello) -> m.Hello:
         """Loads the starting model for an office's feedback, if that can be learnt here."""
-        largest = self.costs.feedback_scale * trip_scale(self.job.train, hello.longest)
-        has_room = largest * self.costs.trip_bytes <= self.shard.budget.total / 2
-        if not (hello.has_feedback and self._begin.upgraded and has_room):
+        if not (hello.has_feedback and self._begin.upgraded):
             return replace(hello, has_feedback=False)
         if not await self._reference.load():
             channel.close(m.NOT_READY)

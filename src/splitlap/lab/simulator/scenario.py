@@ -38,6 +38,7 @@ class OfficeSpec:
     chats: int = 0  # micro-batches in a round
     answers: Answers = "slow"
     most_rounds: int = MOST_ROUNDS
+    has_feedback: bool = False
 
 
 @dataclass(frozen=True)

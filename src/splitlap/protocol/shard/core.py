@@ -256,7 +256,9 @@ class Shard(Core):
         if hello is None:
             self.emit(Send(t.Release(admit.client, account)))
             return
-        bulk = self.costs.feedback_scale if hello.has_feedback else 1
+        scale, bulk = trip_scale(self.job.train, hello.longest), self.costs.feedback_scale
+        has_room = 2 * bulk * scale * self.costs.trip_bytes <= self.budget.total
+        bulk = bulk if hello.has_feedback and has_room else 1
         session = self.sessions[admit.link] = Session(
             admit.client,
             admit.link,
@@ -274,7 +276,7 @@ class Shard(Core):
             admit.round,
             hello.offer.chats,
             starting=bool(self.pipeline.bound),
-            scale=bulk * trip_scale(self.job.train, hello.longest),
+            scale=bulk * scale,
             bulk=bulk,
             stops=hello.stops,
             may_be_known=bool(self.job.model.start_is_export),
@@ -292,7 +294,7 @@ class Shard(Core):
             session.block,
             account,
             round=admit.round,
-            takes_feedback=hello.has_feedback,
+            takes_feedback=bulk > 1,
         )
         self.emit(ToClient(admit.link, welcome))
 
