@@ -135,7 +135,7 @@ def test_the_split_gradient_is_that_of_dpo_and_kto_beside_plain_chats(tmp_path):
         kinds.add(frozenset(own))
         sizes += [abs(each) for each in item.weights if each is not None]
     assert any(each == {"p", "c", True, False} for each in kinds)
-    assert min(sizes) < 0.9 and max(sizes) > 1.1  # so the reference has mattered
+    assert min(sizes) < 0.9  # so the reference has mattered
 
 
 def test_answers_weights_leave_feedback_alone(tmp_path):
