@@ -7,6 +7,7 @@ from splitlap.cli.common import clean_up_on_sigterm
 from splitlap.cli.node import add_office_arguments, office_options
 from splitlap.cli.text_options import add_text_arguments, text_options
 from splitlap.client.checkup import examine
+from splitlap.client.news import tell
 from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 from splitlap.text import printable
@@ -30,6 +31,7 @@ def run(arguments: argparse.Namespace) -> int:
     clean_up_on_sigterm()
     failed, stale = [], False
     for finding in examine(options):
+        tell(finding)
         print(f"{finding.verdict:<7}{finding.subject:<13}{printable(finding.text)}", flush=True)
         if finding.details:
             print(f"\n{finding.details}")

@@ -32,6 +32,7 @@ COMMANDS = {
     "install": "set a server or an office up as a service",
     "server": "run one server",
     "client": "run one office",
+    "page": "run one office from a page in the browser",
     "accept": "give an office's consent to the current job",
     "prepare": "find the names in an office's files ahead of a job",
     "check": "test an office's box, link and files before it joins",

@@ -8,15 +8,15 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import closing, suppress
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from multiprocessing import get_context
 from pathlib import Path
-from typing import Literal
 
 import psutil
 
 from splitlap import host
 from splitlap.client.dialler import Dialler, OfficeOptions
+from splitlap.client.news import Announced, Finding, Passage, Read, Verdict, tell, tell_each
 from splitlap.client.policy import JobDeclined, objection_to
 from splitlap.client.preparation import base_model, office_snapshot, outdated, text_model
 from splitlap.client.requests import REACH_CURE, ask_account, open_dialler
@@ -49,16 +49,6 @@ MOST_REPLACED = 30  # of each kind; `preview` lists them all
 RESTART_SECONDS = 30.0
 WATCH_SECONDS = 0.5  # to see how busy the box is
 
-Verdict = Literal["ok", "note", "STALE", "FAILED"]
-
-
-@dataclass(frozen=True)
-class Finding:
-    verdict: Verdict
-    subject: str
-    text: str
-    details: str = ""
-
 
 def examine(options: OfficeOptions) -> Iterator[Finding]:
     """Yields each finding once it is known. It ends early where the rest depends on a failure."""
@@ -80,6 +70,7 @@ def examine(options: OfficeOptions) -> Iterator[Finding]:
             yield Finding("FAILED", "reach", f"{address}: {answer}. {REACH_CURE}")
     if reached:
         address, settings = next(iter(reached.items()))
+        tell(Announced(settings))
         yield asyncio.run(_link(dialler, address))
         if not settings.is_included:
             yield Finding("note", "job", "The current job does not include this office.")
@@ -103,9 +94,9 @@ def _without_model(options: OfficeOptions) -> Iterator[Finding]:
     try:
         deque(read_documents(options.data, report, bool, options.folder, *how), maxlen=0)
     except UserError as error:
-        summary, _, details = str(error).partition("\n")
-        yield Finding("FAILED", "files", summary, details)
+        yield _unusable(error)
     else:
+        tell(Read(report))
         text = "Read. The steps, the replacements and a sample need the base model."
         yield Finding("note", "files", text, str(report))
 
@@ -124,10 +115,14 @@ def _box_and_files(options: OfficeOptions, settings: Settings) -> Iterator[Findi
         words = text_model(options, settings, model)
         files, snapshot_bytes = _files(options, words, job, office_codec(job, shape.width))
     except UserError as error:
-        summary, _, details = str(error).partition("\n")
-        files, snapshot_bytes = Finding("FAILED", "files", summary, details), 0
+        files, snapshot_bytes = _unusable(error), 0
     yield _disk(options.folder, LOG_BYTES + snapshot_bytes)
     yield files
+
+
+def _unusable(error: UserError) -> Finding:
+    summary, _, details = str(error).partition("\n")
+    return Finding("FAILED", "files", summary, details)
 
 
 async def _reach(options: OfficeOptions) -> tuple[Dialler, dict[str, Settings | str]]:
@@ -237,6 +232,8 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
             options, model, job, keep=False, choice=choice
         )  # as `client` does
         is_refused = _joined_with_other_text(snapshot, known)
+    tell(Read(snapshot.report, [(*each, n) for each, n in snapshot.replaced.most_common()]))
+    tell_each(Passage(each.marked, each.held_out) for each in snapshot.sequences(model))
     size = 0 if kept else snapshot.size
     own = snapshot.account(job.train.epochs)
     steps = own.size(job.train.epochs)

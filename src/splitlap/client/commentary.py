@@ -4,6 +4,7 @@ import logging
 import math
 import time
 
+from splitlap.client.news import Progress, Scored, tell
 from splitlap.protocol.answers import Count
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.marks import Marks
@@ -30,6 +31,9 @@ def tell_score(order: Evaluate, score: Score) -> None:
         _log.info("The test folder %s: %s.", when, _in_words(score.marks.test))
     if (taught := Count.of(score.marks.answers)).answers:
         _log.info("%s", _how_far_learnt(taught))
+    if when == "now" and (score.tokens or taught.answers):
+        mean = score.loss / score.tokens if score.tokens else None
+        tell(Scored(mean, order.before, taught.right, taught.right + taught.wrong))
 
 
 def _how_far_learnt(taught: Count) -> str:
@@ -63,6 +67,7 @@ class Commentary:
     def progress(
         self, saved: int, total: int, job_progress: float | None, was_reread: bool = False
     ) -> None:
+        tell(Progress(saved, total, job_progress))
         if saved >= total:
             done = (
                 "This office has nothing more to teach in this job. Any text that a reread could "

@@ -24,6 +24,7 @@ from splitlap.client.enrol import (
 )
 from splitlap.client.fetcher import Fetcher
 from splitlap.client.hours import Hours
+from splitlap.client.news import Announced, Unreachable, tell
 from splitlap.client.policy import Policy
 from splitlap.client.release import note_release, note_trial, upgrade_advice
 from splitlap.errors import UserError
@@ -179,6 +180,8 @@ class Dialler:
                 await self.ask_around(LONGEST_GREETING_SECONDS if may_be_slow else None)
             if channel.peer.serial not in self.credentials.revoked:
                 self._asker = asyncio.create_task(self._keep_asking(channel))
+                if settings.is_current:
+                    tell(Announced(settings))
                 return channel, settings
             channel.close()
 
@@ -311,6 +314,7 @@ class Dialler:
                     await asyncio.sleep(UPGRADE_SECONDS * random.random())
             except ChannelClosed as closed:
                 if attempts >= 2 * len(self.servers):
+                    tell(Unreachable())
                     self.commentary.say(
                         f"No server answers ({closed.reason}). Still trying. If this lasts, run "
                         "`splitlap check`, or ask the operator whether the job has ended.",

@@ -50,6 +50,7 @@ __all__ = [
     "limit_unsent",
     "link_file",
     "link_target",
+    "listen_on_loopback",
     "locked",
     "lower_priority",
     "make_private_folder",

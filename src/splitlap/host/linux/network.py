@@ -34,6 +34,11 @@ def allow_most_open_files() -> int:
     return most
 
 
+def listen_on_loopback() -> socket.socket:
+    """At a free port, which no other user's program can share."""
+    return socket.create_server(("127.0.0.1", 0))
+
+
 def use_bbr(sock: socket.socket) -> None:
     """Raises `OSError` if it cannot."""
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")

@@ -31,6 +31,14 @@ def allow_most_open_files() -> int:
     return MOST_HANDLES
 
 
+def listen_on_loopback() -> socket.socket:
+    sock = socket.socket()
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_EXCLUSIVEADDRUSE, 1)
+    sock.bind(("127.0.0.1", 0))
+    sock.listen()
+    return sock
+
+
 def use_bbr(sock: socket.socket) -> None:
     raise _unsupported()
 

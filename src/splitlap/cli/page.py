@@ -1,0 +1,27 @@
+"""`splitlap page`: runs an office from a page in the browser."""
+
+import argparse
+from pathlib import Path
+
+from splitlap import host
+from splitlap.cli.common import clean_up_on_sigterm
+from splitlap.page.serving import serve
+from splitlap.server.allocator import allocator_environment
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--home",
+        type=Path,
+        metavar="FOLDER",
+        default=Path.home() / "splitlap-office",
+        help="where the invite, the settings and the models are kept (default: ~/splitlap-office)",
+    )
+    parser.add_argument("--no-browser", action="store_true", help="do not open the page")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    clean_up_on_sigterm()
+    variables = allocator_environment() if host.HAS_GNU_RUNTIME else {}
+    serve(arguments.home.absolute(), variables, opens_browser=not arguments.no_browser)
+    return 0

@@ -1,0 +1,70 @@
+"""Lists folders to choose from, and turns a chosen file into a pattern that excludes it."""
+
+import os
+import re
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+from splitlap.errors import UserError
+from splitlap.records.exclusions import QUOTE
+from splitlap.records.folder import CLUTTER, SYSTEM_FOLDERS
+from splitlap.storage.lookout import hangs
+from splitlap.text import printable
+
+# What a pattern would take for a wildcard, for padding or for a slip.
+SIGNS = re.compile(r"(?P<unwritable>[\\\x00-\x1f\x85\u2028\u2029\ufeff])" rf"|[*?\[]|{QUOTE}|\s$")
+
+
+class Entry(NamedTuple):
+    is_file: bool
+    name: str
+
+
+def entries(folder: Path) -> list[Entry]:
+    """Lists what could be read there, folders first."""
+    if hangs(folder):
+        raise UserError(f"{printable(str(folder))} does not answer. Is its server switched on?")
+    try:
+        with os.scandir(folder) as listed:
+            found = [Entry(not _is_folder(each), each.name) for each in listed]
+    except (OSError, ValueError) as error:
+        why = error.strerror if isinstance(error, OSError) else "that is no folder's name"
+        raise UserError(f"{printable(str(folder))} cannot be opened: {why}.") from None
+    shown = (x for x in found if not (CLUTTER if x.is_file else SYSTEM_FOLDERS).fullmatch(x.name))
+    return sorted(shown, key=lambda each: (each.is_file, each.name.casefold()))
+
+
+def _is_folder(entry: os.DirEntry[str]) -> bool:
+    try:
+        return entry.is_dir()
+    except OSError:
+        return False
+
+
+def places() -> list[Path]:
+    """Lists where a search for a folder can start: the user's own, and each drive."""
+    drives = (Path(each.mountpoint).anchor for each in psutil.disk_partitions(all=True))
+    return [Path.home(), *map(Path, sorted(set(drives) - {""}))]
+
+
+def typed_path(text: str) -> Path:
+    """Explorer's "Copy as path" puts quotes around it."""
+    path = Path(os.path.expanduser(text.strip().strip('"')))
+    if not path.is_absolute():
+        raise UserError(f"Give the whole path of the folder, such as {Path.home() / 'Documents'}.")
+    return Path(os.path.abspath(path))
+
+
+def patterns_for(paths: Iterable[str], data: Path) -> list[str]:
+    """A sign that no pattern can hold becomes a wildcard, which may exclude more but never less."""
+    inside = (Path(each).relative_to(data) for each in paths if data in Path(each).parents)
+    return ["/" + SIGNS.sub(_as_pattern, each.as_posix()) for each in inside]
+
+
+def _as_pattern(sign: re.Match[str]) -> str:
+    if sign.lastgroup == "unwritable":
+        return "?"
+    return r"\[" if sign[0] == "[" else f"[{sign[0]}]"

@@ -1,0 +1,238 @@
+"""The office behind the page: its choices, its client, and what the commands have reported."""
+
+import shutil
+import threading
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitlap.client.news import Announced, News, Progress, Scored, Unreachable
+from splitlap.client.policy import describe_job, give_consent, objection_to
+from splitlap.errors import UserError
+from splitlap.job import job_number
+from splitlap.page.choices import Choices, read_choices, write_choices
+from splitlap.page.errands import Errand
+from splitlap.page.review import Review
+from splitlap.protocol.messages import Settings
+from splitlap.protocol.status import LAST_ENDINGS
+from splitlap.protocol.terms import Objection
+from splitlap.storage.files import encode_sealed, read_sealed, write_file
+from splitlap.wire.invite import read_invite
+
+CHOICES, STANDING = "page-choices.json", "page-standing.json"
+RESTART_SECONDS = 30.0
+NEEDS_A_PERSON = 2  # a command's exit code
+KEPT_SCORES = 100
+
+State = Literal[
+    "new", "paused", "failed", "unreachable", "connecting", "left out", "ended", "stopped",
+    "consent", "declined", "resting", "preparing", "waiting", "teaching", "taught",
+]  # fmt: skip
+
+
+class Standing(Struct, frozen=True):
+    """What was last heard of the current job."""
+
+    settings: Settings | None = None
+    progress: Progress | None = None
+    scores: tuple[tuple[float, Scored], ...] = ()  # with their times
+
+
+class Office:
+    """Hold `lock` to change it."""
+
+    def __init__(self, home: Path, variables: Mapping[str, str]) -> None:
+        self.home, self._variables, self.lock = home, variables, threading.Lock()
+        self.invite, self.folder = home / "office.invite", home / "office.state"
+        self.models = home / "models"
+        self.errands: dict[str, Errand] = {}  # the last of each command
+        self.review: Review | None = None
+        self.choices, self.standing = Choices(), Standing()
+        self.lost_choices = self.has_left = self._is_unreachable = self._wants_reread = False
+        self._hearing, self._restart_at = threading.Lock(), 0.0
+        try:
+            self.choices = read_choices(home / CHOICES)
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError):
+            self.lost_choices = True
+        with suppress(OSError, ValueError):
+            self.standing = read_sealed(home / STANDING, Standing)
+
+    @property
+    def name(self) -> str:
+        """Is empty until there is an invite."""
+        with suppress(UserError):
+            return read_invite(self.invite).name
+        return ""
+
+    @property
+    def objection(self) -> Objection | None:
+        settings = self.standing.settings
+        return objection_to(settings, self.choices.policy, self.folder) if settings else None
+
+    @property
+    def state(self) -> State:
+        client, settings = self.errands.get("client"), self.standing.settings
+        if not self.choices.takes_part:
+            return "paused" if self.choices.has_started else "new"
+        if client and not client.is_running:
+            return "failed"
+        if self._is_unreachable:
+            return "unreachable"
+        if not (client and settings):
+            return "connecting"
+        if not settings.is_included:
+            return "left out"
+        if settings.ending:
+            return "ended" if settings.ending in LAST_ENDINGS else "stopped"
+        if objection := self.objection:
+            return "consent" if objection == "consent" else "declined"
+        if not self.choices.week.are_now():
+            return "resting"
+        if not (progress := self.standing.progress):
+            return "preparing" if client.activity else "waiting"
+        return "taught" if progress.saved >= progress.total else "teaching"
+
+    def is_running(self, command: str) -> bool:
+        errand = self.errands.get(command)
+        return bool(errand and errand.is_running)
+
+    def fetched(self) -> list[Path]:
+        found = self.models.glob("job-*/adapter_config.json"), self.models.glob("job-*/config.json")
+        return sorted({file.parent for each in found for file in each}, reverse=True)
+
+    def take_invite(self, content: bytes, name: str) -> None:
+        """Keeps the last one unless this is sound."""
+        write_file(offered := self.home / "offered.invite", content)
+        try:
+            role = read_invite(offered).role
+        except UserError as error:
+            raise UserError(
+                f"{name} is not an invite, or it was damaged on the way. Choose the file ending in "
+                ".invite that the operator sent you, or ask for it again."
+            ) from error
+        finally:
+            offered.unlink()
+        if role != "client":
+            raise UserError(f"{name} invites a server. Ask the operator for your office's invite.")
+        write_file(self.invite, content)
+        self.has_left = False
+        self._stop("check", "leave")
+        self.review = None
+        self.restart_client()
+
+    def choose(self, **changes: Any) -> None:
+        """A running client starts again, so that nothing is sent under the earlier choices."""
+        choices = replace(self.choices, **changes)
+        if choices != self.choices:
+            write_choices(self.home / CHOICES, choices)
+            self.choices, self.lost_choices = choices, False
+            self.restart_client()
+
+    def restart_client(self, reread: bool = False) -> None:
+        self._stop("client")
+        self._wants_reread |= reread
+        self._is_unreachable = False
+        if not self.choices.takes_part:
+            return
+        options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
+        if self.choices.hours:
+            options.append(f"--hours={self.choices.hours}")
+        if self._wants_reread:
+            options.append("--reread")
+        self._restart_at = time.monotonic() + RESTART_SECONDS
+        self._begin("client", options, hear=self._hear)
+
+    def keep_client_running(self) -> None:
+        client = self.errands.get("client")
+        is_due = not client or client.code not in (None, NEEDS_A_PERSON)
+        if self.choices.takes_part and is_due and time.monotonic() >= self._restart_at:
+            self.restart_client()
+
+    def check(self) -> None:
+        self._stop("check")
+        self.review = review = Review(self.home, self.choices.reading)
+
+        def hear(news: News) -> None:
+            review.hear(news)
+            self._hear(news)
+
+        self._begin("check", self.choices.text_options(self.home), hear=hear)
+
+    def consent(self, shown: str) -> None:
+        settings = self.standing.settings
+        if not settings or describe_job(settings) != shown:
+            raise UserError("The job has changed since you read about it. Please read it again.")
+        give_consent(settings, self.folder)
+
+    def fetch(self) -> None:
+        if (settings := self.standing.settings) and not self.is_running("fetch"):
+            number = job_number(settings.id)
+            self._begin("fetch", [f"--job={number}", f"--out={self.models / f'job-{number}'}"])
+
+    def leave(self, erase: bool) -> None:
+        def finish() -> None:
+            self.has_left = True
+            self.invite.unlink(missing_ok=True)
+            if erase:
+                self._erase()
+
+        self.choose(takes_part=False)
+        self._stop("check", "fetch", "leave")
+        self._begin("leave", [], on_success=finish)
+
+    def erase(self) -> None:
+        """Tells no server."""
+        self.choose(takes_part=False)
+        self.close()
+        self._erase()
+
+    def close(self) -> None:
+        self._stop(*self.errands)
+
+    def _erase(self) -> None:
+        """Keeps the models, and the choices, which a new invite would need again."""
+        self.review, self.standing = None, Standing()
+        self.choices = replace(self.choices, has_started=False)
+        write_choices(self.home / CHOICES, self.choices)
+        for file in self.invite, self.home / STANDING:
+            file.unlink(missing_ok=True)
+        with suppress(FileNotFoundError):
+            shutil.rmtree(self.folder)
+
+    def _begin(self, command: str, options: list[str], **reactions: Any) -> None:
+        options = [*options, *self.choices.node_options(), "--", str(self.invite)]
+        variables = {**self._variables, **self.choices.variables()}
+        self.errands[command] = Errand(command, options, variables, **reactions)
+
+    def _stop(self, *commands: str) -> None:
+        for command in commands:
+            if errand := self.errands.pop(command, None):
+                errand.stop()
+
+    def _hear(self, news: News) -> None:
+        with self._hearing:
+            standing = self.standing
+            match news:
+                case Unreachable():
+                    self._is_unreachable = True
+                case Announced(settings):
+                    self._is_unreachable = False
+                    is_same = standing.settings and standing.settings.id == settings.id
+                    standing = replace(standing if is_same else Standing(), settings=settings)
+                case Progress():
+                    self._wants_reread = False
+                    standing = replace(standing, progress=news)
+                case Scored():
+                    scores = (*standing.scores, (time.time(), news))
+                    standing = replace(standing, scores=scores[-KEPT_SCORES:])
+            if standing != self.standing:
+                self.standing = standing
+                with suppress(OSError):  # the client tells it all again
+                    write_file(self.home / STANDING, encode_sealed(standing), sync=False)
