@@ -242,7 +242,13 @@ def test_a_view_of_50_000_files_shows_one_sheet_of_them(page):
 
 
 def test_a_name_is_found_across_lines_and_passages(page):
-    texts = "wrote to Marcus Whit", "⟦ Whit⟧field, and", "to Marcus", "⟦ Whit⟧field", "Marcus\nWhitfield"
+    texts = (
+        "wrote to Marcus Whit",
+        "⟦ Whit⟧field, and",
+        "to Marcus",
+        "⟦ Whit⟧field",
+        "Marcus\nWhitfield",
+    )
     page.checked(*(Passage(each, False) for each in texts))
     assert page.office.review.passages.holding("marcus whitfield") == [0, 2, 4]
 
