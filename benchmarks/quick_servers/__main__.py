@@ -1,0 +1,90 @@
+"""Measures servers whose passes are as quick as a GPU's, with real TLS and protocol.
+
+`one` is the most that one server of four cores carries, in trips of 512 x 2,048 values a second.
+Its passes and steps make a GPU's calls to torch, with next to no arithmetic.
+
+`tier` has four servers whose passes sleep 6 ms a trip, and 400 offices at skew 0.7 on shaped links,
+with the keys derived for a billion tokens. It is run again in lockstep.
+
+Offices are the real client, but replay one trip. The model has phi-1_5's width and three layers, so
+the server block is a twenty-third of the real one, in exchanges and in checkpoints.
+"""
+
+import argparse
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from benchmarks.quick_servers.rig import Figures, Plan, measure, write_models
+
+ALWAYS = ("train.sequence_length=512", "train.held_out_batches=0", "clients.gather_seconds=300")
+ONE = (
+    *("local.servers=1", "local.clients=100", "local.skew=0", "local.shaper=none"),
+    *("local.rtt_ms=190", "train.batch=128", "train.window=6", "train.merge_every=1"),
+    *("wire.bits=[4,2,4,2]", "wire.predicted=[]", "checkpoint.every_seconds=15"),
+)
+TIER = (
+    *("local.servers=4", "local.clients=400", "local.skew=0.7", "local.server_cores=4"),
+    "local.link=[{client=0, mbps=35, rtt_ms=190, loss_percent=0.5}]",
+)
+OFFICE_SECONDS = 0.17  # for a trip with one layer that learns, on four cores
+
+
+def describe(figures: Figures) -> str:
+    return (
+        f"{figures.loop_ms:.1f} ms a trip in the loop and {figures.process_ms:.1f} in all, "
+        f"passes of {figures.pass_sizes}, lanes {figures.lanes_busy:.0%} busy, "
+        f"{figures.peak_held_share:.0%} of the budget, {figures.rss_mib:.0f} MiB resident, "
+        f"mishaps: {figures.mishaps or 'none'}"
+    )
+
+
+def one(folder: Path, settings: list[str], seconds: float, arithmetic: str = "calls") -> None:
+    figures = measure(folder, "one", Plan([*ALWAYS, *ONE, *settings], arithmetic, 0, 12, seconds))
+    print(describe(figures))
+    print(f"{figures.trips_a_second:.1f} trips/s")
+
+
+def tier(folder: Path, settings: list[str], seconds: float, modes: list[str]) -> None:
+    hours = {}
+    for mode in modes:
+        own = [*ALWAYS, *TIER, f"train.mode={mode}", *settings]
+        figures = measure(folder, mode, Plan(own, "paced", OFFICE_SECONDS, 30, seconds))
+        hours[mode] = figures.hours
+        print(f"{mode}: {describe(figures)}")
+        print(
+            f"{mode}: {figures.trips_a_second:.1f} trips/s, and the largest office "
+            f"{figures.largest_trips_a_second:.2f}, with its uplink {figures.uplink_busy:.0%} "
+            f"busy: {figures.hours:.1f} hours for a billion tokens",
+            flush=True,
+        )
+    if len(hours) == 2:
+        print(f"{hours['sync'] / hours['async']:.2f} times lockstep's pace")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        "python -m benchmarks.quick_servers",
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    add = parser.add_argument
+    add("what", nargs="?", choices=["one", "tier"], default="one")
+    add("--out", type=Path, metavar="DIR", help="keep the models and the logs here")
+    add("--seconds", type=float, help="over which a rate is taken. Default: 30, or 60 for a tier")
+    add("--only", choices=["async", "sync"], help="of a tier's two runs")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="change a key of the job")
+    given = parser.parse_args()
+    with ExitStack() as cleanup:
+        folder = (given.out or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))).resolve()
+        folder.mkdir(parents=True, exist_ok=True)
+        write_models(folder)
+        if given.what == "one":
+            one(folder, given.set, given.seconds or 30)
+        else:
+            modes = [given.only] if given.only else ["async", "sync"]
+            tier(folder, given.set, given.seconds or 60, modes)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,112 @@
+"""A real server, whose passes and steps do no arithmetic unless it has a GPU.
+
+python -m benchmarks.quick_servers.server DIR calls|paced|real server INVITE ...
+
+With `calls` they make a GPU's calls to torch, and with `paced` they sleep. Screening's verdicts are
+ignored, since the offices replay one trip.
+"""
+
+import sys
+import time
+from collections.abc import Callable
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from benchmarks.quick_servers import hollow
+from splitlap.cli.main import main
+from splitlap.learning.optimizer import BlockOptimizer
+from splitlap.learning.screening import ContributionScreen
+from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.server import gathering, lanes, worker
+from splitlap.server.checksums import checksum
+from splitlap.server.worker import Done, Task, Worker
+from splitlap.wire.codec import output_kind
+
+TRIP_SECONDS = {"forward": 0.002, "backward": 0.004}
+STEP_SECONDS = 0.05  # a guess: no GPU has timed one
+
+
+@cache
+def _canned(lane: Worker) -> tuple[dict[str, memoryview], Tensor, Tensor]:
+    noise, gradient = torch.randn(lane.shape), torch.randn(lane.block.layout.size) * 1e-3
+    kinds = {"forward": output_kind(True), "backward": 4}
+    payloads = {name: memoryview(lane.codec.encode(kind, noise)[0]) for name, kind in kinds.items()}
+    return payloads, gradient, checksum(gradient)
+
+
+def do_no_arithmetic(folder: Path, makes_calls: bool) -> None:
+    passes, steps = cache(hollow.Passes), cache(hollow.Steps)
+
+    def run(lane: Worker, task: Task, weights: Tensor) -> Done:
+        payloads, gradient, summed = _canned(lane)
+        hollow_passes = passes(folder) if makes_calls else None
+        began = time.monotonic()
+        for part in zip(*((x.activation, x.output, x.gradient) for x in task.items), strict=True):
+            bytearray().join(part)  # as on their way to a GPU
+        if hollow_passes:
+            hollow_passes.run(task, weights)
+        else:
+            time.sleep(TRIP_SECONDS[task.kind] * len(task.items))
+        outcomes = [
+            Outcome(bytes(payloads[task.kind]), draft=True, is_prose=True) for _ in task.items
+        ]
+        seconds = time.monotonic() - began
+        if task.kind == "forward":
+            return Done(outcomes, seconds=seconds)
+        return Done(outcomes, gradient.clone(), seconds, 1.0, checksum=summed)
+
+    def change(optimizer: BlockOptimizer, gradient: Tensor, step: Any, *_: Any) -> Tensor:
+        if makes_calls:
+            steps(folder, optimizer._levels).run(step)
+        else:
+            time.sleep(STEP_SECONDS)
+        optimizer.steps += 1
+        return gradient * -1e-6
+
+    Worker.run, BlockOptimizer.change = run, change
+    for limits in worker.PASS_VALUES, worker.LARGEST_PASS:
+        limits["cpu"] = limits["cuda"]
+    lanes.count_lanes = lambda *_: 1
+    lanes.Lanes.__init__ = _on_one_core(lanes.Lanes.__init__)
+    gathering.has_choice = gathering._needs_fine_bits = lambda *_: False
+
+
+def _on_one_core(real: Callable[..., None]) -> Callable[..., None]:
+    """A GPU's lane has one thread."""
+    return lambda self, device, cores, *more: real(self, device, 1, *more)
+
+
+def ignore_verdicts() -> None:
+    def ignored(real: Callable[..., str]) -> Callable[..., str]:
+        def call(*given: Any) -> str:
+            real(*given)
+            return ""
+
+        return call
+
+    Worker._objection = ignored(Worker._objection)
+    ContributionScreen.refusal = ignored(ContributionScreen.refusal)
+
+
+def note_passes(path: Path) -> None:
+    real, file = Worker.run, path.open("a", buffering=1)
+
+    def run(lane: Worker, task: Task, weights: Tensor) -> Done:
+        done = real(lane, task, weights)
+        file.write(f"{time.time():.3f} {task.kind} {len(task.items)} {done.seconds:.4f}\n")
+        return done
+
+    Worker.run = run
+
+
+if __name__ == "__main__":
+    home, arithmetic, *words = sys.argv[1:]
+    if arithmetic != "real":
+        do_no_arithmetic(Path(home, "hollow"), arithmetic == "calls")
+    ignore_verdicts()
+    note_passes(Path(home, "passes.txt"))
+    sys.exit(main(words))
