@@ -16,9 +16,10 @@ from splitlap.profiles import Box, Facts, Layer, OfficeProfile, Speed
 from splitlap.protocol.status import Sighting
 from splitlap.recipe import resolve
 from splitlap.server.gathering import work_in_shifts
+from splitlap.sizing import resized, sizing_of
 
 MIB = 2**20
-AUTO = Job(Model("any", client_layers="auto"))
+AUTO = Job(Model("any", client_layers="auto", lora_rank=16))
 OFFICE = Speed(0.1, 0.15, 96 * MIB, 26 * MIB, 900 * MIB)
 PROCESSORS, QUICK = Speed(0.06, 0.1), Speed()
 UNCOVERED = pytest.mark.usefixtures("no_cover")
@@ -41,6 +42,10 @@ def facts_of(offices=400, servers=16, speed=PROCESSORS, mbps=35, width=2048, off
 
 def chosen(*settings, job=AUTO, **machines):
     return choose_cut(with_settings(job, settings), facts_of(**machines))
+
+
+def derived(job, facts):
+    return resolve(choose_cut(job, facts), facts)
 
 
 @pytest.mark.parametrize("machines", [{"speed": QUICK}, {"mbps": 1}, {"width": 128}])
@@ -87,7 +92,7 @@ def on_one_box(offices, cores, free_gib):
 
 @UNCOVERED
 def test_offices_on_one_box_share_its_cores_and_its_free_memory():
-    assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 9), 100) > 2
+    assert on_one_box(20, range(8, 28), 100) > 16 > on_one_box(20, range(8, 10), 100) > 2
     assert on_one_box(20, range(8), 100) == 2
     assert 2 < on_one_box(20, range(8, 28), 40) < 40 * 1024 / 20 / (96 + 26) * 0.75
     assert on_one_box(20, range(8, 28), 8) == 2
@@ -98,32 +103,43 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
     assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
 
 
-def test_auto_is_the_default_for_a_long_job_of_prose_on_a_wide_model():
-    job = chosen(job=Job(Model("any")))
-    assert job == chosen() and job.model.cut > 2
+@pytest.mark.parametrize("assistant", [False, True])
+def test_a_long_job_gets_a_high_rank_or_if_it_sets_a_low_one_deep_cuts(assistant):
+    facts = replace(facts_of(), assistant=assistant)
+    free, low = (derived(Job(Model("any", lora_rank=rank)), facts).model for rank in (None, 16))
+    assert (free.rank, free.cut, free.cuts) == (64, 2, None)
+    assert low == derived(AUTO, facts).model and low.cut > 6
 
 
-def with_offices(**fields):
-    return {"offices": tuple(replace(each, **fields) for each in facts_of().offices)}
+def test_a_deadline_gets_the_rank_that_suits_the_tokens_before_it():
+    jobs = (with_settings(Job(Model("any")), [f"train.max_seconds={x * 3600}"]) for x in (1, 4, 12))
+    assert [derived(job, facts_of()).model.rank for job in jobs] == [16, 32, 64]
+
+
+@pytest.mark.parametrize("share", [0.001, 0.01, 0.03, 0.1, 0.3])
+def test_a_job_that_begins_without_most_of_its_text_ends_with_the_same_rank_and_cut(share):
+    asked, whole = Job(Model("any")), facts_of(offices=20)
+    first = tuple(replace(x, per_epoch=round(share * x.per_epoch)) for x in whole.offices)
+    facts = replace(whole, offices=first)
+    begun = resolve(cut := choose_cut(asked, facts), facts)
+    sizes = {each.name: each.per_epoch for each in whole.offices}
+    grown, _ = resized(begun, sizing_of(cut, begun, facts), sizes)
+    assert grown.model == derived(asked, whole).model
 
 
 @pytest.mark.parametrize(
-    ("settings", "facts"),
+    ("settings", "width"),
     [
-        (["train.max_tokens=20000000"], {}),
-        (["train.max_seconds=1800"], {}),
-        (["train.optimizer=adam"], {}),
-        (["model.learns_a=false"], {}),
-        ([], {"width": 1024}),
-        ([], {"assistant": True}),
-        ([], with_offices(per_epoch=100)),
-        ([], with_offices(per_epoch=5000, tokens=5000 * 200)),
+        (["train.max_tokens=20000000"], 2048),
+        (["train.max_seconds=1800"], 2048),
+        (["train.optimizer=adam"], 2048),
+        ([], 1024),
     ],
 )
 @UNCOVERED
-def test_any_other_job_must_ask_for_it(settings, facts):
-    jobs = (with_settings(job, settings) for job in (Job(Model("any")), AUTO))
-    default, asked = (choose_cut(job, replace(facts_of(), **facts)).model for job in jobs)
+def test_a_job_whose_machines_are_not_worth_timing_must_ask_for_deep_cuts(settings, width):
+    jobs = Job(Model("any", lora_rank=16)), AUTO
+    default, asked = (chosen(*settings, job=job, width=width).model for job in jobs)
     assert (default.client_layers, default.cuts) == (2, None) and asked.cut > 2
 
 

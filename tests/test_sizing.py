@@ -21,7 +21,7 @@ ALL = {"pilot": 50} | {f"office-{n}": 5000 for n in range(399)}
 
 def begun(sizes, *settings, width=2048):
     offices = tuple(OfficeProfile(size, name=name) for name, size in sizes.items())
-    facts = Facts(width, 24, 1000, offices, (Speed(),) * 16)
+    facts = Facts(width, 24, 9 * width, offices, (Speed(),) * 16)
     asked = with_settings(Job(Model("unused")), settings)
     return (job := resolve(asked, facts)), sizing_of(asked, job, facts)
 
@@ -32,8 +32,10 @@ def test_the_batch_and_rate_suit_the_offices_that_come_late():
     for key in "batch", "learning_rate", "max_lag":
         assert getattr(job.train, key) == getattr(whole.train, key) != getattr(pilot.train, key)
     before = {key: getattr(pilot.train, key) for key in PACE}
-    assert replace(job, train=replace(job.train, **before)) == pilot
-    require_resumable(pilot, with_settings(job, []))
+    assert job.model.rank == whole.model.rank > pilot.model.rank
+    paced = with_rank(job, pilot.model.rank)
+    assert replace(paced, train=replace(job.train, **before)) == pilot
+    require_resumable(pilot, with_settings(paced, []))
     assert resized(job, sizing, ALL | {"another": 5000}) is None
 
 
@@ -58,7 +60,7 @@ def test_a_rank_that_is_set_or_a_plain_sum_does_not_grow(setting):
 
 
 def test_a_job_is_sized_for_the_text_that_its_operator_expects():
-    facts = Facts(128, 24, 1000, (OfficeProfile(50, name="pilot", tokens=25_000),), (Speed(),))
+    facts = Facts(128, 24, 9 * 128, (OfficeProfile(50, name="pilot", tokens=25_000),), (Speed(),))
     asked = with_settings(Job(Model("unused")), [f"train.expected_tokens={10**8}"])
     job = resolve(asked, expected := as_expected(asked, facts))
     whole, _ = begun({"pilot": 200_000}, width=128)
@@ -85,7 +87,8 @@ def test_the_leader_stores_a_larger_batch(tmp_path, has_sizing):
     registry = open_registry(RegistrySettings(path=str(tmp_path / "registry")))
     registry.put(JOB_KEY, msgspec.json.encode(pilot))
     store_resolved(registry, pilot, pilot, sizing if has_sizing else None)
-    _resize(SimpleNamespace(job=pilot, registry=registry), ALL)
+    commit = SimpleNamespace(shape=(2048, 10**6))
+    _resize(SimpleNamespace(job=pilot, registry=registry, commit=commit), ALL)
     stored = msgspec.json.decode(registry.get(JOB_KEY).value, type=Job)
     assert stored.train.batch > pilot.train.batch
 

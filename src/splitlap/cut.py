@@ -4,9 +4,12 @@ Each layer at an office is one fewer for the servers. It costs that office time 
 learns less from a token, since its gradients come late. So quick servers get a cut of one, and busy
 ones as deep a cut as still pays. A job waits for its largest office, while the small ones stand
 idle, so each office gets as many layers as it can run without holding up the job. A deeper cut's
-merges must also wait for more text (`cover.py`), which only a long job can afford.
+merges must also wait for more text (`cover.py`), which only a long job at a low rank can afford.
 
-journal/cuts.md has the runs behind the constants.
+So each rank that the job may have gets its best cuts, and the pair that is worth most wins. In
+practice a job long enough for a deep cut gains more from a higher rank, unless it sets its own.
+
+journal/cuts.md and rank.md have the runs behind the constants.
 """
 
 from collections import defaultdict
@@ -19,9 +22,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from splitlap.cover import cover
-from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled
+from splitlap.job import MOST_WINDOW, Job, OwnCut, Train, filled, with_rank
 from splitlap.lengths import INPUT_BYTES, with_lengths
 from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
+from splitlap.rank import NARROW_WIDTH, at_rank, ranks
 from splitlap.recipe import (
     BATCH_TOKENS,
     EFFICIENCY,
@@ -29,16 +33,14 @@ from splitlap.recipe import (
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
-    learnt_an_epoch,
     resolve,
     suits_a,
     trip_tokens,
+    worth,
 )
 
-NARROWEST = 512  # a server batches a narrower model's passes, which makes them cheaper there
-# A job that leaves the key unset gets "auto" only if it is as wide and as long as these, and this
-# share of its tokens has a loss. Others are unscored, or gain little: see journal/recipe-on-phi.md.
-SCORED_WIDTH, LONG_TOKENS, LONG_SECONDS, PROSE_SHARE = 2048, 30e6, 3600, 0.9
+# Timing takes a while, so a job that leaves the key unset is timed only if it may be this large.
+TIMED_WIDTH, LONG_TOKENS, LONG_SECONDS = 2048, 30e6, 3600
 TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by whether A learns
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 TIMING_ERROR = 2  # by which an office may seem too slow, since all are timed at once
@@ -82,23 +84,14 @@ class Choice(NamedTuple):
 def has_choice(job: Job, width: int, layers: int) -> bool:
     """Tells whether the machines must be timed. Whole layers are too large to merge often."""
     asked = job.model.client_layers
-    is_open = asked == "auto" or (asked is None and _may_be_scored(job.train, width))
-    return is_open and job.model.adapter == "lora" and width >= NARROWEST and layers > 2
+    is_open = asked == "auto" or (asked is None and _is_worth_timing(job.train, width))
+    return is_open and job.model.adapter == "lora" and width >= NARROW_WIDTH and layers > 2
 
 
-def _may_be_scored(train: Train, width: int) -> bool:
-    """Tells whether the job's keys allow for the kind of job that `_is_scored` looks for."""
+def _is_worth_timing(train: Train, width: int) -> bool:
     is_short = (train.max_tokens or inf) < LONG_TOKENS or (train.max_seconds or inf) < LONG_SECONDS
     has_recipe = train.bound > 0 and train.refreshes and train.optimizer in (None, "soap")
-    return has_recipe and width >= SCORED_WIDTH and not is_short
-
-
-def _is_scored(job: Job, facts: Facts, pace: "Pace") -> bool:
-    """Tells whether deep cuts are known to win: in a long job of prose."""
-    size, trips = trip_tokens(job), sum(each.per_epoch for each in facts.offices)
-    is_prose = learnt_an_epoch(job, facts) >= PROSE_SHARE * size * trips
-    is_long = pace.learns_a and pace.trips * size >= LONG_TOKENS
-    return is_long and is_prose and not facts.assistant
+    return has_recipe and width >= TIMED_WIDTH and not is_short
 
 
 def choose_cut(job: Job, facts: Facts) -> Job:
@@ -118,30 +111,35 @@ def _deepest_covered(job: Job, facts: Facts, tokens: float) -> int:
     Nodes of release 0.4.0 cannot be told of a cover, so they get the least cut.
     """
     most = RAREST_MERGES * BATCH_TOKENS * sqrt(tokens) / job.model.rank if facts.upgraded else 0
-    frozen = 1 if job.model.freezes_first is True else 0
-    cuts = (cut for cut in range(2, facts.layers) if cover(facts, cut, frozen) <= most)
-    return max(cuts, default=1 + frozen)
+    fewest = _fewest(job)
+    cuts = (cut for cut in range(2, facts.layers) if cover(facts, cut, fewest - 1) <= most)
+    return max(cuts, default=fewest)
+
+
+def _fewest(job: Job) -> int:
+    """Returns the layers that every office runs: one that learns, above any frozen one."""
+    return 2 if job.model.freezes_first is True else 1
 
 
 def _with_cut(job: Job, facts: Facts) -> Job:
     """Fills in the cut. A deep one also sets the keys that cost memory for each layer."""
     if _can_freeze(job, facts):
         job = filled(job, {"model.freezes_first": True})
-    fewest = 2 if job.model.freezes_first is True else 1
+    fewest = _fewest(job)
     if facts.in_shifts or not has_choice(job, facts.width, facts.layers):
         return filled(job, {"model.client_layers": fewest})
     job = with_lengths(job, facts)  # first, since a cut must leave room for the longest chat
-    pace = Pace(job, facts)
-    (rate, cuts), common = pace.best()
-    if max(cuts) <= fewest or not (job.model.client_layers or _is_scored(job, facts, pace)):
+    paces = (Pace(with_rank(job, rank), at_rank(rank, job, facts)) for rank in ranks(job, facts))
+    pace = max(paces, key=Pace.worth)
+    (rate, cuts), common = pace.best
+    if max(cuts) == fewest:
         return filled(job, {"model.client_layers": fewest})
-    cuts, common = [max(fewest, each) for each in cuts], max(fewest, common)
     own = pace.own_cuts(Choice(rate, cuts), unlisted=common)
     chosen = {
         "model.client_layers": max(cuts),
         "model.cuts": own if min(cuts) < max(cuts) else None,
         "train.window": max(each.window for each in own),
-        "model.lora_rank": job.model.rank,
+        "model.lora_rank": pace.job.model.rank,
         "model.learns_a": pace.learns_a,
     }
     return filled(job, chosen)
@@ -203,43 +201,50 @@ class Pace:
         self.job, self.facts, self.offices = job, facts, _offices(job, facts)
         self.learns_a, self._trips_a_merge = False, TOKENS_A_MERGE / trip_tokens(job)
         self._margins = UNDER_A_LIMIT if job.train.has_limit else OVER_AN_EPOCH
-        shallow = filled(job, {"model.client_layers": 1})
+        self._fewest = fewest = _fewest(job)
+        shallow = filled(job, {"model.client_layers": fewest})
         self._lockstep_batch = None if job.train.bound else resolve(shallow, facts).train.batch
         self._bears_int8 = all(each.int8 for each in facts.servers)
         self._lanes = sum(each.lanes for each in facts.servers)
-        self._paces = {1: self._tier_seconds(1)}
-        self._shallow = min(1 / self._paces[1], *(self._job_rate(x, 1) for x in self.offices))
-        self.trips = trips = job_trips(job, facts, self._shallow)
+        self._paces = {fewest: self._tier_seconds(fewest)}
+        by_offices = min(self._job_rate(x, fewest) for x in self.offices)
+        self._shallow = min(1 / self._paces[fewest], by_offices)
+        trips = job_trips(job, facts, self._shallow)
         asked, deepest = job.model.learns_a, filled(job, {"model.client_layers": facts.layers - 1})
         self.learns_a = suits_a(deepest, facts, trips) if asked is None else asked
         self._trips_a_merge = max(self._trips_a_merge, trips / MERGES_A_JOB)
-        cuts = range(1, _deepest_covered(job, facts, trips * trip_tokens(job)) + 1)
+        cuts = range(fewest, _deepest_covered(job, facts, trips * trip_tokens(job)) + 1)
         self._paces = {cut: self._tier_seconds(cut) for cut in cuts}
         # For each office and cut: the quickest job that it keeps up with.
         self._rates = [{cut: self._job_rate(x, cut) for cut in self._paces} for x in self.offices]
         if self.learns_a:
             self._doubt_ceilings()
+        self.best = self._best()
+
+    def worth(self) -> float:
+        """Of its best cuts, at its rank."""
+        return worth(self.job, self.facts, self.job.model.rank, self._learning(self.best[0]))
 
     def _doubt_ceilings(self) -> None:
-        """Raises the pace that each office is taken to allow with one layer.
+        """Raises the pace that each office is taken to allow with the fewest layers.
 
         One low timing would otherwise make a long job look bound by that office, and so give all
-        one layer. That can double its days, while needless layers cost it few tokens.
+        the fewest. That can double its days, while needless layers cost it few tokens.
         """
-        computing = median_low(self._stages(x, 1)[0] for x in self.offices)
+        fewest = self._fewest
+        computing = median_low(self._stages(x, fewest)[0] for x in self.offices)
         link = median_high(x.profile.upload_bytes_a_second for x in self.offices)
         rtt = median_low(x.profile.rtt_seconds for x in self.offices)
-        usual = OfficeProfile(1, Speed(computing), link, rtt)
+        usual = OfficeProfile(1, Speed(fixed_seconds=computing), link, rtt)
         for office, rates in zip(self.offices, self._rates, strict=True):
-            rates[1] = TIMING_ERROR * max(
-                rates[1], self._job_rate(Office(usual, office.share, 1, 0), 1)
-            )
-        self._shallow = min(1 / self._paces[1], *(rates[1] for rates in self._rates))
+            if_usual = self._job_rate(Office(usual, office.share, 1, 0), fewest)
+            rates[fewest] = TIMING_ERROR * max(rates[fewest], if_usual)
+        self._shallow = min(1 / self._paces[fewest], *(rates[fewest] for rates in self._rates))
 
-    def best(self) -> tuple[Choice, int]:
+    def _best(self) -> tuple[Choice, int]:
         """Returns the best cuts, and the best that is the same for all. Simpler ones win a tie."""
         count = len(self.offices)
-        best = Choice(self._shallow, [1] * count)
+        best = Choice(self._shallow, [self._fewest] * count)
         alike = (
             Choice(min(1 / pace, *(rates[cut] for rates in self._rates)), [cut] * count)
             for cut, pace in self._paces.items()
@@ -259,10 +264,10 @@ class Pace:
         )
 
     def _better(self, known: Choice, others: Iterator[Choice]) -> Choice:
-        other = max(others, key=self._worth)
-        return other if self._worth(other) > LEAST_GAIN * self._worth(known) else known
+        other = max(others, key=self._learning)
+        return other if self._learning(other) > LEAST_GAIN * self._learning(known) else known
 
-    def _worth(self, choice: Choice) -> float:
+    def _learning(self, choice: Choice) -> float:
         """Returns the rate, less what depth and long trips cost in learning."""
         rate, cuts = choice
         if not rate:
@@ -281,7 +286,7 @@ class Pace:
         best, rate = Choice(0, [deepest] * len(self.offices)), self._shallow
         while rate > best.rate:
             cuts = [
-                next((cut for cut in range(most, 0, -1) if rates[cut] >= rate), 0)
+                next((x for x in range(most, self._fewest - 1, -1) if rates[x] >= rate), 0)
                 for rates, most in zip(self._rates, best.cuts, strict=True)
             ]
             if not all(cuts) or rate * self._mean_pace(cuts) > 1:
@@ -315,7 +320,7 @@ class Pace:
         computing, uploading = self._stages(office, cut)
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
         seconds = self._margins.least_window * self._trip_seconds(office, cut)
-        if cut == 1:  # it can shed no layer, and the queues would drain if the job waited for it
+        if cut == self._fewest:  # it can shed no layer, and the queues would drain if the job waited for it
             seconds = self._trip_seconds(office, cut, waits=False)
         return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
@@ -331,7 +336,7 @@ class Pace:
         return office.slowness * max(1e-6, computing), sent / rate if rate else 0
 
     def _trip_seconds(self, office: Office, cut: int, waits: bool = True) -> float:
-        before = self._paces[cut if self.job.train.has_limit else 1]
+        before = self._paces[cut if self.job.train.has_limit else self._fewest]
         serving = self._lanes * (self._paces[cut] + waits * self._margins.queueing * before)
         return serving + self._seconds_away(office, cut)
 
@@ -344,7 +349,8 @@ class Pace:
 
     def _layer(self, office: Office, cut: int) -> Layer:
         speed = office.profile.speed
-        return speed.int8 if speed.int8 and self._bears_int8 and cut > 1 else speed.layer
+        may_round = self._bears_int8 and cut > self._fewest
+        return speed.int8 if speed.int8 and may_round else speed.layer
 
     def _most_in_flight(self, office: Office, cut: int) -> int:
         """As many as fit into its memory. 0 if those that the job asks for do not."""
@@ -357,7 +363,7 @@ class Pace:
         a_layer = graph / cut + cut * INPUT_BYTES * self.facts.width * trip_tokens(job)
         holds_longest = room >= a_layer * job.train.longest / job.train.length  # and no other graph
         fitting = int(room / max(1, graph)) * holds_longest
-        if cut == 1:  # there is no other choice
+        if cut == self._fewest:  # there is no other choice
             fitting = MOST_WINDOW
         asked = job.train.window or 0
         return 0 if fitting < max(1, asked) else asked or min(fitting, largest_window(job))

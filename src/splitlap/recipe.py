@@ -6,8 +6,8 @@ They trade against each other, so each is derived from those before it:
 2. The window keeps the largest office's link full at those bits, and K makes room for it. In a
    short job it is shorter, so that the offices' text stays mixed. In lockstep it is that office's
    share of a batch, which then travels at once.
-3. The rank and the batch follow the job's tokens, as far as they have been scored. A larger batch
-   learns less, so it never grows for the sake of the offices or the servers.
+3. The rank is the one that is worth most, by `rank.py`, and the batch follows the job's tokens. A
+   larger batch learns less, so it never grows for the sake of the offices or the servers.
 4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
    taken for Adam's, and gets the boost and the schedule with which SOAP keeps up.
 5. Merges take a small share of the largest office's link, at that rank. A long job with a deep
@@ -23,13 +23,14 @@ from statistics import fmean
 from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
+from splitlap.rank import NARROW_WIDTH, ranks, slowness, useful_share
 from splitlap.upload_bits import CODING_SECONDS, FEWEST_VALUES, predicted_bits
 
 USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
 SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
 USUAL_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 # The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
-NARROW_WIDTH, NARROW_BITS, DELICATE_BITS = 512, 5, 8
+NARROW_BITS, DELICATE_BITS = 5, 8
 DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning
 EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers allow
 WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
@@ -48,7 +49,6 @@ USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
-RANK_FROM_TOKENS = {1500: 64, 400: 32, 0: 16}  # tokens for each unit of the model's width
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
 SMALL_WEIGHTS = 0.04  # their root mean square. See journal/steps-of-few-tokens.md
 UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
@@ -204,10 +204,15 @@ def _tokens_a_step(job: Job, facts: Facts) -> float:
 
 
 def _rank(job: Job, facts: Facts) -> int:
-    """Only a narrow model has been scored over a job long enough for a higher rank."""
-    tokens = _useful_tokens(job, facts) / facts.width if facts.width < NARROW_WIDTH else 0
-    rank = next(rank for least, rank in RANK_FROM_TOKENS.items() if tokens >= least)
-    return max(min(rank, max(16, facts.width // 2)), job.model.start_rank or 0)
+    pace = _trips_a_second(job, facts) if job.train.max_seconds else 1
+    paces = {rank: pace / slowness(rank, job, facts) for rank in ranks(job, facts)}
+    return max(paces, key=lambda rank: worth(job, facts, rank, paces[rank]))
+
+
+def worth(job: Job, facts: Facts, rank: int, trips_a_second: float) -> float:
+    """Returns how many trips a second the job would learn from, at that rank and pace."""
+    trips = min(job_trips(job, facts, trips_a_second), _useful_trips(facts))
+    return trips_a_second * useful_share(trips * trip_tokens(job), rank, facts)
 
 
 def _learns_a(job: Job, facts: Facts) -> bool:
@@ -341,8 +346,11 @@ def job_trips(job: Job, facts: Facts, trips_a_second: float) -> float:
 
 
 def _useful_tokens(job: Job, facts: Facts) -> float:
-    trips = USEFUL_EPOCHS * sum(office.per_epoch for office in facts.offices)
-    return min(_tokens(job, facts), trips * trip_tokens(job))
+    return min(_tokens(job, facts), _useful_trips(facts) * trip_tokens(job))
+
+
+def _useful_trips(facts: Facts) -> int:
+    return USEFUL_EPOCHS * sum(office.per_epoch for office in facts.offices)
 
 
 def _trips_a_second(job: Job, facts: Facts) -> float:

@@ -1,0 +1,50 @@
+"""What a rank is worth: the one measure by which a job's rank and cut are chosen.
+
+An adapter holds only so much. With W weights, T tokens teach what 1 / (1/T + 1/(8 W)) would teach
+one that had no limit. A job's *worth* is how many of those it gains in a second. A higher rank
+wastes less of a long text, but slows each pass, and a deadline then leaves it fewer tokens.
+
+journal/rank.md has the runs behind the constants.
+"""
+
+from msgspec.structs import replace
+
+from splitlap.job import Job
+from splitlap.profiles import Facts, Speed
+
+NARROW_WIDTH = 512  # below this, a trip's time is in its links and its calls, not its arithmetic
+TOKENS_A_WEIGHT = 8  # at which half of a job's text is wasted
+RANKS = (16, 32, 64)  # a higher one would not reach the main job's quality sooner
+PRICE, NARROW_PRICE = 8, 0.11  # times rank over width: the share that an adapter adds to a trip
+
+
+def ranks(job: Job, facts: Facts) -> list[int]:
+    """Returns those that the job may have, the lowest first."""
+    if job.model.lora_rank or job.model.adapter != "lora":
+        return [job.model.rank]
+    most = max(RANKS[0], facts.width // 2)
+    return sorted({max(min(rank, most), job.model.rank) for rank in RANKS})
+
+
+def slowness(rank: int, job: Job, facts: Facts) -> float:
+    """Returns a trip's time at that rank, over its time at the job's own."""
+    price = NARROW_PRICE if facts.width < NARROW_WIDTH else PRICE
+    return (facts.width + price * rank) / (facts.width + price * job.model.rank)
+
+
+def at_rank(rank: int, job: Job, facts: Facts) -> Facts:
+    """Returns the facts as if the machines had been timed at that rank, and not at the job's."""
+    times = slowness(rank, job, facts)
+
+    def slower(speed: Speed) -> Speed:
+        int8 = speed.int8 and replace(speed.int8, seconds=times * speed.int8.seconds)
+        return replace(speed, layer_seconds=times * speed.layer_seconds, int8=int8)
+
+    offices = tuple(replace(each, speed=slower(each.speed)) for each in facts.offices)
+    return replace(facts, offices=offices, servers=tuple(map(slower, facts.servers)))
+
+
+def useful_share(tokens: float, rank: int, facts: Facts) -> float:
+    """Returns the share of so many tokens that an adapter of that rank has room to learn from."""
+    weights = 2 * facts.learnt_a_rank * rank * facts.layers  # A is about as large as B
+    return 1 / (1 + tokens / (TOKENS_A_WEIGHT * max(1, weights)))
