@@ -32,7 +32,7 @@ def resolved(*settings, shape=PHI, offices=400, trips=2e6, mbps=35, server=UNMEA
 
 def test_a_wide_model_on_quick_servers_gets_only_scored_values_and_a_window_that_fills_its_link():
     job = resolved()
-    assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 16)
+    assert (job.train.optimizer, job.train.schedule, job.model.rank) == ("soap", "linear", 64)
     assert job.wire.bits == (4, 2, 4, 2)
     assert job.train.batch * job.train.length == 65536
     assert job.train.most_in_flight == job.train.window >= 15
@@ -241,14 +241,15 @@ def test_above_its_floor_soaps_rate_is_cut_by_the_share_of_padding(padding):
     assert share_for_padding(job, padding) == pytest.approx((1 - padding) ** 0.75)
 
 
-def test_only_a_large_models_gradients_may_lag_and_less_at_a_higher_rate():
-    lags = [
-        resolved("train.steady_boost=1", f"train.learning_rate={x}").train.lag_bound
-        for x in (4e-4, 1.2e-3, 3e-3)
-    ]
-    assert lags == [6, 2, 0] and resolved().train.lag_bound >= 2
-    assert resolved("train.learning_rate=6e-4").train.lag_bound == resolved().train.lag_bound
-    assert resolved("train.learning_rate=1e-4").train.lag_bound == 1
+@pytest.mark.parametrize(("trips", "lags"), [(6000, [6, 2, 0]), (2e6, [6, 3, 3])])
+def test_a_higher_rate_bears_less_lag_unless_the_job_is_long(trips, lags):
+    rates = (f"train.learning_rate={x}" for x in (4e-4, 1.2e-3, 3e-3))
+    assert [resolved("train.steady_boost=1", x, trips=trips).train.max_lag for x in rates] == lags
+
+
+def test_only_a_large_models_gradients_may_lag():
+    assert resolved().train.lag_bound == 3
+    assert resolved("train.max_seconds=43200", server=BUSY).train.lag_bound == 3
     assert not resolved(shape=PYTHIA).train.lag_bound
     assert not resolved("train.mode=sync").train.lag_bound
 

@@ -56,8 +56,9 @@ UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
 LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md
-LAG_HEADROOM = 2  # the longest lag over that mean. Twice this where the server block is one layer
+LAG_HEADROOM = 2  # the longest lag over that mean
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
+AMPLE_LAG, AMPLE_VERSIONS = 3, 512  # the lag that keeps unequal servers busy; versions for each
 UNTIMED_VERSION_SECONDS = 10  # as with a 1.3B model and one layer. See journal/corner.md.
 GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
 MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
@@ -260,14 +261,15 @@ def _max_lag(job: Job, facts: Facts) -> int:
     """Returns the lag that gains more time than it costs in learning.
 
     A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
-    A lone server waits for no other. A lag may halve every step. That costs prose a few percent of
-    its gain. Answers that it leaves half learnt get rounds, which have no lag.
+    A lone server waits for no other. A lag shortens every step, which costs the less, the longer
+    the job: so a long one gets an ample lag at any rate. Answers that it leaves half learnt get
+    rounds, which have no lag.
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
-    borne = LAG_HEADROOM * (1 + _depth(job, facts)) * harmless_lag(job)
     versions = _versions(job, facts)
     if job.train.max_seconds and _tier_rate(job, facts) == inf:
         versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
+    borne = max(LAG_HEADROOM * harmless_lag(job), min(AMPLE_LAG, versions / AMPLE_VERSIONS))
     lag = int(min(STALENESS, borne, versions / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
 

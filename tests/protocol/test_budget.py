@@ -19,5 +19,12 @@ def test_only_a_budget_that_is_not_set_grows_with_the_graphs(job, lanes, pass_si
     assert Budget.of(stored, Costs(1, 1, 1, 1, pass_size, lanes)).limit == mib * 2**20
 
 
+def test_a_large_adapters_checkpoints_take_nothing_from_a_budget_that_is_not_set():
+    costs = Costs(1, 1, 1, 1, 1, 4, checkpoint_bytes=650 * 2**20)
+    unset, given = (Budget.of(job, costs) for job in (UNSET, RELEASED))
+    assert unset.free == given.limit == 4096 * 2**20
+    assert unset.checkpoints == given.checkpoints == given.limit - given.free > 0
+
+
 def test_a_job_file_with_no_budget_is_still_the_job_that_a_release_began():
     assert keeping_budget(RELEASED, UNSET) == RELEASED

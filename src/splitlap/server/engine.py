@@ -77,7 +77,7 @@ class Engine:
         self.shape = self.shape_of(job)
         client, server = self.shape.client, self.shape.server
         costs = self.sizes.costs(Learnt(client, job).layout.size, 1, client.size + server.size)
-        room.limit = Budget(int(job.server.memory_mib * 2**20), costs).checkpoints
+        room.limit = Budget.of(job, costs).checkpoints
         room.checkpoint_bytes = costs.checkpoint_bytes
         room.disk_to_spare = 2 * costs.checkpoint_bytes
 

@@ -28,6 +28,7 @@ STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no 
 STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
+SUMMED_COLUMNS = 2**17
 LAST_COVERS = 2  # that are kept for the last merge, since what is to come is only an estimate
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
@@ -41,6 +42,11 @@ def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
 def no_layer_counts(job: Job) -> Tensor:
     """Makes zero counts of tokens and micro-batches: a row a layer, or one with one cut."""
     return torch.zeros(job.model.learning_layers if job.model.cuts else 1, 2)
+
+
+def _summed(rows: Tensor) -> Tensor:
+    """Adds the servers' rows in fp32. A few columns at a time are widened, in the cache."""
+    return torch.cat([x.sum(0, dtype=torch.float32) for x in rows.split(SUMMED_COLUMNS, 1)])
 
 
 class Total(NamedTuple):
@@ -253,7 +259,7 @@ class Replica:
             change = self._optimizer.change(gradient, step, norm, own)
         change = hardshrink(change, SMALLEST_CHANGE).to(self._dtype)
         with self.stopwatch.timing("gather"):
-            self.weights = self.weights + self._gather(change, self._sizes)
+            self.weights = self._gather(change, self._sizes).float().add_(self.weights)
         return self.weights
 
     @property
@@ -343,7 +349,7 @@ class Replica:
         totals = notes.flatten().clone().view(torch.float32).view(len(sizes), -1).sum(0).tolist()
         whole = len(self._counts)
         layers = torch.tensor(totals[whole:]).view_as(self._layers)
-        return Total(sums.sum(0, dtype=torch.float32), layers, *totals[:whole])
+        return Total(_summed(sums), layers, *totals[:whole])
 
     def _reduce_rehearsed(self) -> Tensor:
         """Sums the tier's rehearsed gradients.
@@ -354,7 +360,7 @@ class Replica:
         pieces = own.to(self.weights.device, self._dtype).split(self._sizes)
         length, servers = self._sizes[self._collective.rank], len(self._sizes)
         parts = self._collective.exchange(pieces, [length] * servers)
-        return parts.view(servers, length).sum(0, dtype=torch.float32)
+        return _summed(parts.view(servers, length))
 
     def sum_over_tier(self, own: list[float]) -> list[float]:
         """All servers must call it together."""

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from math import ceil
 
+from msgspec import UNSET
+
 from splitlap.job import Job
 
 BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
@@ -58,8 +60,12 @@ class Budget:
 
     @classmethod
     def of(cls, job: Job, costs: Costs) -> "Budget":
+        """By default checkpoints are extra, or a large adapter's would crowd out the graphs."""
         keeps_graphs = costs.pass_size == 1
-        budget = cls(int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20), costs)
+        limit = int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20)
+        if job.server.given_mib is UNSET:
+            limit += CHECKPOINTS_HELD * costs.checkpoint_bytes
+        budget = cls(limit, costs)
         if job.train.bound and costs.weights_bytes and not job.train.refreshes:
             budget._set_aside(job.train.bound, costs.weights_bytes)
         return budget
