@@ -83,6 +83,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [A wide model's passes on processors](cpu-passes.md)
 - [Using a server's cores: threads in one pass, or a pass on each core](lanes.md)
 - [One crew for all of a server's passes](crew.md)
+- [What several late offices in a row cost another's prose](laggards-in-a-row.md)
 - [Nodes that stalled on shared cores](shared-cores.md)
 - [One copy of the frozen weights, and passes that share the cores](shared-weights.md)
 - [A whole layer in C is quicker, and we did not keep it](native-layers.md)
