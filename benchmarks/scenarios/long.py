@@ -26,8 +26,9 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.threads import keep_freed_memory
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.profiles import OfficeProfile, Speed
 from splitlap.recipe import resolve, trip_tokens
+from splitlap.server.gathering import gathered_facts
 
 SEEDS = (1,)
 OTHER_ARMS = {
@@ -59,7 +60,7 @@ def _learn(job: Job, folder: Path) -> dict[str, Any]:
     torch.set_flush_denormal(True)
     keep_freed_memory()
     base, trips = Base(resolve_model(job.model.name), job), job.train.max_tokens // trip_tokens(job)
-    job = resolve(job, Facts(base.width, len(base.layers), 0, (OfficeProfile(trips),), (Speed(),)))
+    job = resolve(job, gathered_facts(base, job, [OfficeProfile(trips)], 1, [Speed()], 1))
     settings = [f"{key}={attrgetter(key)(job)}" for key in STUDIED]
     if boost := getattr(job.train, "steady_boost", None):  # which release 0.2 lacks
         settings.append(f"train.steady_boost={boost}")
