@@ -320,7 +320,7 @@ class Pace:
         computing, uploading = self._stages(office, cut)
         longest = max(computing / self._margins.duty, uploading / self._margins.link_duty)
         seconds = self._margins.least_window * self._trip_seconds(office, cut)
-        if cut == self._fewest:  # it can shed no layer, and the queues would drain if the job waited for it
+        if cut == self._fewest:  # it can shed no layer, and queues drain if the job waits for it
             seconds = self._trip_seconds(office, cut, waits=False)
         return min(1 / longest, self._most_in_flight(office, cut) / seconds) / office.share
 
