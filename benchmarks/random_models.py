@@ -41,6 +41,8 @@ class Shape:
 SHAPES = {  # by model.name
     "random": Shape(),
     "random-small": Shape(config=SMALL),
+    "random-short": Shape(config=dict(num_hidden_layers=3, vocab_size=512)),
+    "random-hollow": Shape(config=dict(TINY, num_hidden_layers=24)),
     "random-assistant": Shape(is_assistant=True),
     "random-small-assistant": Shape(config=SMALL, is_assistant=True),
     "random-tiny-assistant": Shape(config=TINY, is_assistant=True),

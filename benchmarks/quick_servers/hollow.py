@@ -21,7 +21,6 @@ from splitlap.server.worker import Item, Task, Worker
 from splitlap.wire import quantiser
 from splitlap.wire.codec import output_kind
 
-SHAPE = dict(hidden_size=32, intermediate_size=128, num_attention_heads=2, vocab_size=512)
 TOKENS, RANK = 8, 2
 SHRINKAGE = 2048 // 32 * 16 // RANK  # of an adapter's matrix
 _run, _change = Worker.run, optimizer.BlockOptimizer.change

@@ -13,9 +13,8 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from benchmarks.corpora import write_random_phi
-from benchmarks.quick_servers import hollow
 from benchmarks.quick_servers.offices import Office
+from benchmarks.random_models import write_random_model
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network import draw_links, open_network
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES
@@ -27,7 +26,6 @@ from splitlap.storage.events import read_events
 from splitlap.storage.registry import RegistrySettings
 
 TOKENS, TRIP_TOKENS = 10**9, 512
-SHORT_PHI = dict(num_hidden_layers=3, vocab_size=512)  # an office's layers have their real size
 MOST_OFFICE_PROCESSES = 8
 LONGEST_START_SECONDS = 300
 
@@ -62,12 +60,12 @@ class Figures:
         return TOKENS / TRIP_TOKENS / max(pace, 1e-9) / 3600
 
 
-def write_models(folder: Path, is_whole: bool = False) -> None:
+def write_models(folder: Path, shape: str = "random-short") -> None:
     """Writes what runs can share."""
     if not (folder / "model").exists():
         write_case_notes(folder / "text", 1, 100, seed=1)
-        write_random_phi(folder / "text", folder / "hollow", **hollow.SHAPE)
-        write_random_phi(folder / "text", folder / "model", **({} if is_whole else SHORT_PHI))
+        write_random_model("random-hollow", folder / "text", folder / "hollow")
+        write_random_model(shape, folder / "text", folder / "model")
 
 
 def measure(shared: Path, name: str, plan: Plan) -> Figures:
