@@ -4,6 +4,7 @@ python -m benchmarks.light_offices DIR NAME...
 
 Each has its own invite and connection, and runs the real client with real tensors. They share one
 model, one text and one compute thread, and keep no log. Tensors 1 and 3 wait in place of a link.
+While DIR has a file `away`, each is switched off for a third of every period of that many seconds.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
+from weakref import WeakKeyDictionary
 
 import uvloop
 
@@ -29,7 +31,7 @@ from splitlap.protocol import messages as m
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.wire.channel import Channel
 
-LINK_SECONDS = 0.19
+LINK_SECONDS, TICK_SECONDS = 0.19, 2
 ENROLLING_AT_ONCE = 4
 
 
@@ -67,6 +69,7 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
     def send_late(channel: Channel, message: m.Message, on_flushed: Any = None) -> None:
         if isinstance(message, m.Activation | m.Gradient):
             session = sessions.get(channel)
+            began.setdefault((names_of[channel], message.seq), time.monotonic())
 
             def unless_over() -> None:
                 if sessions.get(channel) is session:
@@ -82,8 +85,9 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
         match message := await receive(channel, decoder):
             case m.Welcome(generation) if task := asyncio.current_task():
                 note("welcome", f"{generation}:{task.get_name()}")
-            case m.Result():
-                note("result", "")
+                names_of[channel] = task.get_name()
+            case m.Result(seq):
+                note("result", time.monotonic() - began.pop((names_of[channel], seq)))
             case m.Block(whole=True):
                 note("block", "")
         return message
@@ -98,9 +102,36 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
         async with enrolling:
             dialler = await Dialler.open(OfficeOptions(*paths, privacy=Privacy(keep_names=True)))
         dialler.turn_to(dialler.options.job)
-        await node._train(dialler, compute, log)
+        phase = zlib.crc32(name.encode()) / 2**32
+        while True:
+            training = asyncio.create_task(node._train(dialler, compute, log), name=name)
+            while not (training.done() or is_away(phase)):
+                await asyncio.wait([training, tick], return_when=asyncio.FIRST_COMPLETED)
+            if training.done():
+                training.result()
+                return
+            training.cancel()
+            dialler.hang_up()
+            while is_away(phase):
+                await asyncio.wait([tick])
+            for trip in [each for each in began if each[0] == name]:
+                del began[trip]
+
+    def is_away(phase: float) -> bool:
+        return bool(period) and (time.time() / period + phase) % 1 < 1 / 3
+
+    async def keep_time() -> None:
+        nonlocal tick, period
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            period = float((home / "away").read_text()) if (home / "away").exists() else 0
+            last, tick = tick, asyncio.Future()
+            last.set_result(None)
 
     sessions: dict[Channel, object] = {}
+    names_of: WeakKeyDictionary[Channel, str] = WeakKeyDictionary()
+    began: dict[tuple[str, int], float] = {}  # each trip's first try
+    tick, period = asyncio.Future[None](), 0.0
     with (
         patch.object(node, "prepare", prepare_once),
         patch("splitlap.client.session.outdated", lambda *_: ""),
@@ -108,7 +139,7 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
         patch.multiple(Channel, send=send_late, receive=receive_noted),
         patch.object(Dialler, "greet", greet_noted),
     ):
-        await asyncio.gather(*(asyncio.create_task(office(name), name=name) for name in names))
+        await asyncio.gather(keep_time(), *map(office, names))
 
 
 def main(folder: str, *names: str) -> None:

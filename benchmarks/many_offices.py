@@ -1,20 +1,22 @@
-"""Measures a real tier with etcd while its offices grow to thousands, and after a server's death.
+"""Measures a real tier with etcd as its offices grow to thousands, and through a server's faults.
 
-python -m benchmarks.many_offices DIR 400 1000 5000 --kill follower [--servers 4] [--set KEY=VALUE]
+python -m benchmarks.many_offices DIR 400 5000 --away 600
+python -m benchmarks.many_offices DIR 48 --pass-seconds 0.05 --fault kill:leader
 
 The offices are light ones (`light_offices.py`). The servers' budget fixes the trips in flight, so
-the work on offer is the same at every size. Each server has one core.
+the work on offer is the same at every size. Each server has one core, or paced passes.
 """
 
 import argparse
 import os
+import signal
 import socket
 import subprocess
 import sys
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from itertools import pairwise
+from itertools import pairwise, product
 from pathlib import Path
 from typing import NamedTuple
 from urllib.request import ProxyHandler, build_opener
@@ -26,15 +28,17 @@ from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.cluster import init_cluster
-from splitlap.storage.commit import read_commit
+from splitlap.storage.commit import Commit, read_commit
 
 SETTINGS = [
-    *("model.lora_rank=2", "model.client_layers=1", "server.memory_mib=0.14", "train.epochs=200"),
+    *("model.lora_rank=2", "server.memory_mib=0.14", "train.epochs=200"),
     *("train.sequence_length=64", "train.window=1", "train.batch=32", "train.merge_every=2"),
     *("train.held_out_batches=1", "train.learning_rate=3e-4"),
 ]
 SETTLING_SECONDS, LONGEST_WAIT_SECONDS = 5, 90
 OFFICES_A_PROCESS = 200
+SLOWDOWN, SLICE_SECONDS = 10, 0.01
+FAULTS = [":".join(x) for x in product(["kill", "pause", "slow"], ["follower", "leader"])]
 ETCD_HOST = "127.0.0.46"  # apart from the tests' etcd
 
 
@@ -45,13 +49,14 @@ class Seen(NamedTuple):
 
 
 class Tier:
-    def __init__(self, cleanup: ExitStack, home: Path, servers: int, settings: list[str]) -> None:
-        self.cleanup, self.home, self.offices = cleanup, home, 0
-        write_builtin_model(home / "model", layers=2, width=64)
+    def __init__(self, cleanup: ExitStack, given: argparse.Namespace) -> None:
+        self.cleanup, self.home, self.offices = cleanup, given.out.resolve(), 0
+        home, servers, self.pass_seconds = self.home, given.servers, given.pass_seconds
+        write_builtin_model(home / "model", layers=given.layers, width=given.width)
         write_case_notes(home / "text", 1, 100, seed=1)
-        job = with_settings(Job(model=Model(name=str(home / "model"))), SETTINGS + settings)
+        job = with_settings(Job(model=Model(name=str(home / "model"))), SETTINGS + given.set)
         self.cores = sorted(os.sched_getaffinity(0))
-        self.spare_cores = self.cores[servers:] or self.cores
+        self.spare_cores = self.cores if self.pass_seconds else self.cores[servers:] or self.cores
         os.sched_setaffinity(0, self.spare_cores)
         self.etcd = cleanup.enter_context(LocalEtcd(home / "etcd", [ETCD_HOST] * 3))
         self.cluster = init_cluster(home / "cluster", job, self.etcd.settings)
@@ -72,9 +77,14 @@ class Tier:
         return process
 
     def _start_server(self, name: str) -> psutil.Popen:
-        own = [self.cores[self.names.index(name)]] if len(self.cores) > len(self.names) else []
+        has_own = len(self.spare_cores) < len(self.cores)
+        own = [self.cores[self.names.index(name)]] if has_own else []
         words = "server", self.home / "invites" / name, "--cores=1", f"--dir={self.home / name}"
-        return self._start(name, "splitlap", *words, cores=own)
+        return self._start(name, "benchmarks.paced_server", self._pace(name, 1), *words, cores=own)
+
+    def _pace(self, name: str, slowdown: float) -> Path:
+        (new := self.home / "pace").write_text(str(slowdown * self.pass_seconds))
+        return new.replace(self.home / f"{name}.pace")
 
     def seen(self, kind: str, since: float) -> list[Seen]:
         lines = (x for path in self.home.glob("*.seen") for x in path.read_text().split("\n")[:-1])
@@ -110,10 +120,21 @@ class Tier:
         began, before = time.time(), used()
         time.sleep(seconds)
         shares = [(now - then) / seconds for then, now in zip(before, used(), strict=True)]
-        rate = sum(each.time < began + seconds for each in self.seen("result", began)) / seconds
+        rate, words = self._trips(began, seconds)
         cores = "leader's loop {:.2f}, another's {:.2f}, leader {:.2f}, etcd {:.2f}".format(*shares)
-        print(f"{rate:.0f} trips/s; cores: {cores}", flush=True)
+        print(f"{words}; cores: {cores}", flush=True)
         return rate
+
+    def _trips(self, since: float, seconds: float) -> tuple[float, str]:
+        """A trip lasts from its first try to its tensor 4."""
+        results = [x for x in self.seen("result", since) if x.time < since + seconds]
+        took = sorted(float(each.what) for each in results) or [0]
+        moments = since, *(each.time for each in results), since + seconds
+        return len(results) / seconds, (
+            f"{len(results) / seconds:.1f} trips/s, median {took[len(took) // 2]:.1f} s, "
+            f"slowest 1% from {took[len(took) * 99 // 100]:.1f} s, most {took[-1]:.1f} s, "
+            f"longest pause {max(b - a for a, b in pairwise(moments)):.1f} s"
+        )
 
     def time_status(self) -> None:
         command = [sys.executable, "-m", "splitlap", "status", str(self.cluster.folder)]
@@ -127,29 +148,47 @@ class Tier:
             times.append(f"{path} {_after(time.time(), began)}")
         print(", ".join(times), flush=True)
 
-    def kill_and_restart(self, leader: bool) -> None:
+    def suffer(self, fault: str, seconds: float) -> None:
+        """Measures from the start of a fault that lasts that long, and then from its end."""
+        (kind, whom), commit = fault.split(":"), read_commit(self.cluster.shared)[0]
+        name = next(x for x in self.names if (x == commit.leader) == (whom == "leader"))
+        server, began = self.servers[name], time.time()
+        if kind == "slow":
+            self._pace(name, SLOWDOWN)
+            while time.time() < began + seconds:
+                server.send_signal(signal.SIGSTOP)
+                time.sleep((SLOWDOWN - 1) * SLICE_SECONDS)
+                server.send_signal(signal.SIGCONT)
+                time.sleep(SLICE_SECONDS)
+            self._pace(name, 1)
+        else:
+            server.send_signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+            time.sleep(seconds)
+        self._report(f"{fault} ({name})", began, commit)
+        commit, began = read_commit(self.cluster.shared)[0], time.time()
+        if kind == "kill":
+            server.wait()
+            self.servers[name] = self._start_server(name)
+        else:
+            server.send_signal(signal.SIGCONT)
+        _wait_for(self.all_serve_at)
+        time.sleep(2 * SETTLING_SECONDS)
+        self._report("  mended", began, commit)
+
+    def all_serve_at(self) -> float | None:
+        """Returns the time, if the newest generation has begun with every server."""
         commit = read_commit(self.cluster.shared)[0]
-        name = next(each for each in self.names if (each == commit.leader) == leader)
-        self._disturb("leader killed" if leader else "follower killed", self.servers[name].kill)
-        self.servers[name].wait()
-        self._disturb("restarted", lambda: self.servers.update({name: self._start_server(name)}))
+        said = f"Generation {commit.generation} begins"
+        logs = (self.home / f"{name}.log" for name in self.names)
+        return time.time() if all(said in log.read_text() for log in logs) else None
 
-    def _disturb(self, what: str, act: Callable[[], object]) -> None:
-        generation, began = read_commit(self.cluster.shared)[0].generation, time.time()
-        act()
-
-        def regrouped_at() -> float | None:
-            is_new = read_commit(self.cluster.shared)[0].generation > generation
-            return time.time() if is_new else None
-
-        opened_at = _wait_for(regrouped_at)
-        back_at = opened_at and _wait_for(self.all_in_at)
-        time.sleep(2)
-        results = [began, *(each.time for each in self.seen("result", began)), time.time()]
+    def _report(self, what: str, began: float, before: Commit) -> None:
+        after = read_commit(self.cluster.shared)[0]
         print(
-            f"{what}: new generation {_after(opened_at, began)}, all in {_after(back_at, began)},",
-            f"longest pause {max(b - a for a, b in pairwise(results)):.1f} s,",
-            f"{len(self.seen('dial', began))} dials, {len(self.seen('block', began))} whole blocks",
+            f"{what}: {self._trips(began, time.time() - began)[1]};",
+            f"{after.generation - before.generation} generations,",
+            f"{after.rollbacks - before.rollbacks} rollbacks,",
+            f"{len(self.seen('dial', began))} dials",
             flush=True,
         )
 
@@ -180,22 +219,31 @@ def main() -> None:
     parser.add_argument("sizes", type=int, nargs="+", metavar="OFFICES")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=45, help="over which a rate is taken")
-    parser.add_argument("--kill", action="append", default=[], choices=["follower", "leader"])
-    parser.add_argument("--kill-from", type=int, default=0, metavar="OFFICES")
+    parser.add_argument("--pass-seconds", type=float, default=0, help="for each micro-batch")
+    parser.add_argument("--layers", type=int, default=3)
+    parser.add_argument("--width", type=int, default=64)
+    parser.add_argument("--away", metavar="SECONDS", help="each is off for a third of this period")
+    parser.add_argument("--fault", action="append", default=[], choices=FAULTS, help="at the end")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     given, rates = parser.parse_args(), []
     given.out.mkdir(parents=True)
     with ExitStack() as cleanup:
-        tier = Tier(cleanup, given.out.resolve(), given.servers, given.set)
+        tier = Tier(cleanup, given)
         tier.grow(1)  # which resolves the job
         for size in given.sizes:
             tier.grow(size)
+            _wait_for(tier.all_serve_at)
             time.sleep(SETTLING_SECONDS)
             rates.append(tier.measure(given.seconds))
             tier.time_status()
-            for whom in given.kill if size >= given.kill_from else ():
-                tier.kill_and_restart(leader=whom == "leader")
-    print(f"The largest keeps {rates[-1] / rates[0]:.2f} of the smallest's rate.")
+        if given.away:
+            (tier.home / "away").write_text(given.away)
+            print("== A third leave, and then others in their turn")
+            tier.measure(given.seconds)
+            rates.append(tier.measure(given.seconds))
+        for fault in given.fault:
+            tier.suffer(fault, given.seconds)
+    print(f"The last keeps {rates[-1] / rates[0]:.2f} of the first's rate.")
 
 
 if __name__ == "__main__":

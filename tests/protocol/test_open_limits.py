@@ -7,18 +7,13 @@ from msgspec.structs import replace
 from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
-from test_salvage import merge
 from test_sick_servers import under_dying_leaders
 
-from splitlap.job import Train
 from splitlap.lab.simulator import tier
 from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
 from splitlap.lab.simulator.world import World
-from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.retention import left_on_server
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference
-from splitlap.protocol.salvage import Gatherings, Unsaved
-from splitlap.protocol.tier_messages import Close
 
 
 class StillOpen(Exception):
@@ -75,18 +70,6 @@ def test_training_goes_on_through_an_outage_that_begins_in_a_regrouping():
     world.tier.stop_registry(100)
     before = run(world, 50).referee.counts["apply"]
     expect(run(world, 60).referee.counts["apply"] > before)
-
-
-@fails("until a server has failed, a large job gathers its moments only at a checkpoint")
-def test_survivors_keep_a_large_jobs_work_long_after_its_checkpoint():
-    start, unsaved = Record(version=200), Unsaved((1,), 4)
-    gatherings = Gatherings(Train(optimizer="soap"), start, 4, 10**8, 0)
-    for version in range(201, 301):
-        keeping = gatherings.close(Close(1, 0, True, None))
-        unsaved.told(merge(version))
-        unsaved.stepped(None, keeping.missed_versions)
-        assert version > 201 or unsaved.record((1,), start, 1)
-    expect(unsaved.record((1,), start, 1))
 
 
 @fails("one that nobody could score may be the best")

@@ -4,11 +4,13 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from test_failover import members, run, times, world_of
+from test_failover import JOB, members, run, times, world_of
 
 from splitlap.job import Train
 from splitlap.lab.simulator.deaths import simulate_deaths
 from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.scenario import OfficeSpec, Scenario, make_job
+from splitlap.lab.simulator.world import World
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
@@ -47,6 +49,11 @@ def a_release_is_overlooked(self, merged, accounts, real=MergeLedger.close):
     real(self, merged, accounts)
 
 
+def only_cuts_gather(self, close, real=Gatherings.close):
+    self._pays_until = 0
+    return real(self, replace(close, versions_to_come=0))
+
+
 def one_copy_will_do(self, real=Failover._salvage):
     if self.replication.holders:
         self._open(tuple(self.replication.holders))
@@ -63,7 +70,7 @@ MUTATIONS = {
     "no release": (MergeLedger, "close", a_release_is_overlooked, "is wrong about"),
     "one copy": (Failover, "_salvage", one_copy_will_do, "copies"),
     "any moments": (salvage, "_may_miss", lambda *_: True, "moments miss"),
-    "no gathering": (salvage, "FEW_WEIGHTS", 0, "rolled back"),
+    "no gathering": (Gatherings, "close", only_cuts_gather, "rolled back"),
 }
 
 
@@ -87,7 +94,7 @@ def test_the_simulator_notices(mutation, monkeypatch):
             return str(error)
         return ""
 
-    assert any(evidence in violation(seed) for seed in [0, *range(1, 2000, 4)])
+    assert any(evidence in violation(seed) for seed in [*range(0, 24, 4), *range(1, 2000, 4)])
 
 
 def offer(version, digest="a", servers=4):
@@ -185,32 +192,43 @@ def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed
 @pytest.mark.parametrize("seed", range(20))
 def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight(seed):
     draw, start, seen = Random(seed), Record(), 0  # versions, by the moments in `start`
-    every, life, weights = draw.choice([1, 6]), draw.choice([8, 200]), draw.choice([10**4, 10**8])
+    every, life, versions = draw.choice([1, 6]), draw.choice([8, 200]), draw.choice([150, 3000])
     train = Train(optimizer=draw.choice(["soap", "adam"]))
-    for _ in range(30):
-        wary_until, unsaved, gathered = draw.choice([0, 99]), Unsaved((1,), 4), seen
-        gatherings = Gatherings(train, start, 4, weights, wary_until)
+    overstated = draw.choice([0, 1, 4])  # the leader's forecast
+    while start.version < versions:
+        unsaved, gathered, gatherings = Unsaved((1,), 4), seen, Gatherings(train, start, 4)
         for count in range(1, every + draw.randint(1, life)):
-            if keeping := gatherings.close(Close(1, 0, count % every == 0, None)):
+            to_come = overstated * max(0, versions - start.version - count)
+            close = Close(1, 0, count % every == 0, None, versions_to_come=to_come)
+            if keeping := gatherings.close(close):
                 gathered = seen + count if keeping.gathers else gathered
                 unsaved.told(merge(start.version + count))
                 unsaved.stepped(None, keeping.missed_versions)
-        if record := unsaved.record((1,), start, start.number + 1):
-            start, seen = record, gathered
-        assert record or (weights == 10**8 and not wary_until)
-        assert 8 * seen >= 7 * start.version
+        start, seen = unsaved.record((1,), start, start.number + 1), gathered
+        assert 8 * (start.version - seen) <= max(start.version, versions if overstated else 0)
+    assert 8 * seen >= 7 * start.version
 
 
-@pytest.mark.parametrize(
-    ("weights", "wary_until", "most", "exchanges"),
-    [(10**8, 0, 0, 0), (10**8, 1, 45, 99), (10**4, 0, 60, 4950)],
-)
-def test_gatherings_between_cuts_die_out_and_a_large_job_has_none_until_a_failure(
-    weights, wary_until, most, exchanges
-):
-    rule, between = Gatherings(Train(optimizer="soap"), Record(), 4, weights, wary_until), []
-    for cut in range(1, 51):
-        between += [rule.close(Close(1, 0, True, None)) for _ in range(99)]
-        assert rule.close(Close(1, 0, True, cut)).gathers
-    assert sum(each.gathers for each in between) <= most
-    assert sum(each.may_exchange for each in between) == exchanges
+@pytest.mark.parametrize(("versions", "most"), [(5000, 0), (200, 20)])
+def test_a_long_job_gathers_only_at_its_cuts_though_every_merge_can_be_saved(versions, most):
+    rule, between = Gatherings(Train(optimizer="soap"), Record(), 4), []
+    for version in range(1, versions + 1):
+        cut = None if version % 100 else version // 100
+        keeping = rule.close(Close(1, 0, True, cut, versions_to_come=versions - version))
+        assert keeping.may_exchange and keeping.missed_versions is not None
+        assert keeping.gathers or not cut
+        between.append(keeping.gathers and not cut)
+    assert sum(between) <= most
+
+
+def test_under_an_older_leader_a_large_job_exchanges_nothing_for_a_salvage():
+    rule = Gatherings(Train(optimizer="soap"), Record(), 4, pays_until=0)
+    assert rule.close(Close(1, 0, True, None)) == (False, False, None)
+
+
+def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
+    offices = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.5) for n in range(4))
+    world = run(World(Scenario(make_job(JOB.train, every_seconds=100), offices, 4)), 60)
+    world.tier.busy_disk(members(world)[2], 20)
+    world.tier.crash(members(world)[1], 100)
+    assert times(run(world, 90), "resume", generation=2) and not world.tier.rollbacks

@@ -12,7 +12,7 @@ from altered_nodes import folder_of, with_known_gradients
 from splitlap.cli.main import main
 from splitlap.client.learner import Learner
 from splitlap.job import Job
-from splitlap.protocol import salvage
+from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.lifecycle.commands import Open
 from splitlap.server.collective import Collective
 from splitlap.server.copies import Copies
@@ -107,8 +107,8 @@ def start_with_known_gradients(words):
     return start(words, with_known_gradients)
 
 
-def start_as_if_large(words):
-    salvage.FEW_WEIGHTS = 0
+def start_as_if_long(words):
+    Leader._versions_to_come = lambda _: 10**4
     return start(words)
 
 

@@ -72,7 +72,7 @@ def real_recipe(lab, servers):
 def assert_moments_are_fresh(lab):
     (commit,) = lab.salvages()
     steps = load_checkpoint(lab.out, commit["checkpoint"]).optimizer["steps"]
-    assert 8 * steps >= 7 * commit["version"]
+    assert 8 * (commit["version"] - steps) <= load_checkpoint(lab.out).record.version
 
 
 def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
@@ -82,10 +82,11 @@ def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
     assert_moments_are_fresh(lab)
 
 
-def test_a_large_job_rolls_back_at_its_first_death_and_is_ready_for_the_second(lab):
-    (lab.folder / mortals.DEATHS).write_text(f"{mortals.IN_MERGE}\n{mortals.IN_EXCHANGE}")
-    lab.complete(real_recipe(lab, 5), entry="mortals:start_as_if_large")
+def test_a_long_job_gathers_no_moments_and_yet_keeps_its_work_through_two_deaths(lab):
+    deaths = [mortals.IN_MERGE, mortals.IN_EXCHANGE]
+    complete_through(lab, real_recipe(lab, 5), deaths, "mortals:start_as_if_long")
     status = read_status(lab.out)
-    assert (status.rollbacks, status.salvages) == (1, 1)
-    assert b"_salvages 1.0" in prometheus_text(status)
-    assert_moments_are_fresh(lab)
+    assert (status.rollbacks, status.salvages) == (0, 2)
+    assert b"_salvages 2.0" in prometheus_text(status)
+    for commit in lab.salvages():
+        assert not load_checkpoint(lab.out, commit["checkpoint"]).optimizer.get("steps")

@@ -75,6 +75,7 @@ class Offer(Message, frozen=True):
     servers: int  # in its generation
     score_in_seconds: float = 0
     lines: dict[str, list[bytes]] = msgspec.field(default_factory=dict)  # of each one's event log
+    unsaved_seconds: float = 0  # that its work took, and would take again
 
 
 class Veto(Message, frozen=True):

@@ -506,6 +506,7 @@ class Failover(Core):
                 self._open()
                 return
             patience = SALVAGE_SECONDS + SALVAGE_PREPARATIONS * (self.now - self._preparing_since)
+            patience = max(patience, offer.unsaved_seconds)  # which a rollback would cost
             self.phase, self._salvage_until = "salvaging", self.now + patience
             self.replication.begin(offer.reference.number, self.now)
             self.emit(f.Salvage(offer))

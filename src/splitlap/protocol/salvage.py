@@ -8,9 +8,10 @@
 3. The new leader takes the newest merge on which two survivors agree: the *salvage*. It takes none
    if two differ on one merge, or if any has seen the weights blow up or differ.
 4. A salvage needs the copies of any checkpoint, and the swap that opens the generation commits it.
-   If those cannot be had soon, the generation starts from the last checkpoint instead.
+   If those take longer than its work did, the generation starts from the last checkpoint instead.
 5. The optimizers' moments are sharded, so a salvage has those that were last gathered. Over the
-   whole job, they may miss only one version in `VERSIONS_FOR_EACH_MISSED`.
+   whole job, they may miss only one version in `VERSIONS_FOR_EACH_MISSED`. A merge gathers them if
+   it could not be salvaged otherwise, which in a long job is hardly ever.
 
 See journal/server-loss.md.
 """
@@ -32,7 +33,8 @@ WITNESSES = 2
 MOST_LINE_BYTES = 2**24  # compressed: about 200,000 trips since the last commit
 VERSIONS_FOR_EACH_MISSED = 8
 MOMENTUM_VERSIONS, SOAP_MOMENTUM_VERSIONS = 9, 2  # of steps that go with a lost momentum
-FEW_WEIGHTS = 2**18  # whose optimizers' state is 2 MiB
+ADVANCE = 0.25  # the share of the versions to come that count already, since they are a forecast
+EVER = 2**62  # a checkpoint's number
 
 T = TypeVar("T")
 Origin = tuple[int, ...]  # a generation's number, and whatever tells it from others of that number
@@ -43,24 +45,20 @@ class Keeping(NamedTuple):
 
     gathers: bool  # the optimizers' whole state
     may_exchange: bool  # the sums that wait for a step
-    missed_versions: int  # by the moments, over the whole job, if this merge is salvaged
+    missed_versions: int | None  # by the moments, in the whole job, if it is salvaged. Or too many
 
 
 class Gatherings:
     """Decides, alike on every server, at which merges they gather the optimizers' state.
 
-    A cut always does. Other merges do as rule 5 demands: each one at first, and then ever fewer.
-    A large job pays for that only up to the checkpoint `wary_until`, which follows a failure.
+    A cut always does. Other merges do as rule 5 demands, before the checkpoint `pays_until`.
     """
 
-    def __init__(
-        self, train: Train, start: Record, servers: int, weights: int, wary_until: int
-    ) -> None:
+    def __init__(self, train: Train, start: Record, servers: int, pays_until: int = EVER) -> None:
         self._version = self._gathered_at = start.version
         self._missed, self._checkpoint = start.missed_versions, start.number
         self._momentum = SOAP_MOMENTUM_VERSIONS if train.optimizer == "soap" else MOMENTUM_VERSIONS
-        self._may_survive, self._is_small = servers > WITNESSES, weights <= FEW_WEIGHTS
-        self._wary_until = wary_until
+        self._may_survive, self._pays_until = servers > WITNESSES, pays_until
 
     def close(self, close: Close) -> Keeping | None:
         """Counts a version. Returns how to keep it, if it is a merge."""
@@ -68,10 +66,11 @@ class Gatherings:
         if not close.merge:
             return None
         self._checkpoint = close.cut or self._checkpoint
-        may_exchange = self._may_survive and (self._is_small or self._checkpoint < self._wary_until)
+        may_exchange = self._may_survive and self._checkpoint < self._pays_until
         missed = self._missed + self._version - self._gathered_at + self._momentum
-        if close.cut is None and (_may_miss(missed, self._version) or not may_exchange):
-            return Keeping(False, may_exchange, missed)
+        is_borne = _may_miss(missed, self._version + ADVANCE * close.versions_to_come)
+        if close.cut is None and (is_borne or not may_exchange):
+            return Keeping(False, may_exchange, missed if is_borne else None)
         self._gathered_at = self._version
         return Keeping(True, may_exchange, self._missed)
 
@@ -84,11 +83,11 @@ class Unsaved(Generic[T]):
         self.merged: Merged | None = None
         self.tensors: T | None = None
         self.is_doubted = False
-        self._missed_versions = 0
+        self._missed_versions: int | None = 0
         self._accounts: dict[str, Account] = {}  # those that this generation has changed
         self._turns: dict[str, Turns] = {}  # likewise
         self._told: deque[Merged] = deque()
-        self._stepped: deque[tuple[T | None, int]] = deque()
+        self._stepped: deque[tuple[T | None, int | None]] = deque()
         self._lines: list[dict[str, bytes] | None] = []  # by merge. None: there were too many
         self._line_bytes = self._lines_at_cut = 0
 
@@ -96,7 +95,7 @@ class Unsaved(Generic[T]):
         self._told.append(merged)
         self._pair()
 
-    def stepped(self, tensors: T | None, missed_versions: int = 0) -> None:
+    def stepped(self, tensors: T | None, missed_versions: int | None = 0) -> None:
         self._stepped.append((tensors, missed_versions))
         self._pair()
 
@@ -118,7 +117,7 @@ class Unsaved(Generic[T]):
         merged, accounts = self.merged, base.accounts | self._accounts
         if not (merged and merged.may_save and origin == self.origin) or None in self._lines:
             return None
-        if not _may_miss(self._missed_versions, merged.version):
+        if self._missed_versions is None:
             return None
         new, turns = newly_merged(base.accounts, accounts), base.turns | self._turns
         steps = {client: len(each.saved) for client, each in accounts.items()}
@@ -165,8 +164,8 @@ def choose(answers: Iterable[f.Offer | f.Veto | None]) -> f.Offer | None:
     return max(agreed, key=lambda each: each.version, default=None)
 
 
-def _may_miss(missed: int, version: int) -> bool:
-    return VERSIONS_FOR_EACH_MISSED * missed <= version
+def _may_miss(missed: int, versions: float) -> bool:
+    return VERSIONS_FOR_EACH_MISSED * missed <= versions
 
 
 def _size(lines: dict[str, bytes]) -> int:

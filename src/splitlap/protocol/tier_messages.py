@@ -249,6 +249,7 @@ class Close(Message, frozen=True):
     held: dict[str, float] = field(default_factory=dict)  # idle offices, each with its stake
     pull: float = 0  # the weight of this server's anchors together, in trips
     pupils: frozenset[str] = frozenset()  # of a round, so anchors hold only their prose
+    versions_to_come: int = 0  # in the job, as far as the leader can tell
 
 
 class Merged(Message, frozen=True):

@@ -123,7 +123,7 @@ async def open_generation(
     await watch.apply(step)
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
-    past = rollback, commit.marks, restore, commit.wary_until
+    past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     return Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
 

@@ -39,7 +39,7 @@ from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
 from splitlap.server.log_heads import LogHeads
-from splitlap.server.older_leader import exchange_as_they_do
+from splitlap.server.older_leader import exchange_as_they_do, pays_for_salvage_until
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller
 from splitlap.server.release import Release
@@ -108,7 +108,7 @@ class Member:
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
-        tier = len(begin.members), saved, begin.wary_until
+        tier = len(begin.members), pays_for_salvage_until(begin, saved)
         self._gatherings = Gatherings(begin.job.train, start.record, *tier)
         self._gathered: States = start.optimizer, start.client_optimizer
         self._lines = log.copy = deque[bytes]()  # of the log, since the last merge

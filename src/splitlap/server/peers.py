@@ -17,6 +17,7 @@ from splitlap.protocol import failover_messages as f
 from splitlap.protocol.failover_messages import SILENCE_SECONDS as SILENCE_SECONDS
 from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
+from splitlap.protocol.salvage import EVER
 from splitlap.protocol.status import Ending, Status
 from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
 from splitlap.storage.checkpoints import TENSORS, Reference, copy_name
@@ -46,7 +47,7 @@ class Begin(Message, frozen=True):
     rollback: bool
     marks: tuple[int, ...] = ()
     restore: int = 0  # the mark of the last one
-    wary_until: int = 0  # see `Gatherings`
+    wary_until: int = EVER  # only a leader of release 0.4.0 sets it: see `older_leader.py`
     # Seeds the audit's projections of gradients. It is never stored or logged.
     secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
     upgraded: bool = False  # see `Rollout.is_upgraded`. If so, every node has the newest formats

@@ -88,7 +88,7 @@ def make_offer(
     reference, files = saved.sealed(commit.timeline, room)
     ledger = hashlib.sha256(msgspec.json.encode(record.accounts, order="sorted")).hexdigest()
     digest = ledger + weights_digest(at.server, at.unrounded_client)
-    more = merged.score_in_seconds, unsaved.lines()
+    more = merged.score_in_seconds, unsaved.lines(), record.seconds - before.seconds
     return f.Offer(record.version, digest, reference, unsaved.servers, *more), saved, files
 
 

@@ -37,11 +37,14 @@ def simulate_deaths(seed: int) -> Result:
 
 
 def _one_at_a_time(seed: int, rng: Random) -> Result:
-    offices = [OfficeSpec(f"client-{n}", 10**5, rng.choice([0, 1]), rtt=0.6) for n in range(3)]
+    size, seconds = rng.choice([(10**5, 30), (120, 1000)])  # a short job must gather between cuts
+    offices = [OfficeSpec(f"client-{n}", size, rng.choice([0, 1]), rtt=0.6) for n in range(3)]
     mode, every = rng.choice(MODES), rng.choice([1, 2])
-    job = make_job(Train(mode=mode, sequence_length=TOKENS, window=1, merge_every=every))
+    train = Train(mode=mode, sequence_length=TOKENS, window=1, merge_every=every)
+    job = make_job(train, every_seconds=seconds)
     faults = (Fault("lose_connection", 1),)  # with none, no work could be sent again
-    world = World(Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed))
+    scenario = Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed)
+    world = World(replace(scenario, block_bytes=rng.choice([2**16, 2**23, 2**26])))
     tier = world.tier
     while not world.referee.counts["apply"]:  # for 5 s more, the first score forbids a salvage
         run_for(world, 1)

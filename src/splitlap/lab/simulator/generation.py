@@ -28,7 +28,6 @@ class Surroundings(Protocol):
     network: Network
     machines: dict[str, Machine]
     rollbacks: int
-    wary_until: int
 
     def reached(self, generation: "Generation", step: str) -> None: ...
 
@@ -78,7 +77,6 @@ class Generation:
         self._base = self.referee.committed[self.start[0] if self.start else 0]
         require(self._base is self.referee.newest, "saved", "a generation undid a commit")
         self.replicas = Replicas(servers, self._base, self.referee, self.tier.network)
-        self.replicas.wary_until = self.tier.wary_until
         self.members: dict[str, Member] = {}
         self.process = host.term
         self.saving_since: float | None = None

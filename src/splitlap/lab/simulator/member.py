@@ -63,7 +63,6 @@ class Replicas:
             list
         )
         self._done_at = 0.0
-        self.wary_until = 0
         self._gathered_at = start.record.version
         self._missed: dict[int, int] = {}  # by the moments that were last gathered, for each merge
 
@@ -142,8 +141,7 @@ class Member:
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.slowdown = 1.0
         self.unsaved = Unsaved[int]((generation,), len(replicas.servers))
-        sizes = len(replicas.servers), self.scenario.block_bytes // 4
-        self._gatherings = Gatherings(job.train, start.record, *sizes, replicas.wary_until)
+        self._gatherings = Gatherings(job.train, start.record, len(replicas.servers))
         self._keepings: deque[Keeping] = deque()  # of the merges under way
         self.links: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}

@@ -18,7 +18,6 @@ from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.lifecycle import state
-from splitlap.protocol.lifecycle.commands import WARY_CHECKPOINTS
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.kept import Kept
@@ -56,6 +55,12 @@ class Cluster(Surroundings, Protocol):
     def view(self) -> f.View: ...
 
     def left(self, server: str) -> None: ...
+
+
+def _versions_of_job(scenario: Scenario, saved: Checkpoint) -> float:
+    """Returns how many it has if all its text goes on to be learnt in batches like those so far."""
+    steps = scenario.job.train.epochs * sum(office.per_epoch for office in scenario.offices)
+    return saved.record.version * max(1, steps / max(1, len(saved.server)))
 
 
 def _named(offer: f.Offer) -> Reference:
@@ -320,7 +325,8 @@ class Server:
         saved = generation.replicas.at_merge(record, unsaved.tensors or 0)
         reference = state.Reference(record.number, record.generation, "")
         wait = unsaved.merged.score_in_seconds
-        offer = f.Offer(record.version, "", reference, unsaved.servers, wait)
+        took = record.seconds - base.seconds
+        offer = f.Offer(record.version, "", reference, unsaved.servers, wait, unsaved_seconds=took)
         self.tier.offered[_named(offer)] = saved
         self.machine.memory.add(_named(offer))
         self._reached("offered")
@@ -408,11 +414,10 @@ class Server:
 
     def _open(self, members: list[str], base: Commit, salvage: Checkpoint | None = None) -> None:
         def begin() -> None:
-            if salvage or base.running:
-                self.tier.wary_until = self.tier.referee.newest.record.number + 1 + WARY_CHECKPOINTS
             if salvage:
                 record, missed = salvage.record, salvage.missed
-                require(8 * missed <= record.version, "saved", "moments miss {} versions", missed)
+                versions = _versions_of_job(self.tier.scenario, salvage)
+                require(8 * missed <= versions, "saved", "moments miss {} versions", missed)
                 require(record.generation == base.generation, "saved", "undone work came back")
                 self.tier.referee.commits(salvage)
                 self.tier.referee.counts["salvage"] += 1

@@ -44,7 +44,7 @@ class Tier:
         self.process = Process(self.clock)  # never fails
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
-        self.rollbacks = self.wary_until = 0
+        self.rollbacks = 0
         self.offered: dict[Reference, Checkpoint] = {}  # by survivors
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None

@@ -681,12 +681,19 @@ class Leader(Core):
             beside_merge=self.batching.is_merging(),
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
+            versions_to_come=self._versions_to_come(),
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)
             close = replace(close, holding=self.batching.holding(is_idle, self._is_last_merge()))
         for server, own in self.anchoring.orders(close, self.batch, self.batching.tallies):
             self.emit(ToShard(server, own))
+
+    def _versions_to_come(self) -> int:
+        """Servers of release 0.4.0 count on none, and all must gather at the same merges."""
+        if not (self.progress and self._upgraded):
+            return 0
+        return int(self.version * (1 - self.progress) / self.progress)
 
     def _is_last_merge(self) -> bool:
         """Tells whether the job has had all the text that it will get."""

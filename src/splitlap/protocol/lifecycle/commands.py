@@ -21,7 +21,6 @@ from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, 
 from splitlap.protocol.status import Status
 
 MARKS_KEPT = 16
-WARY_CHECKPOINTS = 20  # after a failure. Rarer rollbacks undo about 2.5% of the work, or less
 JOB_CHANGED = "another command has just changed the job. See `splitlap status`."
 
 
@@ -227,8 +226,6 @@ def _step(state: State, step: Step) -> Commit:
     match step:
         case Open():
             _require_in_roster(state, step.members)
-            if commit.running:
-                commit = replace(commit, wary_until=commit.next_checkpoint + WARY_CHECKPOINTS)
             if step.salvage:
                 commit = _step(replace(state, commit=commit), step.salvage)
                 commit = replace(commit, running=False, score_in_seconds=step.score_in_seconds)

@@ -113,7 +113,6 @@ class Commit(Struct, frozen=True, kw_only=True):
     next_checkpoint: int = 1
     rollbacks: int = 0
     salvages: int = 0
-    wary_until: int = 0  # a checkpoint's number: up to it, more failures are expected
     running: bool = False  # the generation may have unsaved work
     score_in_seconds: float = 0  # from a regrouping until the next evaluation is due
     began_at: float | None = None  # Unix time of the first generation
