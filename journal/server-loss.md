@@ -201,3 +201,27 @@ Goodput, measured as above, is 0.88 with a kill every 30 s and 0.95 every 60 s, 
 - A new leader waited a second for the dead server. Waiting less if just one is missing first shut out a healthy server, when the dead one was already known and so not counted.
 - Five of the first 5,000 seeds failed the limit of one merge. Each (1876, 1880, 2812, 3836 and 4328) killed a server while the base model's score held up the first cut, where the rules roll back. The scenario now waits for training to begin.
 - The first seeds were too short to catch four of seven mutations. Weights without their ledger needed a leader that pauses in a merge: one that crashes closes its links before the step ends.
+
+## The first death of a large job
+
+At the real size the first death [undid 3,217 trips](real-size.md#the-final-design). A job of over 2^18 weights gathered nothing for a salvage until it had had a failure,
+because the allowance was an eighth of the versions *so far*. That is nothing at the start, so about the first 24 merges, and a dozen later ones, would each have sent 430 MB to every server at rank 64.
+
+But the promise, and the harm that it guards against, are about the whole job. A job of 4,000 versions loses nothing if its optimizer starts again at version 20.
+
+| design | what a calm job pays | |
+|---|---|---|
+| Gather from the start, as a small job did | About 35 gatherings of 3.5 s at 1 Gbit/s, on the steps' path. Arithmetic | It would double a short slice's steps |
+| A neighbour mirrors each server's share | A packing and 27 MB at those same merges, and an exchange before each new generation | Not built |
+| Start the next generation from the survivors' merge, and save it later | Nothing | Not built. It would also cover two survivors of three, and a score that holds up a cut, but the audit, recovery and offices all take a generation to start from a commit |
+| **Count a quarter of the versions to come towards the allowance** | No gathering beyond its checkpoints', once the job has about 32 times as many versions as lie between two of them | |
+
+The leader sends its forecast with each `Close`, so all servers decide alike. Only a quarter counts: the forecast may then be four times too long, and deaths early in a job cannot spend what later ones need.
+The moments that a job's start may miss are then a 32nd of its versions. The first table above lost about 1% of the gain with three times that.
+
+The sums that wait for a step now cross at every merge. With one learning layer at the offices that is only A of that layer, and only with `learns_a`. They travel on the merges' connections, which no step waits for.
+So the limit on a job's size and the 20 wary checkpoints are gone, except under a leader of release 0.4.0.
+
+A salvage was also given up after about 5 s, which a checkpoint of 650 MB needs on a common disk. It now gets as long as its work took, which is what a rollback would cost.
+
+**Tried and taken back:** salvaging in the first 5 s of a job, while the base model's score holds up the first cut. In the simulator the next generation then went on with no score of the base, which is worth more than 5 s of work.

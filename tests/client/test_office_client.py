@@ -521,6 +521,35 @@ def test_a_silent_connection_is_replaced_only_if_a_new_one_overtakes_it(site, mo
     with_servers(site, script, work)
 
 
+def test_an_office_leaves_a_frozen_server_once_the_tier_would_and_another_answers(
+    site, monkeypatch
+):
+    monkeypatch.setattr(dialler, "DOUBT_SECONDS", 0.01)
+    monkeypatch.setattr(dialler, "TIERS_SILENCE_SECONDS", 0.05)
+    monkeypatch.setattr(dialler, "SILENCE_SECONDS", 1000)
+
+    async def script(channel, _):
+        await asyncio.Event().wait()
+
+    async def work():
+        office = await dialler.Dialler.open(site.options)
+        first, _ = await office.connect()
+        frozen, greet = office.address, office.greet
+
+        async def greet_unless_frozen(address):
+            if address == frozen:
+                await asyncio.Event().wait()
+            return await greet(address)
+
+        monkeypatch.setattr(office, "greet", greet_unless_frozen)
+        await office.replace_if_dead(first)
+        second, _ = await office.connect()
+        assert first.closed and not second.closed
+        assert office.address != frozen and second.peer.name != first.peer.name
+
+    with_servers(site, script, work)
+
+
 def test_an_office_does_not_wait_out_the_silence_of_a_dead_connection(site, monkeypatch):
     monkeypatch.setattr(dialler, "DOUBT_SECONDS", 0.05)
     monkeypatch.setattr(dialler, "SILENCE_SECONDS", 1000)

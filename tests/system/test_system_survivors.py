@@ -82,11 +82,12 @@ def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
     assert_moments_are_fresh(lab)
 
 
-def test_a_long_job_gathers_no_moments_and_yet_keeps_its_work_through_two_deaths(lab):
+def test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments(lab):
     deaths = [mortals.IN_MERGE, mortals.IN_EXCHANGE]
     complete_through(lab, real_recipe(lab, 5), deaths, "mortals:start_as_if_long")
     status = read_status(lab.out)
     assert (status.rollbacks, status.salvages) == (0, 2)
     assert b"_salvages 2.0" in prometheus_text(status)
     for commit in lab.salvages():
-        assert not load_checkpoint(lab.out, commit["checkpoint"]).optimizer.get("steps")
+        saved = load_checkpoint(lab.out, commit["checkpoint"])
+        assert saved.optimizer.get("steps", 0) < commit["version"]

@@ -6,7 +6,7 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +29,7 @@ from splitlap.client.release import note_release, note_trial, upgrade_advice
 from splitlap.errors import UserError
 from splitlap.job import FIRST_JOB
 from splitlap.protocol import messages as m
+from splitlap.protocol.failover_messages import SILENCE_SECONDS as TIERS_SILENCE_SECONDS
 from splitlap.protocol.outage import NO_WITNESS as NO_WITNESS
 from splitlap.protocol.outage import needs_witness
 from splitlap.records.early import EarlyReading
@@ -318,19 +319,38 @@ class Dialler:
                     )
 
     async def replace_if_dead(self, channel: Channel) -> None:
-        """Ends a silent connection as soon as a new one to the same server works.
+        """Ends a silent connection as soon as a new one works.
 
+        That is one to the same server, or to any other once the tier too would have given it up.
         A slow link or a busy server delays the new one too, so neither is taken for a dead one.
         """
+        address = self.address
+
+        def elsewhere() -> str:
+            return random.choice([each for each in self.servers if each != address] or [address])
+
+        tries = (
+            self._replace_after(channel, lambda: DOUBT_SECONDS + 2 * channel.rtt, lambda: address),
+            self._replace_after(channel, lambda: TIERS_SILENCE_SECONDS, elsewhere),
+        )
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(each) for each in tries]
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in tasks:
+                task.cancel()
+
+    async def _replace_after(
+        self, channel: Channel, silence: Callable[[], float], where: Callable[[], str]
+    ) -> None:
         while not channel.closed:
-            if (wait := DOUBT_SECONDS + 2 * channel.rtt - channel.silent_seconds) > 0:
+            if (wait := silence() - channel.silent_seconds) > 0:
                 await asyncio.sleep(wait)
                 continue
-            heard = channel.bytes_received
+            heard, address = channel.bytes_received, where()
             with suppress(ChannelClosed, UserError):
-                new, settings = await self.greet(self.address)
-                if channel.bytes_received == heard:
-                    self._replacement = new, settings
+                new, settings = await self.greet(address)
+                if channel.bytes_received == heard and not channel.closed:
+                    self._replacement, self.address = (new, settings), address
                     channel.close("it fell silent, and a new connection works")
                     return
                 new.close("the first connection still works")
