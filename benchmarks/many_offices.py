@@ -1,7 +1,7 @@
 """Measures a real tier with etcd as its offices grow to thousands, and through a server's faults.
 
 python -m benchmarks.many_offices DIR 400 5000 --away 600
-python -m benchmarks.many_offices DIR 48 --pass-seconds 0.05 --fault kill:leader
+python -m benchmarks.many_offices DIR 48 --paces 0.05 0 --fault kill:leader
 
 The offices are light ones (`light_offices.py`). The servers' budget fixes the trips in flight, so
 the work on offer is the same at every size. Each server has one core, or paced passes.
@@ -51,12 +51,12 @@ class Seen(NamedTuple):
 class Tier:
     def __init__(self, cleanup: ExitStack, given: argparse.Namespace) -> None:
         self.cleanup, self.home, self.offices = cleanup, given.out.resolve(), 0
-        home, servers, self.pass_seconds = self.home, given.servers, given.pass_seconds
+        home, servers, self.paces = self.home, given.servers, given.paces
         write_builtin_model(home / "model", layers=given.layers, width=given.width)
         write_case_notes(home / "text", 1, 100, seed=1)
         job = with_settings(Job(model=Model(name=str(home / "model"))), SETTINGS + given.set)
         self.cores = sorted(os.sched_getaffinity(0))
-        self.spare_cores = self.cores if self.pass_seconds else self.cores[servers:] or self.cores
+        self.spare_cores = self.cores if any(self.paces) else self.cores[servers:] or self.cores
         os.sched_setaffinity(0, self.spare_cores)
         self.etcd = cleanup.enter_context(LocalEtcd(home / "etcd", [ETCD_HOST] * 3))
         self.cluster = init_cluster(home / "cluster", job, self.etcd.settings)
@@ -83,7 +83,7 @@ class Tier:
         return self._start(name, "benchmarks.paced_server", self._pace(name, 1), *words, cores=own)
 
     def _pace(self, name: str, slowdown: float) -> Path:
-        (new := self.home / "pace").write_text(str(slowdown * self.pass_seconds))
+        (new := self.home / "pace").write_text(" ".join(str(slowdown * x) for x in self.paces))
         return new.replace(self.home / f"{name}.pace")
 
     def seen(self, kind: str, since: float) -> list[Seen]:
@@ -219,7 +219,7 @@ def main() -> None:
     parser.add_argument("sizes", type=int, nargs="+", metavar="OFFICES")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--seconds", type=float, default=45, help="over which a rate is taken")
-    parser.add_argument("--pass-seconds", type=float, default=0, help="for each micro-batch")
+    parser.add_argument("--paces", type=float, nargs=2, default=[0, 0], metavar=("PASS", "STEP"))
     parser.add_argument("--layers", type=int, default=3)
     parser.add_argument("--width", type=int, default=64)
     parser.add_argument("--away", metavar="SECONDS", help="each is off for a third of this period")
