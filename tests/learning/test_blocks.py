@@ -232,7 +232,7 @@ def test_a_graphs_size_counts_activations_and_not_weights(model_folder):
     assert eight == pytest.approx(8 * one, rel=0.05)
 
 
-@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.int16, 2e-3), (torch.int8, 0.08)])
+@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.int16, 2e-3), (torch.int8, 0.1)])
 @pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("cut", [1, 2])
 def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, monkeypatch):

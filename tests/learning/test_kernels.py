@@ -55,18 +55,20 @@ def projected(dtype, trained, weight, bias, gradient):
     return results(lambda *leaves: wide.project(*leaves, frozen, bias), trained, gradient)
 
 
-def assert_projects(dtype, trained, weight, bias, gradient):
+def assert_projects(dtype, trained, weight, bias, gradient, with_pair=True):
     def reference(x, down, up):
         return x @ weight.double().T + bias + x @ down.T @ up.T
 
     true = results(reference, [each.double() for each in trained], gradient.double())
-    for got, expected in zip(projected(dtype, trained, weight, bias, gradient), true, strict=True):
-        assert relative_error(got, expected) < TOLERANCES[dtype]
+    errors = [*map(relative_error, projected(dtype, trained, weight, bias, gradient), true)]
+    assert max(errors[:2]) < TOLERANCES[dtype]
+    if with_pair:  # in bytes, its gradients are rounded twice as often
+        assert max(errors[2:]) < TOLERANCES[dtype] * (2 if dtype == torch.int8 else 1)
 
 
 @pytest.mark.usefixtures("wide_build", "threads")
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
-@pytest.mark.parametrize("sizes", [(1, 1, 1, 1), (13, 65, 3, 4), (530, 5, 33, 20)])
+@pytest.mark.parametrize("sizes", [(1, 1, 1, 1), (13, 65, 3, 4), (530, 5, 33, 20), (70, 2, 3, 144)])
 def test_a_projection_and_its_gradients_are_torchs(sizes, dtype):
     tokens, inputs, outputs, rank = sizes
     deep = wide.DEEP[dtype]
@@ -81,7 +83,7 @@ def test_no_sum_overflows_where_a_token_lines_up_with_the_weight(filled, dtype):
     weight = torch.zeros(1024, 1024)
     weight[:filled, :filled] = -1
     tokens = torch.cat([weight[:1], -weight[:1]])
-    assert_projects(dtype, (tokens, 0.01 * down, up), weight, bias, tokens)
+    assert_projects(dtype, (tokens, 0 * down, up), weight, bias, tokens, with_pair=False)
 
 
 @pytest.mark.usefixtures("wide_build")
@@ -117,6 +119,14 @@ def test_a_token_is_rounded_apart_from_the_others(dtype):
     assert torch.equal(after[0], bias) and after[1].isfinite().all()
     assert after[2:4].isnan().all()
     assert torch.equal(projected(dtype, (x, down, up), weight, bias, gradient)[0][4:], before[4:])
+
+
+@pytest.mark.usefixtures("wide_build")
+def test_a_few_loud_tokens_do_not_drown_the_pairs_gradient_of_the_others(dtype):
+    (x, down, up), weight, bias, gradient = layer(512, 128, 128, 64)
+    gradient[::100] *= 30
+    gradient[200:400] = 0
+    assert_projects(dtype, (x, 0.05 * down, 0.1 * up), weight, bias, gradient)
 
 
 @pytest.mark.usefixtures("wide_build", "threads")
@@ -169,7 +179,9 @@ def test_projections_of_one_tensor_share_its_counts_until_it_changes(dtype):
 @pytest.mark.parametrize("threads", [1, 3], indirect=True)
 @pytest.mark.parametrize("sizes", [(2, 16, 1), (32, 64, 4), (77, 48, 2), (130, 80, 4)])
 @pytest.mark.parametrize(("may_round", "tolerance"), [(False, 1e-5), (True, 0.015)])
-def test_attention_and_its_gradients_are_torchs(sizes, may_round, tolerance):
+def test_attention_and_its_gradients_are_torchs(sizes, may_round, tolerance, monkeypatch):
+    monkeypatch.setattr(causal, "is_amd", lambda: True)  # or only AMD's would test bf16
+    monkeypatch.setattr(causal, "halved_library", causal.halved_library.__wrapped__)
     length, width, key_heads = sizes
     torch.manual_seed(0)
     q, k, v = (torch.randn(2, length, n, width).transpose(1, 2) for n in (4, key_heads, key_heads))

@@ -99,20 +99,12 @@ static void store(const Attention *a, const float *from, Heads x, long sequence,
         }
 }
 
-// [BLOCK, room] to [room, BLOCK]. Interleaving a square's halves log2(LANES) times transposes it.
+// [BLOCK, room] to [room, BLOCK].
 static void transpose(float *to, const float *from, long room) {
-    ints zip = lane_numbers() / 2 + lane_numbers() % 2 * LANES;
     for (long i = 0; i < BLOCK; i += LANES)
-        for (long j = 0; j < room; j += LANES) {
-            floats x[LANES], y[LANES];
-            UNROLLED(r, LANES) x[r] = *(floats *)(from + (i + r) * room + j);
-            UNROLLED(round, __builtin_ctz(LANES)) {
-                UNROLLED(r, LANES)
-                    y[r] = __builtin_shuffle(x[r / 2], x[(r + LANES) / 2], zip + r % 2 * LANES / 2);
-                UNROLLED(r, LANES) x[r] = y[r];
-            }
-            UNROLLED(r, LANES) *(floats *)(to + (j + r) * BLOCK + i) = x[r];
-        }
+        for (long j = 0; j < room; j += LANES)
+            transpose_square((floats *)(to + j * BLOCK + i), VECTORS,
+                             (floats *)(from + i * room + j), room / LANES);
 }
 
 // Turns scores [keys, BLOCK] into attention weights. The queries are the last BLOCK of the keys.

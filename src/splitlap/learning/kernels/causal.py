@@ -12,7 +12,7 @@ from torch import Tensor
 from splitlap.learning.kernels import team
 from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.kernels.builds import AVX512, HALVED
-from splitlap.learning.kernels.fused_head import instruction_sets
+from splitlap.learning.kernels.fused_head import instruction_sets, is_amd
 from splitlap.learning.kernels.loader import addresses
 
 LANES, BLOCK = 16, 32  # as in causal.c
@@ -45,9 +45,12 @@ def library() -> Any:
 
 @cache
 def halved_library() -> Any:
-    """The kernel whose products are of bf16, or None where it cannot run."""
+    """The kernel whose products are of bf16, or None where that gains nothing.
+
+    Intel's vector units multiply bf16 at half the rate of fp32.
+    """
     has_bf16 = AVX512 in instruction_sets() and torch.cpu._is_avx512_bf16_supported()
-    return built(HALVED) if has_bf16 else None
+    return built(HALVED) if has_bf16 and is_amd() else None
 
 
 def suits(q: Tensor, k: Tensor, v: Tensor) -> bool:

@@ -35,3 +35,16 @@ INLINE floats power_of_two(floats x) {
     p = ((p * f + 0.2402265f) * f + 0.6931472f) * f + 1;
     return choose(x < -60, (floats){0}, p * (floats)(((ints)shifted + 127) << 23));
 }
+
+// Transposes LANES vectors, by interleaving their halves log2(LANES) times. Steps are in vectors.
+INLINE void transpose_square(floats *to, long to_step, const floats *from, long from_step) {
+    ints zip = lane_numbers() / 2 + lane_numbers() % 2 * LANES;
+    floats x[LANES], y[LANES];
+    UNROLLED(r, LANES) x[r] = from[r * from_step];
+    UNROLLED(round, __builtin_ctz(LANES)) {
+        UNROLLED(r, LANES)
+            y[r] = __builtin_shuffle(x[r / 2], x[(r + LANES) / 2], zip + r % 2 * LANES / 2);
+        UNROLLED(r, LANES) x[r] = y[r];
+    }
+    UNROLLED(r, LANES) to[r * to_step] = x[r];
+}

@@ -21,9 +21,12 @@ def instruction_sets() -> list[tuple[str, ...]]:
         return [AVX2] if capability == "AVX2" else []
     if not torch.cpu._is_vnni_supported():
         return [AVX2, AVX512]
-    # Only AMD's processors have SSE4a, and adders to spare while they multiply.
-    spare_adders = torch.cpu.get_capabilities().get("sse4a")
-    return [AVX2, AVX512, VNNI, WINOGRAD] if spare_adders else [AVX2, AVX512, VNNI]
+    # Only AMD's processors have adders to spare while they multiply.
+    return [AVX2, AVX512, VNNI, WINOGRAD] if is_amd() else [AVX2, AVX512, VNNI]
+
+
+def is_amd() -> bool:
+    return bool(torch.cpu.get_capabilities().get("sse4a"))
 
 
 class _Sweep(ctypes.Structure):

@@ -1,8 +1,10 @@
 // A frozen linear layer in int16 with its LoRA pair in fp32, for AVX2 and AVX-512, on many cores.
-// With -DBYTES it is in int8. wide.py lays the weight out and checks the sizes.
+// With -DBYTES it is in int8, and with VNNI so is the pair. wide.py lays the weight out and checks the sizes.
 //
 // No int32 sum can overflow: each is over one chunk, in which rows and columns of int16 are no
 // longer than LONGEST. So the sums are exact, and no result depends on the number of threads.
+
+#include <string.h>
 
 #include "bytes.h"
 #include "scratch.h"
@@ -16,6 +18,8 @@ enum { DEEP = 64, LARGEST = 127, ZERO = 128 };
 #undef WINOGRAD
 #ifndef __AVX512VNNI__
 #define GROUPED
+#else
+#define PAIR_IN_BYTES
 #endif
 #else
 enum { DEEP = 32, LARGEST = 16383, ZERO = 0, LONGEST = 46000 };
@@ -30,6 +34,12 @@ typedef struct { uint32_t at[BAND][CELLS]; } Strip;  // BAND tokens by DEEP inpu
 // For one chunk of each token in a band: what a count of 1 stands for, and see PAIRED.
 typedef struct { float unit[BAND]; uint32_t excess[BAND]; } Scale;
 
+#ifdef PAIR_IN_BYTES
+typedef struct Slab Slab;  // see wide_pair.h
+#else
+typedef float Slab;
+#endif
+
 // y = bias + x weight + low second, where low = x first. Going backward, x and y are gradients.
 typedef struct {
     const float *x;      // [tokens, inputs]
@@ -37,7 +47,6 @@ typedef struct {
     const float *units, *lengths;  // for each output going forward. In int16, just one unit
     const float *bias;   // or NULL
     const float *down, *up;  // as peft has them
-    float *first, *second;   // scratch: those two as the loops want them
     // Going backward, these three are scratch too.
     Strip *strips;           // x in counts, [bands, inputs / DEEP]
     Scale *scales;           // [bands, chunks]
@@ -57,6 +66,10 @@ typedef struct {
     Each *each;
     long is_counted;  // another projection of the same x has filled in the strips and scales
     float curve[3];
+    // Scratch: the pair as the loops want it, and in bytes `low` too.
+    Slab *first, *second, *thin;
+    Strip *low_strips;
+    Scale *low_scales;
 } Product;
 
 #define ROLLED _Pragma("GCC unroll 1")
@@ -290,6 +303,12 @@ static void activate(const Product *given, long band, long from, long size, floa
         }
 }
 
+#ifdef PAIR_IN_BYTES
+#include "wide_pair.h"
+#else
+#include "wide_pair_floats.h"
+#endif
+
 // Fills in the band's strips, scales and `low`. Zeros stand in for tokens past the last.
 static void prepare_band(const Product *p, long band) {
     static const float nothing[CHUNK];
@@ -303,19 +322,16 @@ static void prepare_band(const Product *p, long band) {
             x[r] = *p->curve ? activated[r] : p->x + token * p->inputs + from;
             if (token >= p->tokens) x[r] = nothing;
         }
-        for (long j = 0; j < p->room; j += LANES) {
-            floats sums[BAND] = {0};
-            for (long k = 0; k < size; k++) UNROLLED(r, BAND)
-                sums[r] += x[r][k] * *(floats *)(p->first + (from + k) * p->room + j);
-            UNROLLED(r, BAND) {
-                floats *low = (floats *)(p->low + (band * BAND + r) * p->room + j);
-                *low = chunk ? *low + sums[r] : sums[r];
-            }
-        }
+#ifndef PAIR_IN_BYTES
+        lower_chunk(p, band, from, size, x);
+#endif
         for (int r = 0; r < BAND && !p->is_counted; r++)
             count(p, from, p->strips + band * depth + from / DEEP,
                   p->scales + band * chunks + chunk, r, (const floats *)x[r], size / DEEP);
     }
+#ifdef PAIR_IN_BYTES
+    if (p->rank) lower_band(p, band);
+#endif
 }
 
 // SIDE outputs of the weight, one chunk deep and facing the right way, and their sums so far.
@@ -437,6 +453,9 @@ INLINE void put(const Product *p, long token, long column, floats sum) {
 // Turns a band's sums into outputs, with the bias and the LoRA pair.
 static void finish_band(const Product *given, Panel *panels, Task task, long band) {
     const Product own = *given, *p = &own;  // which no store can change
+#ifdef PAIR_IN_BYTES
+    UNROLLED(i, PANELS) add_pair(p, panels[i].sums[band % BANDS], task.first + i, band);
+#endif
 #ifdef BYTES
     const floats *units = (floats *)p->units + VECTORS * task.first;
     const floats *lengths = (floats *)p->lengths + VECTORS * task.first;
@@ -460,9 +479,11 @@ static void finish_band(const Product *given, Panel *panels, Task task, long ban
                 floats sums[ROWS][2];
                 EACH sums[r][v] = panels[i].sums[band % BANDS][row + r][vector + v] * unit;
                 if (p->bias) EACH sums[r][v] += ((floats *)(p->bias + column))[v];
+#ifndef PAIR_IN_BYTES
                 const floats *second = (floats *)(p->second + index * p->rank * SIDE) + vector;
                 for (long j = 0; j < p->rank; j++)
                     EACH sums[r][v] += p->low[(token + r) * p->room + j] * second[j * VECTORS + v];
+#endif
                 EACH if (token + r < p->tokens) put(p, token + r, column + v * LANES, sums[r][v]);
             }
 }
@@ -512,58 +533,6 @@ static void run_task(const Product *p, Task task, const Task *next) {
     }
 }
 
-// sums = thin' x, for thin [bands * BAND, room] and strip number k of x as it was counted.
-static void correlate(const Product *p, const Strip *strips, const Scale *scales, const float *thin,
-                      long width, long k, floats (*sums)[DEEP / LANES]) {
-    long depth = width / DEEP, chunks = parts(width, CHUNK), bands = parts(p->tokens, BAND);
-    for (long j = 0, room = p->room; j < p->rank; j += ROWS)
-        for (int vector = 0; vector < DEEP / LANES; vector += 2) {
-            floats sum[ROWS][2] = {0}, x[2];
-            for (long band = 0; band < bands; band++)
-                for (int token = 0; token < BAND; token++) {
-                    const Strip *strip = strips + band * depth + k;
-                    __builtin_prefetch(strip[1].at[token], 0, 2);
-                    __builtin_prefetch(strip[4 * depth].at[token]);
-                    float unit = scales[band * chunks + k / DEEPEST].unit[token];
-                    UNROLLED(v, 2) x[v] = counts_of(strip->at[token], vector + v) * unit;
-                    EACH sum[r][v] += thin[(band * BAND + token) * room + j + r] * x[v];
-                }
-            EACH sums[j + r][vector + v] = sum[r][v];
-        }
-}
-
-// DEEP columns of d_down, or rows of d_up.
-static void learn(const Product *p, int is_up, long k) {
-    floats sums[p->room][DEEP / LANES];
-    if (is_up) correlate(p, p->strips, p->scales, p->kept_low, p->inputs, k, sums);
-    else correlate(p, p->kept_strips, p->kept_scales, p->low, p->outputs, k, sums);
-    for (long j = 0; j < p->rank; j++) {
-#ifdef BYTES
-        if (is_up) UNROLLED(v, MIXED) sums[j][v] /= ((floats *)p->units)[MIXED * k + v];
-        mix(sums[j]);
-        UNROLLED(v, MIXED) sums[j][v] *= 1.0f / DEEP;
-        if (is_up) UNROLLED(v, MIXED) sums[j][v] /= ((floats *)p->lengths)[MIXED * k + v];
-#endif
-        float *to = is_up ? p->d_up + k * DEEP * p->rank + j : p->d_down + j * p->outputs + k * DEEP;
-        for (long i = 0; i < DEEP; i++) to[is_up ? i * p->rank : i] = ((float *)sums[j])[i];
-    }
-}
-
-// Copies the LoRA pair to `first` and `second`, SIDE inputs or outputs at a time.
-static void arrange_pair(const void *problem, long from, long to) {
-    const Product own = *(Product *)problem, *p = &own;
-    long inputs = p->inputs, outputs = p->outputs, rank = p->rank, room = p->room;
-    for (long k = from * SIDE; k < least(to * SIDE, inputs); k++)
-        for (long j = 0; j < room; j++)
-            p->first[k * room + j] =
-                j >= rank ? 0 : p->backward ? p->up[k * rank + j] : p->down[j * inputs + k];
-    for (long n = from * SIDE - inputs; n < to * SIDE - inputs; n += SIDE)
-        for (long j = 0; j < rank && n >= 0; j++)
-            for (long i = 0; i < SIDE; i++)
-                p->second[n * rank + j * SIDE + i] =
-                    p->backward ? p->down[j * outputs + n + i] : p->up[(n + i) * rank + j];
-}
-
 static void prepare_bands(const void *p, long from, long to) {
     for (long band = from; band < to; band++) prepare_band(p, band);
 }
@@ -579,25 +548,28 @@ static void multiply_and_learn(const void *problem, long from, long to) {
     for (long k = from - work; k < to - work; k++) learn(p, k < ups, k < ups ? k : k - ups);
 }
 
-// Returns whether it had the memory.
-static int take_scratch(Product *p) {
-    long bands = p->backward ? parts(p->tokens, BAND) : 0;
-    long strips = bands * (p->inputs / DEEP), scales = bands * parts(p->inputs, CHUNK);
-    long values = (p->inputs + bands * BAND) * p->room + p->outputs * p->rank;
-    long size = values * sizeof(float) + strips * sizeof(Strip) + scales * sizeof(Scale) + LINE;
-    if (!(p->first = own_scratch(size / sizeof(float)))) return 0;
-    p->second = p->first + p->inputs * p->room;
-    if (!p->backward) return 1;
-    p->low = p->second + p->outputs * p->rank;
-    p->strips = (Strip *)(p->first + values), p->scales = (Scale *)(p->strips + strips);
-    return 1;
+// Shares out the scratch from `at` on, and returns its end.
+static char *place(Product *p, char *at) {
+    at = place_pair(p, at);
+    if (!p->backward) return at;
+    long bands = parts(p->tokens, BAND);
+    p->low = (float *)at, p->strips = (Strip *)(p->low + bands * BAND * p->room);
+    p->scales = (Scale *)(p->strips + bands * (p->inputs / DEEP));
+    return (char *)(p->scales + bands * parts(p->inputs, CHUNK));
 }
 
+// Returns whether it had the memory.
 int project(Product *p) {
-    if (!take_scratch(p)) return 0;
+    char *start = (char *)LINE;  // only to measure from
+    char *scratch = (char *)own_scratch((place(p, start) - start + LINE) / sizeof(float));
+    if (!scratch) return 0;
+    place(p, scratch);
     long learnt = (p->d_up ? p->inputs / DEEP : 0) + (p->d_down ? p->outputs / DEEP : 0);
-    if (p->rank) p->each(arrange_pair, p, (p->inputs + p->outputs) / SIDE);
+    if (p->rank) p->each(arrange_pair, p, (p->inputs + p->outputs) / DEEP);
     p->each(prepare_bands, p, parts(p->tokens, BAND));
+#ifdef PAIR_IN_BYTES
+    if (p->rank && learnt) p->each(round_thin, p, thin_blocks(p));
+#endif
     p->each(multiply_and_learn, p, count_work(p) + learnt);
     return 1;
 }

@@ -92,7 +92,12 @@ def _finest_unit(block: Tensor) -> Tensor:
 
 
 class _Product(ctypes.Structure):
-    _fields_ = (("buffers", c_void_p * 22), ("sizes", c_int64 * 8), ("curve", ctypes.c_float * 3))
+    _fields_ = (
+        ("buffers", c_void_p * 20),
+        ("sizes", c_int64 * 8),
+        ("curve", ctypes.c_float * 3),
+        ("scratch", c_void_p * 5),
+    )
 
 
 class _Counts(NamedTuple):
@@ -137,7 +142,7 @@ def _multiply(
     assert x.shape[-1] == inputs and x.dtype == down.dtype == up.dtype == torch.float32
     room = rank + -rank % LANES
     low = torch.empty(tokens + -tokens % BAND, room) if counts else None
-    made = None, None, *(counts or (None, None)), low
+    made = *(counts or (None, None)), low
     weight = frozen.tiles, frozen.units, frozen.lengths, bias
     activation = factor, *(*slopes, None, None)[:2]
     buffers = addresses(x, *weight, down, up, *made, y, *activation, *backward)
