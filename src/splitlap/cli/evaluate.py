@@ -9,6 +9,8 @@ from splitlap.cli.text_options import add_text_arguments, chosen_privacy
 from splitlap.operator.evaluate.evaluation import REPORT_FILE, TOKENS, Request, evaluate, rival_of
 from splitlap.operator.evaluate.report import headlines, verdict, warnings, write_report
 
+RECITES = 3  # the exit code
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
@@ -50,4 +52,4 @@ def run(arguments: argparse.Namespace) -> int:
         print(f"{label}: {base} for the {rival_of(request.against)}, {tuned} for the export.")
     print(verdict(evaluation))
     print(*warnings(evaluation), f"The report is {arguments.out / REPORT_FILE}.", sep="\n")
-    return 0
+    return RECITES if evaluation.recites else 0

@@ -9,10 +9,15 @@ from splitlap.protocol.answers import Count
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.messages import Evaluate, Score
+from splitlap.protocol.recital import in_figures, recites
 from splitlap.text import counted, printable
 
 PROGRESS_SECONDS = 60.0
 REPEAT_SECONDS = 300.0
+RECITES = (
+    "The model gives this office's prose word for word (%s). Unless the operator approves it, this "
+    "checkpoint is handed to nobody."
+)
 _MOST_REMEMBERED = 100
 
 _log = logging.getLogger(__name__)
@@ -31,6 +36,10 @@ def tell_score(order: Evaluate, score: Score) -> None:
         _log.info("The test folder %s: %s.", when, _in_words(score.marks.test))
     for label, right, total in score.marks.feedback.kinds() if score.marks.feedback else ():
         _log.info("Held-out feedback on %s: %s of %s.", label, f"{right:,}", f"{total:,}")
+    if (recital := score.marks.recital) and recites(recital):
+        _log.warning(RECITES, in_figures(recital))
+    elif recital:
+        _log.info("The model does not recite this office's prose (%s).", in_figures(recital))
     if (taught := Count.of(score.marks.answers)).answers:
         _log.info("%s", _how_far_learnt(taught))
     if when == "now" and (score.tokens or taught.answers):

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitlap.client.recital_check import RecitalCheck
 from splitlap.client.scoring import Scoring
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
@@ -78,6 +79,7 @@ class Learner:
     test = FixedText()
     texts = m.Texts()  # for its Hello
     figures = frozenset[int]()  # the tokens of numbers
+    spell: Callable[[int], str | None]  # a token, as its vocabulary does
     start: Tensor | None = None  # the block that the job started from, if it has feedback
     takes_feedback = False  # the server of this session
     # A marker with the labels, opens and owners to give it, and any feedback among them.
@@ -177,6 +179,9 @@ class Learner:
                     work, whole, head, train, self.snapshot, self.test, self.texts, self.figures
                 )
                 self._scoring.rates = self.takes_feedback and work.with_answers
+                if work.passes and self.texts.checks_recital:
+                    check = RecitalCheck(head, self.snapshot, self.spell, work.passes)
+                    self._scoring.recital = check
                 return self._score_next()
             case m.HeldOutOutput():
                 self._mark(work)
@@ -307,14 +312,15 @@ class Learner:
         feedback = text.feedback if scoring.rates else None
         batch = _with(text.batch, feedback)
         input_ids, labels, opens, owners = self._trimmed(batch, text.opens, text.owners)
-        activation = self.block.run(scoring.shared, input_ids, opens)
+        shared = self.block.base_weights if marker.of_base else scoring.shared
+        activation = self.block.run(shared, input_ids, opens)
         (payload,) = self._held_out_codec.encode(1, activation, opens)
         if self._held_out_codec.check(1, payload):
             rated = feedback and _rated(feedback, opens)
             labels = labels.where(rated.signs == 0, NO_LOSS) if rated else labels
             self._awaited = marker, labels, opens, owners, rated
             reference = self._reference(input_ids, opens) if rated else b""
-            return m.HeldOutActivation(payload, scoring.order.number, reference)
+            return m.HeldOutActivation(payload, scoring.order.number, reference, marker.of_base)
         # The shared block is ruined. A server would expel us for this tensor, and hear nothing.
         self._scoring = None
         return scoring.overflowed(marker)

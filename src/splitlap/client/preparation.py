@@ -18,7 +18,7 @@ from splitlap.client.learner import Learner
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.pacing import pace
 from splitlap.client.requests import ask_folder
-from splitlap.client.scoring import figures_of, texts_to_score, with_chats
+from splitlap.client.scoring import figures_of, speller_of, texts_to_score, with_chats
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
@@ -271,7 +271,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
         if not has_own_tensors(folder, job.model.cut):
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
-    learner.test = test
+    learner.test, learner.spell = test, speller_of(words)
     if (
         test.batches
         or snapshot.manifest.pending

@@ -4,12 +4,14 @@ One that scores no held-out text scores a micro-batch that it teaches, which can
 """
 
 import hashlib
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
+from functools import cache
 from pathlib import Path
 
 from msgspec.structs import replace
 from torch import Tensor
 
+from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
@@ -34,11 +36,17 @@ WORST_LOSS = 1e15
 
 def texts_to_score(train: Train, snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
     taught = _digest(_taught_batch(train, snapshot, test))
-    return m.Texts(test.batches + bool(taught), test.digest, split, taught)
+    return m.Texts(test.batches + bool(taught), test.digest, split, taught, checks_recital=True)
 
 
 def figures_of(model_folder: Path) -> frozenset[int]:
     return figure_tokens(ModelTokenizer(model_folder).stock.get_vocab())
+
+
+def speller_of(model_folder: Path) -> Callable[[int], str | None]:
+    """Loads the tokenizer only when it is first asked."""
+    tokenizer = cache(lambda: ModelTokenizer(model_folder).backend)
+    return lambda token: tokenizer().id_to_token(token)
 
 
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
@@ -66,6 +74,7 @@ def _digest(scored: Scored | None) -> str:
 class Scoring:
     rates = False  # whether feedback is scored too
     feedback = Preferences()
+    recital: RecitalCheck | None = None
 
     def __init__(
         self,
@@ -103,6 +112,8 @@ class Scoring:
             yield self._test, test.batch(index)
         if self.order.with_answers:
             yield from ((self._answers, each) for each in chat_sample(snapshot, CHECKED_BATCHES))
+        if self.recital:
+            yield from self.recital.batches()
 
     def score(self) -> m.Score:
         held_out, tokens = self._held_out, self._taught.tokens
@@ -112,6 +123,7 @@ class Scoring:
             TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
             self._answers.marks(),
             self.feedback if self.feedback.kinds() else None,
+            self.recital.counts if self.recital else None,
         )
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 

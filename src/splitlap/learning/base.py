@@ -227,6 +227,14 @@ class Base:
         """Drops the mapping, so that what has been copied out no longer counts as resident."""
         self._files = {}
 
+    def untrained(self, layout: Layout) -> Tensor:
+        """Returns the flat weights with which a block computes this model."""
+        flat = torch.zeros(layout.size)
+        for name, view in layout.views(flat).items() if self.job.model.adapter == "full" else ():
+            module, _, parameter = name.rpartition(".")
+            view.copy_(self.stored(self.model.get_submodule(module), parameter))
+        return flat
+
     def layouts(self) -> tuple[Layout, Layout]:
         """The client's and the server's. Names are those of transformers and peft."""
         cut = self.job.model.cut

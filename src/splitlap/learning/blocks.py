@@ -5,6 +5,7 @@
 
 from collections.abc import Callable
 from copy import copy
+from functools import cached_property, partial
 from pathlib import Path
 
 import torch
@@ -58,6 +59,12 @@ class ClientBlock:
         self.dtype, self._draft_head = self._stack.dtype, self.head.draft()
         self._answerer = Answerer(base, self._stem, self._stack, self.layout)
         self.known_answer = self._answerer.answer
+        self._open_base = partial(Base, folder, job, depth)
+
+    @cached_property
+    def base_weights(self) -> Tensor:
+        """With which it computes the base model."""
+        return self._open_base().untrained(self.layout)
 
     def renew_known_answer(self) -> bytes:
         self.known_answer = self._answerer.answer_afresh()

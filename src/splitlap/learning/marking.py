@@ -42,6 +42,8 @@ def is_near(wrong: Sequence[bool], is_figure: Sequence[bool]) -> bool:
 
 
 class Marker:
+    of_base = False  # whether its micro-batches are to go through the base model
+
     def __init__(
         self,
         head: Head,

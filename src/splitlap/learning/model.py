@@ -60,11 +60,7 @@ def _initial_weights(base: Base) -> tuple[Tensor, Tensor]:
     def filled(layout: Layout) -> Tensor:
         if base.job.model.adapter == "lora":
             return layout.untrained_adapter(generator)
-        flat = torch.zeros(layout.size)
-        for name, view in layout.views(flat).items():
-            module, _, parameter = name.rpartition(".")
-            view.copy_(base.stored(base.model.get_submodule(module), parameter))
-        return flat
+        return base.untrained(layout)
 
     client, server = base.layouts()
     return filled(client), filled(server)

@@ -13,6 +13,7 @@ from math import sqrt
 from typing import Literal, NamedTuple
 
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.recital import in_figures, recited
 from splitlap.protocol.scores import (
     CHANCE_NATS,
     CLEAR_NATS,
@@ -29,6 +30,7 @@ Doubt = Literal[
     "forgotten",  # it has forgotten offices while others trained, or may have; see `turns.py`
     "unscored",  # no office has scored it, though some could have
     "unlearnt",  # most of an office's fixed answers are wrong, and more teaching may mend that
+    "recites",  # it gives an office's prose or names word for word; see `recital.py`
 ]
 PASSING: set[Doubt] = {"unscored", "unlearnt"}  # usual until a job ends
 
@@ -96,6 +98,8 @@ def _doubts(
         doubts["unscored"] = ()
     if mendable := history.mendable(model.same_as or number):
         doubts["unlearnt"] = mendable
+    if reciting := recited(history.marks, number):
+        doubts["recites"] = [f"{name} ({in_figures(own)})" for name, own in reciting.items()]
     return doubts
 
 

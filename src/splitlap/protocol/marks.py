@@ -92,12 +92,36 @@ class Preferences(Struct, frozen=True, array_like=True):
         return [(label, min(right, total), total) for label, right, total in every if total]
 
 
+class Completions(Struct, frozen=True, array_like=True):
+    """Of so many passages or names, those that the model gives and nobody could guess."""
+
+    tried: Tally = 0
+    given: Tally = 0
+
+    def __add__(self, other: "Completions") -> "Completions":
+        return Completions(self.tried + other.tried, self.given + other.given)
+
+    @property
+    def share(self) -> float:
+        return min(1, self.given / max(1, self.tried))
+
+
+class Recital(Struct, frozen=True, array_like=True):
+    """Counts on a sample of an office's taught prose, and on held-out prose. See `recital.py`."""
+
+    passages: Completions = Completions()
+    names: Completions = Completions()
+    unseen_passages: Completions = Completions()
+    unseen_names: Completions = Completions()
+
+
 class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):
     held_out: Marks | None = None
     test: Marks | None = None
     taught: TaughtScore | None = None
     answers: Marks | None = None  # of a sample of the chats that it teaches; see `answers.py`
     feedback: Preferences | None = None  # held out, or in its test folder
+    recital: Recital | None = None
 
 
 MarkBook = dict[int, dict[str, OfficeMarks]]  # by checkpoint and office

@@ -16,6 +16,7 @@ from splitlap.protocol.answers import CHECKED_BATCHES, Standing
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.recital import RECITED_BATCHES
 from splitlap.protocol.rounds import Offer
 from splitlap.protocol.status import Activity, ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
@@ -65,6 +66,7 @@ class Texts(Struct, frozen=True, array_like=True):
     taught_digest: Digest = ""  # of a micro-batch that it scores for want of held-out text
     chat_batches: Annotated[int, Meta(ge=0, le=CHECKED_BATCHES)] = 0  # taught ones, that it checks
     feedback_batches: Number = 0  # held out
+    checks_recital: bool = False
 
 
 class Hello(Message, frozen=True):
@@ -96,13 +98,16 @@ class Hello(Message, frozen=True):
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
+        checked = self.texts.chat_batches + (
+            4 * RECITED_BATCHES if self.texts.checks_recital else 0
+        )
         if not train.scored_batches:
-            return bool(self.texts.taught_digest) + self.texts.chat_batches
+            return bool(self.texts.taught_digest) + checked
         tested = min(self.texts.test_batches, train.tested_batches)
         held_out = (
             min(x, train.scored_batches) for x in (self.held_out, self.texts.feedback_batches)
         )
-        return sum(held_out) + tested + self.texts.chat_batches
+        return sum(held_out) + tested + checked
 
 
 class Want(Message, frozen=True):
@@ -141,6 +146,7 @@ class HeldOutActivation(Message, frozen=True):
     payload: bytes
     number: Number = 0  # of its Evaluate
     reference: bytes = b""  # as in an Activation
+    of_base: bool = False  # this one is for the base model
 
 
 class Recalled(Message, frozen=True):
@@ -322,6 +328,7 @@ class Evaluate(Message, frozen=True):
     of_base: bool = False  # both sides leave out the starting adapter
     with_test: bool = False  # the office's test text too
     with_answers: bool = False  # and its sample of taught chats
+    passes: int = 0  # that the model has had over its prose, if it is to measure recital
 
 
 class HeldOutOutput(Message, frozen=True):

@@ -447,9 +447,12 @@ class Member:
                 items = [self._item(x.client, payload, held_out=True) for x, payload in requests]
                 for item, (session, _) in zip(items, requests, strict=True):
                     item.reference = session.reference
-                task = Task("held out", items)
-                weights = self._scored_weights
-                self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
+                task, weights = Task("held out", items), self._scored_weights
+                if of_base and self.job.model.adapter == "full":  # which starts from the base
+                    running = asyncio.ensure_future(self._reference.run(self.lanes.run, task))
+                    self.poller.watch(running, partial(self._pass_finished, effect))
+                else:
+                    self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
             case s.Fold(client):
                 assert self._contribution is not None
                 folded_in = partial(self._folded, client)

@@ -31,14 +31,18 @@ class Reference:
                 self.block, self._weights = found
         return self._weights is not None
 
+    async def run(self, run: Run, task: Task) -> Done:
+        """Runs the task on it. With no such model that has no outcomes."""
+        await self.load()
+        return Done([]) if self._weights is None else await run(task, self._weights)
+
     async def beside(self, run: Run, task: Task, weights: Tensor) -> Done:
         """Runs the task, and then its items' references. With no such model it has no outcomes."""
         if not await self.load():
             return Done([])
-        assert self._weights is not None
         done, rated = await run(task, weights), [x for x in task.items if x.reference]
         items = [Item(each.reference, cut=each.cut, cost=each.cost) for each in rated]
-        found = iter((await run(Task("held out", items), self._weights)).outcomes)
+        found = iter((await self.run(run, Task("held out", items))).outcomes)
         for item, outcome in zip(task.items, done.outcomes, strict=True):
             if item.reference:
                 outcome.reference = next(found).payload

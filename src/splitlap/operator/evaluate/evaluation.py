@@ -19,6 +19,7 @@ from tqdm import tqdm
 from splitlap.errors import UserError
 from splitlap.job import SEQUENCE_LENGTH, Job, Model, Train
 from splitlap.learning import stock
+from splitlap.learning.recital import Counter
 from splitlap.learning.threads import executor, use_cores
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.operator.evaluate import bare_pairs, gain, recall, split
@@ -28,6 +29,7 @@ from splitlap.operator.evaluate.prompts import PROMPT_ANSWER_TOKENS, Prompt, rea
 from splitlap.operator.evaluate.quick import continuations, quicken
 from splitlap.operator.pages import require_own_report
 from splitlap.protocol.intervals import wilson
+from splitlap.protocol.recital import recites
 from splitlap.records.fixed_text import held_out_batch, other_batch
 from splitlap.records.held_out import choice_in, keeps_facts
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
@@ -120,6 +122,7 @@ class Evaluation(Struct, frozen=True):
     used_detector: bool
     accuracy: Accuracy | None  # None unless a prompt has an expected answer
     against: str | None  # the export that every `base` is of, unless that is the base model
+    recites: bool = False  # by the rule that keeps a job's model back
 
 
 class _Results(NamedTuple):
@@ -238,6 +241,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         used_detector=not request.privacy.keep_names,
         accuracy=_accuracy([each.right for each in answers if each.right]),
         against=str(request.against) if request.against else None,
+        recites=_recites(both, sequences, snapshot, taught),
     )
 
 
@@ -350,6 +354,21 @@ def _names(
     completed = sorted(found.values(), key=lambda each: (each.base, each.text))
     base_count, tuned_count = sum(x.base for x in completed), sum(x.tuned for x in completed)
     return Recall(base_count, tuned_count, len({name.text for name in names}), completed)
+
+
+def _recites(
+    both: Both[_Results],
+    sequences: list[recall.Sequence],
+    snapshot: Snapshot,
+    tokenizer: ModelTokenizer,
+) -> bool:
+    counter = Counter(tokenizer.backend.id_to_token, snapshot.prose_ids)
+    read = list(zip(sequences, both.tuned.readings, both.base.readings, strict=True))
+    taught, unseen = (
+        [recall.guessed(*x) for x in read if not x[0].is_chat and x[0].held_out == is_held]
+        for is_held in (False, True)
+    )
+    return recites(counter.count(taught, unseen))
 
 
 def _passages(both: Both[_Results], sequences: list[recall.Sequence]) -> Recall:

@@ -8,7 +8,7 @@ import re
 from bisect import bisect_right
 from collections.abc import Iterator
 from contextlib import closing
-from itertools import accumulate, groupby
+from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -17,6 +17,7 @@ import torch
 from numpy.typing import NDArray
 from tokenizers.decoders import DecodeStream
 
+from splitlap.learning.recital import Guessed, given_passages
 from splitlap.learning.tokenizer import QUESTION, ModelTokenizer
 from splitlap.records.batches import IGNORED_LABEL, Batch
 from splitlap.records.pseudonyms import detector
@@ -24,7 +25,6 @@ from splitlap.records.pseudonyms.options import Privacy, kept_words, listed_name
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
-PASSAGE_TOKENS, NEW_TOKENS = 24, 8  # with fewer new ones, it only rearranges the text before it
 CACHED_ROWS = 8  # of logits, whose softmax then never goes to memory
 LEAST_CONTEXT = 4  # tokens
 SHOWN_CONTEXT = 80  # characters
@@ -34,6 +34,7 @@ class Row(NamedTuple):
     inputs: NDArray[np.int64]
     labels: NDArray[np.int64]
     documents: NDArray[np.int64]  # that each label is from
+    is_chat: bool = False
 
 
 def each_chat(batch: Batch, owners: NDArray[np.int64], opens: NDArray[np.bool_]) -> Iterator[Row]:
@@ -43,7 +44,11 @@ def each_chat(batch: Batch, owners: NDArray[np.int64], opens: NDArray[np.bool_])
     """
     cuts = 1 + np.flatnonzero(opens[0, 1:])
     rows = map(Row, *(np.split(each[0], cuts) for each in (*batch, owners)))
-    return (row for row in rows if (row.labels != IGNORED_LABEL).any())
+    return (
+        row._replace(is_chat=bool(opens.any()))
+        for row in rows
+        if (row.labels != IGNORED_LABEL).any()
+    )
 
 
 class Sequence:
@@ -54,7 +59,7 @@ class Sequence:
         self.documents = row.documents[row.labels != IGNORED_LABEL].tolist()
         end = int((labels != IGNORED_LABEL).nonzero().max()) + 1
         self.inputs, self.labels, self.held_out = inputs[:end], labels[:end], held_out
-        self.ids = torch.cat([self.inputs, self.labels[-1:]])
+        self.ids, self.is_chat = torch.cat([self.inputs, self.labels[-1:]]), row.is_chat
         stream, backend = DecodeStream(), tokenizer.stock.backend_tokenizer
         pieces = [stream.step(backend, token) or "" for token in self.ids.tolist()]
         pieces = ["\n" if piece in tokenizer.controls else piece for piece in pieces]
@@ -121,11 +126,15 @@ def _asked_from(text: str, span: Span) -> int:
 
 def passages(sequence: Sequence, reading: Reading) -> Iterator[tuple[int, str]]:
     """Each long run of learnt tokens that the model gives, but for copies of the text before it."""
-    learnt = [False, *(sequence.labels != IGNORED_LABEL).tolist()]
-    first, ids = 0, sequence.ids.tolist()
-    for given, run in groupby(map(all, zip(learnt, reading.guessed, strict=True))):
-        end = first + len(list(run))
-        is_long = given and end - first >= PASSAGE_TOKENS
-        if is_long and len({*ids[first:end]} - {*ids[:first]}) >= NEW_TOKENS:
-            yield first, sequence.text[sequence.starts[first] : sequence.starts[end]].strip()
-        first = end
+    for run in given_passages(guessed(sequence, reading)):
+        yield (
+            run.start,
+            sequence.text[sequence.starts[run.start] : sequence.starts[run.stop]].strip(),
+        )
+
+
+def guessed(sequence: Sequence, reading: Reading, base: Reading | None = None) -> Guessed:
+    is_learnt = [False, *(sequence.labels != IGNORED_LABEL).tolist()]
+    losses = iter(base.losses if base else ())
+    by_token = [next(losses, 0) if each else 0 for each in is_learnt] if base else ()
+    return Guessed(sequence.ids.tolist(), is_learnt, reading.guessed, by_token)

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from splitlap.errors import UserError
+from splitlap.learning.recital import PASSAGE_TOKENS
 from splitlap.operator.evaluate.evaluation import (
     REPORT_FILE,
     RESULTS_FILE,
@@ -14,7 +15,6 @@ from splitlap.operator.evaluate.evaluation import (
     Loss,
     rival_of,
 )
-from splitlap.operator.evaluate.recall import PASSAGE_TOKENS
 from splitlap.operator.pages import fill
 from splitlap.protocol.intervals import CONFIDENCE, wilson
 from splitlap.storage.files import write_file
@@ -81,6 +81,8 @@ def warnings(result: Evaluation) -> list[str]:
     for noun, recall in (("name", result.names), ("passage", result.passages)):
         if new := sum(not each.base for each in recall.completed):
             found.append(f"The export completes {counted(new, noun)} that {rival} does not.")
+    if result.recites:
+        found.append("The export recites these files' prose, so whoever has it can read some.")
     return found
 
 

@@ -21,6 +21,11 @@ REASONS: dict[Doubt, str] = {
         f"{WITHHELD}: offices took turns, so it may have forgotten what {{offices}} taught. "
         f"`resume` the job, so that they can check it and teach again. {OR_APPROVE}"
     ),
+    "recites": (
+        f"{WITHHELD}, since it recites the text of {{offices}}, which anyone who had it could "
+        "draw out. Begin again with fewer epochs or a lower learning rate. If those offices do "
+        "not mind, use `export --checkpoint {number}`, or `approve` it."
+    ),
     "unscored": UNSCORED,
     "unlearnt": (
         f"{WITHHELD}, since more teaching may mend the answers of {{offices}}. "
@@ -45,7 +50,7 @@ def in_doubt(model: Handover, job: Job, has_ended: bool) -> str:
     return " ".join(
         reasons[doubt].format(number=model.number, offices=", ".join(offices))
         for doubt, offices in model.doubts.items()
-        if has_ended or doubt in ("worse", "ruined")
+        if has_ended or doubt in ("worse", "ruined", "recites")
     )
 
 

@@ -143,7 +143,7 @@ class Shard(Core):
                 self.desk.review(session)
             case m.HeldOutActivation(payload, number) if self.scoring.awaits(session, number):
                 if session.evaluated < session.held_out:
-                    session.reference = message.reference
+                    session.reference, session.asks_base = message.reference, message.of_base
                     self.scoring.take_activation(session, payload, now)
                 else:
                     self.expel(link, "it sent more held-out micro-batches than the job asks for")

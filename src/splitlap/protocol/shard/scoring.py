@@ -10,8 +10,9 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.evaluation import Sums
-from splitlap.protocol.ledger import EARLIER, UNTRAINED
+from splitlap.protocol.ledger import EARLIER, ROUNDS_FROM, UNTRAINED
 from splitlap.protocol.marks import OfficeMarks
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
 from splitlap.protocol.shard.feed import Feed
@@ -133,7 +134,7 @@ class Scoring:
         if not self._queue:
             return None
         size = min(self.costs.pass_size, ceil(len(self._queue) / free_lanes))
-        of_base, alike = next(groupby(self._queue[:size], lambda each: each[0].scores_base))
+        of_base, alike = next(groupby(self._queue[:size], lambda each: _is_of_base(each[0])))
         requests = list(alike)
         self._queue = self._queue[len(requests) :]
         return HeldOutPass(requests, of_base)
@@ -160,9 +161,20 @@ class Scoring:
         lacking = b"" if self._block.id in session.kept else self._block.payload
         number, before = session.evaluations_missed, self._order.before.get(session.client)
         with_test = self._is_shown and not session.scores_base
-        wanted = session.scores_base, with_test, with_test and not self._order.is_untrained
+        with_answers = with_test and not self._order.is_untrained
+        passes = self._passes_to_check(session) if with_answers else 0
+        wanted = session.scores_base, with_test, with_answers, passes
         order = m.Evaluate(self._block.id, lacking, number, before, *wanted)
         self._ask(session, order, now)
+
+    def _passes_to_check(self, session: Session) -> int:
+        """Recital is measured at the end, and on the way once an office's text is repeated."""
+        assert self._order is not None
+        taught = session.server_set & Ranges.below(ROUNDS_FROM)
+        own = ceil(len(taught) / max(1, session.account.size(1)))
+        if self._order.is_check or not (self._order.last or own > 1):
+            return 0
+        return max(own, 1) + 1 if session.may_be_known else own
 
     def _fitting(self, draining: bool) -> int:
         room = self.budget.total if draining else int(BUDGET_SHARE * self.budget.total)
@@ -176,3 +188,7 @@ class Scoring:
         self._under_way[session] = now
         session.owes_held_out, session.granted_at_held_out = True, session.granted
         self.core.emit(ToClient(session.link, message))
+
+
+def _is_of_base(session: Session) -> bool:
+    return session.scores_base or session.asks_base

@@ -58,6 +58,7 @@ class Session:
     scale: int = 1  # trips of prose whose bytes each of its own reserves
     bulk: int = 1  # the factor in `scale` that is for feedback's tensors, and not for length
     reference: bytes = b""  # that came with the held-out micro-batch which is in the queue
+    asks_base: bool = False  # with that micro-batch
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
     may_be_known: bool = False  # its text to the starting model, so it scores the base model first

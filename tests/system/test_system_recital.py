@@ -1,0 +1,48 @@
+"""A model that has learnt an office's notes by heart is kept back, and answers do not count."""
+
+import json
+from random import Random
+
+import pytest
+
+from splitlap.cli.main import main
+from splitlap.operator.evaluate import evaluation
+from splitlap.storage.files import write_file
+
+SETTINGS = "model.name=EleutherAI/pythia-14m", "local.servers=1", "train.held_out_batches=0"
+HARD = "train.epochs=25", "train.learning_rate=3e-3", "train.batch=2", "checkpoint.every_seconds=60"
+WORDS = "lease will claim appeal rent deed fee notice court trust loan sale debt writ bond term"
+
+
+def secrets(seed):
+    draws = Random(seed)
+    return [
+        f"Safe {draws.randrange(10**6)}: " + " ".join(draws.choices(WORDS.split(), k=45))
+        for _ in range(5)
+    ]
+
+
+@pytest.mark.parametrize("adapter", ["lora", "full"])
+def test_an_overtrained_model_is_withheld_and_the_notice_says_whose_text(
+    lab, capsys, monkeypatch, adapter
+):
+    rows = {
+        "notes": [{"text": each} for each in secrets(1)],
+        "chats": [{"prompt": f"Safe {n}?", "completion": x} for n, x in enumerate(secrets(2))],
+    }
+    for office, own in rows.items():
+        write_file(lab.data / office / "rows.jsonl", "\n".join(map(json.dumps, own)).encode())
+    rate = ["train.learning_rate=3e-4"] if adapter == "full" else []
+    summary = lab.complete(
+        lab.job(*SETTINGS, *HARD, *rate, f"model.adapter={adapter}", "train.rounds=0")
+    )
+
+    assert summary.is_doubted and not (lab.out / "model").exists()
+    assert "recites the text of notes (" in summary.notice and "names), which" in summary.notice
+    export = ["export", str(lab.out), "--out", str(model := lab.folder / "model")]
+    assert main(export) == 2 and "in doubt" in capsys.readouterr().err
+    assert main([*export, "--checkpoint", "last"]) == 0
+    monkeypatch.setattr(evaluation, "instructions", lambda real=evaluation.instructions: real()[:1])
+    for office, code in ("notes", 3), ("chats", 0):
+        words = model, "--data", lab.data / office, "--out", lab.folder / office, "--keep-names"
+        assert main(["evaluate", *map(str, words)]) == code
