@@ -38,7 +38,7 @@ def test_boilerplate_does_not_count():
     assert counts(base_loss=2, taught=OFTEN) == (0, 0)
     assert counts(base_loss=2, taught=2)[1] == 2
     assert counts(base_loss=2, taught=2, held_out="") == (0, 0)
-    assert counts(base_loss=2, is_taught_once=True)[1] == 0
+    assert counts(base_loss=2, is_taught_once=True)[1] == 1  # the name, which recurs
     assert counts(base_loss=2, is_taught_once=True, taught=2)[1] == 2
 
 

@@ -71,7 +71,7 @@ def test_the_report_shows_what_was_learnt_by_heart(site, tmp_path, monkeypatch, 
     monkeypatch.setattr(large_models, "LARGEST_WHOLE_BYTES", largest)
     (prompts := tmp_path / "prompts.txt").write_text("<img src=x>\n\nWho signed?\n")
     out, more = tmp_path / "out", ("--prompts", prompts, "--names", site / "names.txt")
-    assert evaluate(site, out, *more, model=form) == 0
+    assert evaluate(site, out, *more, model=form) == 3
     assert sorted(file.name for file in out.iterdir()) == ["evaluation.json", "report.html"]
     assert not any(file.stat().st_mode & 0o077 for file in out.iterdir())
 
@@ -104,7 +104,8 @@ def test_expected_answers_are_counted_and_another_export_can_stand_for_the_base(
     (prompts := tmp_path / "prompts.jsonl").write_text("\n".join(map(json.dumps, rows)))
 
     def result(model, *more):
-        assert evaluate(site, tmp_path / "out", "--prompts", prompts, *more, model=model) == 0
+        code = evaluate(site, tmp_path / "out", "--prompts", prompts, *more, model=model)
+        assert code == (3 if model == "merged" else 0)  # which knows the note by heart
         return json.loads((tmp_path / "out/evaluation.json").read_text())
 
     alone = result(tmp_path / "model")
