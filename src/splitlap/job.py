@@ -63,6 +63,7 @@ DERIVED = (
 NEWEST_KEYS = (
     "model.freezes_first",
     "model.start_text",
+    "model.start_offices",
     "train.expected_tokens",
     "train.weight_scale",
     "train.rounds",
@@ -71,6 +72,7 @@ NEWEST_KEYS = (
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
+UNNAMED = "*"  # among the offices that taught a model: others too, whom its export does not name
 SHORT_DIGEST = 12  # characters
 MOST_ROUNDS = 7  # of answers, for one office
 FEEDBACK_BETA = 0.1
@@ -141,6 +143,8 @@ class Model(Section, frozen=True, dict=True):
     start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
     start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
     start_text: StartText | msgspec.UnsetType = msgspec.UNSET  # see learning/start_text.py
+    # Those that taught its start or its base, if `start_taught` does not name them all.
+    start_offices: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @cached_property
     def cuts_by_client(self) -> dict[str, OwnCut]:
@@ -375,6 +379,7 @@ class Job(Section, frozen=True):
     def for_client(self, client: str) -> "Job":
         """As that office sees it, with nothing of the others."""
         job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
+        job = replace(job, model=replace(job.model, start_offices=msgspec.UNSET))
         if self.wire.predicted:
             own_name = (client,) * (client in self.wire.predicted)
             job = replace(job, wire=replace(self.wire, predicted=own_name))
@@ -454,6 +459,7 @@ def continued(saved: Job, new: Job) -> Job:
         safe = min(WINDOW, max(2, saved.train.batch or WINDOW), saved.model.widest_window)
         kept["train.window"] = safe if new.train.mode == "async" else None
     model = replace(new.model, start_is_export=saved.model.start_is_export)
+    model = replace(model, start_offices=saved.model.start_offices)
     model = replace(model, start_taught=saved.model.start_taught, start_text=saved.model.start_text)
     return filled(replace(keeping_replay(saved, new), model=model), kept)
 

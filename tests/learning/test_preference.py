@@ -176,6 +176,11 @@ def test_feedback_is_no_fixed_answer_and_has_its_own_score(tmp_path):
     )
 
 
+def test_some_feedback_is_held_out_though_each_answer_is_short_and_its_own(tmp_path):
+    rows = [{"prompt": f"q{n}", "chosen": f"{n}", "rejected": f"not {n}"} for n in range(100)]
+    assert Office(tmp_path, rows).text.held_out_feedback
+
+
 def test_a_server_that_takes_no_feedback_is_sent_no_bad_answer(tmp_path):
     office = Office(tmp_path, ROWS[:60])
     office.learner.carry_out(m.Welcome(1, 1, 0, None, office.text.account(1)))

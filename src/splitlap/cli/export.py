@@ -23,6 +23,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--model", metavar="FOLDER", type=Path, help="the base model, if not where the job says"
     )
+    parser.add_argument(
+        "--despite-removal",
+        action="store_true",
+        help="export it even if an office that taught it has had its text removed",
+    )
 
 
 def checkpoint(text: str) -> int | str:
@@ -39,6 +44,7 @@ def run(arguments: argparse.Namespace) -> int:
         arguments.merged,
         arguments.model,
         arguments.job,
+        arguments.despite_removal,
     )
     print(f"Wrote checkpoint {number} to {arguments.out}.")
     return 0

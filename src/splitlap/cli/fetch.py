@@ -24,7 +24,7 @@ from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import job_folder
 from splitlap.wire.transfer import FILES_FOLDER
 
-HEADER_BYTES = 2**18  # and the steps of 2,000 offices
+HEADER_BYTES = 2**20  # and the steps and names of 5,000 offices
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -70,6 +70,7 @@ def run(arguments: argparse.Namespace) -> int:
         snapshots=_own_snapshot(job_folder(options.folder, settings.id)),
         trained_on=settings.model,
         unlearnt=weights.unlearnt,
+        earlier=weights.earlier,
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

@@ -28,6 +28,7 @@ COMMANDS = {
     "submit": "start the next job on a cluster",
     "invite": "make the file with which one office or server joins",
     "revoke": "remove one office or server",
+    "remove": "withdraw every model that an office has taught, and train again without it",
     "dismiss": "stop waiting for offices in this job",
     "install": "set a server or an office up as a service",
     "server": "run one server",

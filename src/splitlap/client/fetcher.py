@@ -55,7 +55,7 @@ class Fetcher:
         if not settings.is_current:
             return False
         is_offered = settings.is_included and settings.ending in LAST_ENDINGS
-        if job_number(settings.id) != number or not is_offered:
+        if job_number(settings.id) != number or not is_offered or settings.is_withdrawn:
             return True
         out, record = self._to / f"job-{number}", job_folder(self._node, settings.id) / FETCHED
         mark = ascii((settings.resumed_at, str(out))).encode()

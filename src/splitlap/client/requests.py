@@ -132,10 +132,15 @@ async def ask_for_files(
         await asyncio.sleep(RETRY_SECONDS * random.random())
 
 
-async def leave(options: OfficeOptions) -> None:
-    await _first_answer(options, m.Leave(), m.Refused)
+async def leave(options: OfficeOptions, removes_text: bool = False) -> None:
+    answer = await _first_answer(options, m.Leave(removes_text), m.Refused)
     with suppress(OSError):  # the servers will say so when its hours begin
         (options.folder / LEFT_FILE).touch()
+    if removes_text and answer != m.Refused(m.REMOVAL_NOTED):
+        raise UserError(
+            "this office has left, but the server did not note the request to remove its text. "
+            "Ask the operator for `splitlap remove`."
+        )
 
 
 async def _first_answer(

@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.job import Job, Taught
+from splitlap.job import UNNAMED, Job, Taught
 from splitlap.protocol.answers import Standing
 from splitlap.text import printable
 
@@ -34,10 +34,17 @@ repeat some of it. `splitlap evaluate` sets it beside its base model.
 A step is one micro-batch.
 
 {steps}
-{unlearnt}
+{earlier}{unlearnt}
 ## Settings
 
 {settings}
+"""
+EARLIER = """
+## Earlier teachers
+
+These offices taught the model that this job started from, or one before that.
+
+{offices}
 """
 UNLEARNT = """
 ## What it may lack
@@ -68,11 +75,19 @@ class Provenance(msgspec.Struct, frozen=True):
     taught: tuple[Taught, ...] | None = None  # None from `fetch`, and from release 0.2.0
     run: str = ""  # the folder of the local run that it is from, unless it lies in that
     unlearnt: dict[str, Standing] = {}  # by office, as in `UNLEARNT`
+    earlier: tuple[str, ...] = ()  # offices, as in `EARLIER`
+
+    @property
+    def teachers(self) -> set[str]:
+        """One from `fetch` numbers the other offices. Release 0.2.0 named no earlier ones."""
+        if self.taught is None:
+            return {UNNAMED}
+        return {*self.steps, *self.earlier, *(each.client for each in self.taught)}
 
 
 def settings_of(job: Job) -> dict[str, Any]:
     """Without what names other offices, or folders of text."""
-    model = replace(job.model, cuts=None, start_taught=msgspec.UNSET)
+    model = replace(job.model, cuts=None, start_taught=msgspec.UNSET, start_offices=msgspec.UNSET)
     table = msgspec.to_builtins(replace(job, model=model))
     keys = {f"{part}.{k}": v for part in ("model", "train", "wire") for k, v in table[part].items()}
     return {"seed": job.seed} | {key: value for key, value in keys.items() if value is not None}
@@ -89,11 +104,18 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
         base=printable(facts.base_model),
         revision=printable(facts.revision or f"none; its fingerprint is {facts.fingerprint}"),
         steps="\n".join(f"    {count:>12,}  {printable(name)}" for name, count in steps),
+        earlier=_earlier(facts.earlier),
         unlearnt=_unlearnt(facts.unlearnt),
         settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
     )
     card.write_text(text + OLDER_LAYOUT * facts.older_split, "utf-8")
     card.with_name(PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
+
+
+def _earlier(offices: tuple[str, ...]) -> str:
+    names = ["others, whom its export did not name" if x == UNNAMED else x for x in offices]
+    lines = "\n".join(f"    {printable(name)}" for name in names)
+    return EARLIER.format(offices=lines) if lines else ""
 
 
 def _unlearnt(standings: dict[str, Standing]) -> str:

@@ -55,6 +55,7 @@ def export(
     run: Path | None = None,
     trained_on: str = "",
     unlearnt: dict[str, Standing] | None = None,
+    earlier: tuple[str, ...] = (),
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -84,6 +85,7 @@ def export(
         taught,
         str(run) if run and run != out.resolve().parent else "",
         unlearnt or {},
+        earlier,
     )
     try:
         with (

@@ -18,6 +18,7 @@ from splitlap.learning.model_files import (
     has_digest,
     omits_processor_template,
 )
+from splitlap.protocol.removal import inherited
 
 if TYPE_CHECKING:
     from torch import Tensor, nn
@@ -81,6 +82,15 @@ def with_start(job: Job) -> Job:
         cause = 'does not say what it has learnt, which train.text = "new" needs'
         raise refusal(folder, cause, 'Write it again with `splitlap export`, or choose "all"')
     return replace(job, model=model)
+
+
+def with_lineage(job: Job, base: Path) -> Job:
+    """Notes the offices that taught its start, or its base if that is a merged export."""
+    folders = [base, *([Path(job.model.start_from)] if job.model.start_from else [])]
+    names = {name for x in folders if (facts := read_provenance(x)) for name in facts.teachers}
+    if names <= inherited(job):
+        return job
+    return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
 
 
 def job_fingerprint(job: Job, base: Path) -> str:

@@ -10,11 +10,18 @@ from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.learning.model_files import base_folder, is_model
 from splitlap.operator.folders import Folders, is_server_folder, read_head
-from splitlap.operator.lineage import taught_to
-from splitlap.operator.opening import is_run, open_cluster, published, require_current
+from splitlap.operator.lineage import note_export, require_none_removed, taught_to
+from splitlap.operator.opening import (
+    cluster_folder,
+    is_run,
+    open_cluster,
+    published,
+    require_current,
+)
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.choice import Choice, pick
 from splitlap.protocol.lifecycle.state import listed
+from splitlap.protocol.removal import inherited, teachers
 from splitlap.server import peers
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import RECORD_FILE, BadCopy, CheckpointStore, Reference, verify
@@ -109,6 +116,7 @@ def export_checkpoint(
     merged: bool = False,
     model: Path | None = None,
     job: int | None = None,
+    despite_removal: bool = False,
 ) -> int:
     """Returns the checkpoint's number. `model` is the base model, if not where the job says."""
     from splitlap.learning.export import export
@@ -116,6 +124,11 @@ def export_checkpoint(
 
     commit = last_commit(folder, job)
     saved = load_checkpoint(folder, number, job_number(commit.job))
+    if not despite_removal:
+        cure = "Export a model that was trained without it, or add --despite-removal."
+        require_none_removed(
+            _removed(folder), teachers(saved.job, saved.record), "this model", cure
+        )
     base = base_folder(saved.job, model)
     if commit.model and not is_model(commit.model, base):
         raise UserError(
@@ -141,5 +154,16 @@ def export_checkpoint(
         run=folder.resolve() if is_run(folder) else None,
         trained_on=commit.model,
         unlearnt=commit.unlearnt(record),
+        earlier=tuple(sorted(inherited(saved.job))),
     )
+    if not is_server_folder(folder):
+        note_export(cluster_folder(folder), job_number(commit.job), record.number, out)
     return record.number
+
+
+def _removed(folder: Path) -> set[str]:
+    if is_server_folder(folder):
+        copies = Folders([folder]).copies.values()
+        return {name for copy in copies for name, each in copy.members.items() if each.removal}
+    with open_cluster(folder) as cluster:
+        return set(cluster.removed())

@@ -14,6 +14,7 @@ from splitlap.learning.model_files import base_folder, has_digest, is_model, rel
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
+from splitlap.operator.lineage import require_none_removed
 from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.lifecycle.commands import (
@@ -26,6 +27,7 @@ from splitlap.protocol.lifecycle.commands import (
     Stop,
     ended,
 )
+from splitlap.protocol.removal import inherited, teachers_by_status
 from splitlap.selection import included, require_matched
 from splitlap.server.model_check import check_job, mark_checked
 from splitlap.sizing import without_pace
@@ -66,9 +68,16 @@ def approve(folder: Path, job: int | None = None) -> int:
     """Returns the checkpoint's number. A later one, after `resume`, needs its own approval."""
     with commanding(folder, job) as cluster:
         require_current(cluster)
+        _require_not_withdrawn(cluster)
         model = _order(cluster, Approve()).preferred
         assert model is not None
         return model.number
+
+
+def _require_not_withdrawn(cluster: Cluster) -> None:
+    names = teachers_by_status(read_job(cluster.registry), read_commit(cluster.registry)[0].final)
+    cure = "`splitlap remove` trains it again without that office."
+    require_none_removed(cluster.removed(), names, "this job's model", cure)
 
 
 def current_job(folder: Path, job: int | None = None) -> Job:
@@ -106,6 +115,8 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     model = job_fingerprint(job, base)
     with commanding(folder) as cluster:
         require_matched(job, (roster := cluster.roster.read()).clients)
+        cure = "Start from an earlier one that `splitlap export` wrote, or from the base model."
+        require_none_removed(cluster.removed(), inherited(job), "the job's starting model", cure)
         _require_room_for_anchors(job, base, roster)
         _require_known_keys(cluster, job)
         keep_start(cluster.folder, job)
@@ -171,6 +182,7 @@ def resume(
         require_current(cluster)
         cluster.refresh()  # the registry may have been restored from before a revocation
         registry = cluster.registry
+        _require_not_withdrawn(cluster)
         if callable(job):  # a run checks its own offices, which it may have yet to invite
             require_matched(job(saved := read_job(registry)), cluster.roster.read().clients, saved)
         _require_known_keys(cluster, job(read_job(registry)) if callable(job) else job)

@@ -1,8 +1,56 @@
-"""What each office has taught a checkpoint and its ancestors, for a job that goes on from it."""
+"""What each office has taught a checkpoint and its ancestors, and where exports have gone."""
 
-from splitlap.job import SHORT_DIGEST, Job, Taught
+import time
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from splitlap.errors import UserError
+from splitlap.job import SHORT_DIGEST, UNNAMED, Job, Taught
 from splitlap.protocol.ledger import ADDED_FROM, Account, Record, all_numbers
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.removal import among
+
+EXPORTS_FILE = "exports.jsonl"  # in a cluster's folder
+
+
+class Export(msgspec.Struct, frozen=True):
+    job: int
+    checkpoint: int
+    folder: str
+    at: float
+
+
+def note_export(cluster: Path, job: int, checkpoint: int, out: Path) -> None:
+    """Whoever may only read the cluster's folder can still export."""
+    shown = str(out.resolve()).encode(errors="backslashreplace").decode()
+    line = msgspec.json.encode(Export(job, checkpoint, shown, time.time()))
+    with suppress(OSError), (cluster / EXPORTS_FILE).open("ab") as file:
+        file.write(b"\n" + line)  # after a line that a full disk has cut short, too
+
+
+def noted_exports(cluster: Path) -> list[Export]:
+    exports = []
+    with suppress(FileNotFoundError):
+        for line in (cluster / EXPORTS_FILE).read_bytes().splitlines():
+            with suppress(msgspec.DecodeError):
+                exports.append(msgspec.json.decode(line, type=Export))
+    return exports
+
+
+def require_none_removed(removed: Collection[str], names: set[str], model: str, cure: str) -> None:
+    """`names` are that model's teachers."""
+    if not (found := among(removed, names)):
+        return
+    offices = ", ".join(map(repr, sorted(names.intersection(found)) or found))
+    if UNNAMED in names and names.isdisjoint(found):
+        raise UserError(
+            f"{model} may have been taught by {offices}, whose text was removed: it comes from an "
+            f"export that names no offices, as one from `fetch` does. {cure}"
+        )
+    raise UserError(f"{model} was taught by {offices}, whose text was removed. {cure}")
 
 
 def taught_to(record: Record, job: Job) -> tuple[Taught, ...]:

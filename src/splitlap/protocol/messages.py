@@ -27,6 +27,7 @@ Loss = Annotated[float, Meta(ge=0, le=1e15)]
 Answer = Annotated[bytes, Meta(max_length=2**14)]  # see learning/known_answer.py
 TroubleKind = Literal["files", "model", "detector", "disk", "memory", "other"]
 NOT_READY = "this server is not ready to train"  # why it hangs up on a Hello
+REMOVAL_NOTED = "this office has left, and its text is to be removed."  # answers such a Leave
 PROBE_BYTES = 16 * 1024
 BLOCKS_KEPT = 2  # by a client: the committed checkpoint's, and that of one being written
 
@@ -186,7 +187,7 @@ class Fetch(Message, frozen=True):
 
 
 class Leave(Message, frozen=True):
-    pass
+    removes_text: bool = False  # it asks that no model which it has taught be used
 
 
 class Trouble(Message, frozen=True):
@@ -214,6 +215,7 @@ class Settings(Message, frozen=True):
     ending: Ending | None = None
     is_current: bool = True  # not from a server that is cut off, and may have missed a new job
     is_included: bool = True  # or else `clients.only` leaves this office out
+    is_withdrawn: bool = False  # its model, by a removal
 
 
 class TellAccount(Message, frozen=True):
@@ -362,6 +364,7 @@ class Weights(Message, frozen=True):
     steps: dict[str, int] = {}  # with the last piece. Other offices are numbered, not named
     older_split: bool = False  # as in `Record`
     unlearnt: dict[str, Standing] = {}  # for the model's card, and named as in `steps`
+    earlier: tuple[str, ...] = ()  # likewise: those who taught the job's starting model
 
 
 FromClient = (

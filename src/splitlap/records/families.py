@@ -162,7 +162,8 @@ def _is_fact(chat: Chat, at: int) -> bool:
     answer, question = chat.messages[at], chat.messages[max(0, at - 1)]
     size = len(answer.content) + len(answer.reasoning_content)
     size += sum(len(msgspec.json.encode(each)) for each in answer.tool_calls)
-    return size < SHORTEST_CLUE or size + len(question.content) <= LONGEST_FACT
+    is_short = size < SHORTEST_CLUE or size + len(question.content) <= LONGEST_FACT
+    return is_short and answer.learnt  # feedback never is
 
 
 def _join(families: Iterable[Family], of: dict[bytes, Family]) -> Family:

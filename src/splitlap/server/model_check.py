@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, Wire
 from splitlap.learning.model_files import base_folder, pinned, require_whole
-from splitlap.learning.start import require_complete, require_same_base, with_start
+from splitlap.learning.start import require_complete, require_same_base, with_lineage, with_start
 from splitlap.storage.registry import Registry, RegistryUnavailable
 
 RESUMED_ERROR = 1e-3
@@ -93,7 +93,7 @@ def checked_with_start(base: Path, job: Job) -> Job:
         job = with_start_text(job, base)
     check_job(base, job)
     require_exportable(base, job)
-    return job
+    return with_lineage(job, base)
 
 
 def mark_checked(registry: Registry, fingerprint: str, job: Job) -> None:

@@ -16,10 +16,11 @@ from msgspec.structs import asdict, replace
 
 from splitlap import activity
 from splitlap.errors import RunError, UserError
-from splitlap.job import Job, Local, job_number
+from splitlap.job import UNNAMED, Job, Local, job_number
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
 from splitlap.protocol import messages as m
+from splitlap.protocol import removal
 from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.ledger import unsent
 from splitlap.protocol.lifecycle import fetching
@@ -346,6 +347,9 @@ class Node:
         model, ending = commit.model or self.model, commit.final.ending if commit.final else None
         settings = m.Settings(told, model, servers, commit.resumed_at, resolved, commit.job, ending)
         settings = replace(settings, is_included=includes(job, channel.peer.name))
+        if removed := self.watch.roster.removed:
+            names = removal.teachers_by_status(job, commit.final)
+            settings = replace(settings, is_withdrawn=bool(removal.among(removed, names)))
         if not self._is_in_touch:
             settings = replace(settings, servers=[], is_current=self.tier.member is not None)
         channel.send(settings)
@@ -406,11 +410,15 @@ class Node:
                 # With no process, a late word of its departure from another server is passed over.
                 fields = {"event": "failed", "reason": TROUBLES[kind], "process": ""}
                 self._sightings.note(channel.peer.name, **fields)
-            case m.Leave():
+            case m.Leave(removes_text):
+                roster, name = self.watch.server.roster, channel.peer.name
                 with suppress(RegistryUnavailable):
-                    await asyncio.to_thread(self.watch.server.roster.leave, channel.peer.name)
+                    if removes_text:  # first, since an office that has left cannot ask again
+                        await asyncio.to_thread(roster.note_removal, name, "office")
+                    await asyncio.to_thread(roster.leave, name)
                     self._channels.pop(channel, None)  # so that the answer is not cut off
-                    channel.send(m.Refused("this office has left the job."))
+                    left = m.REMOVAL_NOTED if removes_text else "this office has left the job."
+                    channel.send(m.Refused(left))
         return False
 
     async def _record(self, write: Callable[..., None], *arguments: object) -> bool:
@@ -560,14 +568,22 @@ class Node:
             registry = JobRegistry(self.watch.server.registry, commit.job)
             if await asyncio.to_thread(is_approved, registry, reference):
                 refusal = ""
+        removed = (await asyncio.to_thread(self.watch.server.roster.read)).removed
         if refusal:
             channel.send(m.Refused(refusal))
         elif reference and (files := await self.upkeep.copies_of(reference).lend(reference)):
             record = read_record(files[RECORD_FILE])
-            names = _names_for(channel.peer.name, record.steps)
-            steps = {name: record.candidate.steps.get(office, 0) for office, name in names.items()}
-            unlearnt = {names[office]: own for office, own in commit.unlearnt(record).items()}
-            about = steps, record.older_split, dict(sorted(unlearnt.items()))
+            if removal.among(removed, removal.teachers(job, record)):
+                channel.send(m.Refused(removal.WITHDRAWN))
+                return
+            earlier, own = removal.inherited(job), {channel.peer.name, *record.steps}
+            names = _names_for(
+                channel.peer.name, dict.fromkeys(earlier - {UNNAMED}, -1) | record.steps
+            )
+            steps = {names[x]: record.candidate.steps.get(x, 0) for x in names if x in own}
+            unlearnt = {names[office]: x for office, x in commit.unlearnt(record).items()}
+            before = tuple(sorted(names.get(office, UNNAMED) for office in earlier))
+            about = steps, record.older_split, dict(sorted(unlearnt.items())), before
             whole = m.Weights(reference.number, files[WEIGHTS_FILE], *about)
             await send_in_pieces(channel, whole)
 
@@ -677,7 +693,7 @@ class Node:
 async def send_in_pieces(channel: Channel, whole: m.Weights) -> None:
     for start in range(0, len(whole.payload) + 1, PIECE_BYTES):  # a short piece marks the end
         piece = whole.payload[start : start + PIECE_BYTES]
-        about = whole if len(piece) < PIECE_BYTES else replace(whole, steps={}, unlearnt={})
+        about = whole if len(piece) < PIECE_BYTES else m.Weights(whole.checkpoint, b"")
         await channel.send_and_wait(replace(about, payload=piece))
 
 

@@ -28,6 +28,13 @@ _WRITERS = 16  # a write to etcd is mostly waiting
 _RESCAN_SECONDS = 30  # in case a writer died between its change and the marker
 
 
+class Removal(msgspec.Struct, frozen=True, order=True):
+    """A request that no model which an office has taught be used."""
+
+    at: float  # by the registry's clock
+    by: Literal["office", "operator"]
+
+
 class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     role: Literal["client", "server"]
     name: str
@@ -39,6 +46,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     revocations: tuple[Revocation, ...] = ()  # of this name's invites that have ended
     revoked_at: float = 0  # ends each invite up to then, also one that the revoker had forgotten
     site: str = ""  # a server's failure domain
+    removal: Removal | None = None  # of an office's text. It is for good
 
     @property
     def is_signed_off(self) -> bool:
@@ -57,6 +65,9 @@ def _merged(known: Member | None, other: Member | None) -> Member | None:
         )
     revoked_at = max(known.revoked_at, other.revoked_at)
     merged = replace(merged, revocations=_all_revocations(known, other), revoked_at=revoked_at)
+    merged = replace(
+        merged, removal=min(filter(None, [known.removal, other.removal]), default=None)
+    )
     has_ended = merged.is_signed_off or revoked_at > merged.invited_at
     return replace(merged, state="revoked") if has_ended else merged
 
@@ -118,6 +129,10 @@ class RosterView:
     @cached_property
     def revocations(self) -> list[Revocation]:
         return [each for member in self.members.values() for each in member.revocations]
+
+    @cached_property
+    def removed(self) -> dict[str, Removal]:
+        return {name: each.removal for name, each in self.members.items() if each.removal}
 
     def allows(self, identity: Identity) -> bool:
         """Tells whether a connection that was admitted may stay."""
@@ -291,7 +306,9 @@ class Roster:
                 self.restore_key(identity, issuer)
 
     def require_free(self, role: str, names: Iterable[str]) -> None:
-        """Refuses a name that an office and a server would share."""
+        """Refuses a name that an office and a server would share, or whose text was removed."""
+        for name in self.read().removed.keys() & set(names):
+            raise UserError(f"the text of {name!r} was removed, for good. Choose another name.")
         other = "server" if role == "client" else "client"
         for name in self._scan(_FOLDERS[other]).members.keys() & set(names):
             raise UserError(f"{name!r} is the name of a {other}. Choose another name.")
@@ -304,7 +321,7 @@ class Roster:
             earlier = self._get(member.role, member.name)[0] or member
             at = max(now, earlier.invited_at + 1, earlier.revoked_at)
             member = replace(member, invited_at=at, revocations=_all_revocations(earlier, member))
-            member = replace(member, revoked_at=earlier.revoked_at)
+            member = replace(member, revoked_at=earlier.revoked_at, removal=earlier.removal)
             self._registry.put(_FOLDERS[member.role] + member.name, msgspec.json.encode(member))
 
         with ThreadPoolExecutor(_WRITERS) as writers:
@@ -316,6 +333,17 @@ class Roster:
 
     def leave(self, name: str) -> None:
         self._end(name, "left")
+
+    def note_removal(self, name: str, by: Literal["office", "operator"]) -> None:
+        """The first request stands."""
+        while True:
+            member, revision = self._get("client", name)
+            if member is None:
+                raise UserError(f"no office named {name!r} was invited. Check the spelling.")
+            removal = member.removal or Removal(self._registry.now(), by)
+            if self._swap(replace(member, removal=removal), revision):
+                self._mark_change()
+                return
 
     def _end(self, name: str, state: Literal["revoked", "left"]) -> None:
         while True:

@@ -12,6 +12,7 @@ from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
 from splitlap.operator.monitoring.words import NO_STATUS, OUT_OF_THE_JOB, date, is_running
 from splitlap.operator.opening import is_run, open_cluster
+from splitlap.protocol.removal import among, teachers_by_status
 from splitlap.protocol.rollout import PRESENT_SECONDS
 from splitlap.protocol.status import (
     LAST_ENDINGS,
@@ -37,6 +38,10 @@ from splitlap.wire.credentials import CLOCK_SKEW
 LONGEST_START_SECONDS = 3600  # a server holds no lease while it downloads the base model
 AWAY = ("invited", "absent", "departed")
 OWING_NOTHING = ("done", *OUT_OF_THE_JOB)
+WITHDRAWN = (
+    "This job's model is withdrawn, since the text of {} is to be removed. `splitlap remove` "
+    "trains it again, and writes the record for that office."
+)
 ALL_DECLINED = (
     "Every office has declined this job, so it cannot begin until one agrees. To offer another, "
     "use `splitlap stop` and then `splitlap submit`."
@@ -67,6 +72,9 @@ def with_fleet(folder: Path, job: int | None, status: Status | None) -> Status |
             status = replace(status, notice=f"{status.notice} {notice}".strip())
         if upgrade := upgrade_notice(cluster.shared, roster):
             status = replace(status, notice=f"{status.notice} {upgrade}".strip())
+        if removed := among(roster.removed, teachers_by_status(settings, status)):
+            notice = WITHDRAWN.format(", ".join(removed))
+            status = replace(status, notice=f"{notice} {status.notice}".strip())
         if not cluster.registry.current:
             return _with_declines(status, declines)
         others = roster.clients - included(settings, roster.clients)

@@ -1,0 +1,104 @@
+"""An office's text is removed from a deployed cluster that has trained a chain of jobs."""
+
+import shutil
+from contextlib import closing
+from sqlite3 import connect
+
+from test_deployment import launcher, site, whole_status_once  # noqa: F401
+from test_pilot import logged, stay
+
+from splitlap.cli.main import main
+from splitlap.learning.card import read_provenance
+from splitlap.learning.model_files import adapter_digest
+from splitlap.operator.cluster import Cluster
+from splitlap.operator.control import current_job
+
+# ruff: noqa: F811 (the fixtures are imported)
+
+
+def refused(capsys, command):
+    capsys.readouterr()
+    assert main(command.split()) == 2
+    return capsys.readouterr().err
+
+
+def as_office(name):
+    return f"{name}.invite --dir cluster/nodes/{name} --proxy none"
+
+
+def train(site, settings, out):
+    site.run(f"submit cluster job.toml {settings}")
+    assert whole_status_once(site, lambda status: status.ending).ending == "complete"
+    site.run(f"export cluster --out {out}")
+
+
+def test_an_offices_request_withdraws_its_jobs_and_their_heirs_and_the_rest_train_again(
+    site, capsys
+):
+    site.run('init job.toml --out cluster --set clients.only=["a"]')
+    site.invite(["s0"], ["a", "b", "leaver"])
+    site.start("s0")
+    site.start("a", "b", "leaver", more=["--keep-names", "--stay"], entry="eager_office:run")
+    whole_status_once(site, lambda status: status.ending)
+    site.run("export cluster --out clean")
+    train(site, "--set model.start_from=clean", "taught")
+    train(site, '--set model.start_from=taught --set clients.only=["a"]', "heir")
+    site.run("export cluster --out merged --merged")
+    site.run(f"fetch {as_office('a')} --out fetched")
+    assert read_provenance(site.folder / "heir").earlier == ("a", "b", "leaver")
+    assert "    leaver" in (site.folder / "heir/README.md").read_text()
+    assert len(read_provenance(site.folder / "fetched").earlier) == 3
+    assert "leaver" not in (site.folder / "fetched/README.md").read_text()
+
+    site.run(f"leave {as_office('leaver')} --remove-text")
+    assert "withdrawn" in whole_status_once(site, lambda status: True).notice
+    for job in 2, 3:
+        assert "withdrawn" in refused(capsys, f"fetch {as_office('a')} --out x --job {job}")
+        for command in "export cluster --out x", "resume cluster", "approve cluster":
+            assert "'leaver'" in refused(capsys, f"{command} --job {job}")
+    for start in "start_from=taught", "start_from=heir", "start_from=fetched", "name=merged":
+        assert "'leaver'" in refused(capsys, f"submit cluster job.toml --set model.{start}")
+    assert "removed" in refused(capsys, "invite cluster leaver --replace")
+    site.run(f"fetch {as_office('a')} --out x --job 1")
+    site.run("export cluster --out on-purpose --despite-removal")
+
+    site.run("remove cluster leaver")
+    record = (site.cluster / "removals/leaver.txt").read_text()
+    assert "by the office" in record and "Job 1" not in record and "/clean:" not in record
+    assert all(x in record for x in ("Job 2: it took", "Job 3: started", "/heir:", "/on-purpose:"))
+    assert current_job(site.cluster).model.start_digest == adapter_digest(site.folder / "clean")
+    done = whole_status_once(site, lambda status: status.ending)
+    assert (done.ending, [x.name for x in done.clients if x.saved]) == ("complete", ["a", "b"])
+    site.run("export cluster --out again")
+    assert read_provenance(site.folder / "again").teachers == {"a", "b"}
+    site.run("remove cluster leaver")
+    assert "Job 4 trains from an earlier model" in capsys.readouterr().out
+
+
+def test_a_removal_stops_a_running_job_and_outlives_a_restored_registry(site, capsys):
+    site.run("init job.toml --out cluster --set train.epochs=9999")
+    site.invite(["s0"], ["a", "leaver"])
+    site.start("s0")
+    stay(site, "a", "leaver")
+    site.status_once(lambda status: status.clients and all(x.saved for x in status.clients))
+    assert "no office named" in refused(capsys, "remove cluster s0")
+    site.run("backup cluster --out before")
+    with closing(connect("cluster/registry.sqlite")) as now, closing(connect("old")) as old:
+        now.backup(old)
+
+    site.run("remove cluster leaver")
+    job = current_job(site.cluster)
+    assert job.model.start_from is None and "Job 2 trains from the base" in capsys.readouterr().out
+    logged(site, "a", "Joining job 2")
+    assert "'leaver'" in refused(capsys, "export cluster/nodes/s0 --out x --job 1")
+
+    site.nodes["s0"].kill()
+    site.nodes["s0"].exit_code.result()
+    for file in site.cluster.glob("registry.sqlite*"):
+        file.unlink(missing_ok=True)
+    shutil.copy("old", "cluster/registry.sqlite")
+    assert Cluster.open(site.cluster).removed().keys() == {"leaver"}
+    for file in [*site.cluster.glob("registry.sqlite*"), *site.cluster.glob("roster*.json")]:
+        file.unlink(missing_ok=True)
+    site.run("recover cluster --from before --from cluster/nodes/s0")
+    assert Cluster.open(site.cluster).removed().keys() == {"leaver"}
