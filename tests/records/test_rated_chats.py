@@ -61,11 +61,13 @@ JUDGED_BAD = [
     {"label": False},
     {"kto_tag": "0.0"},
     {"corrected": True},
+    {"label": "FALSCH"},
     {"label": True, "disliked": True},
 ]
 LEFT_OUT = [
     {"Thumbs Up": False},
     {"approved": False},
+    {"correction": "✓"},
     {"metadata": {"review": {"score": -0.5}}},
     {"whatever": "👎"},
     {"status": "Rejected"},
@@ -82,6 +84,8 @@ LEFT_OUT = [
 NOT_UNDERSTOOD = [
     {"rating": 1},
     {"stars": 4},
+    {"correction": "OK"},
+    {"correction": "?"},
     {"reward": 0.9},
     {"label": 0},
     {"feedback": "It missed the point."},
@@ -93,6 +97,7 @@ NOT_UNDERSTOOD = [
 ]
 JUDGED_GOOD = [{"rating": "thumbs_up"}, {"liked": 1}, {"label": True}, {"kto_tag": "TRUE"}]
 GOOD = [{"thumbs_down": False}, {"rating": None}, {"feedback": ""}, {"correction": ""}]
+GOOD += [{"correction": "-"}, {"correct_answer": True}]
 GOOD += [{"usage": {"accepted_prediction_tokens": 0}}, {"approved_by": "a partner"}]
 GOOD += [{"metadata": {"retrieval_score": 0.8}}, {"Correct": "✓"}, {"do_not_train": False}]
 
@@ -105,7 +110,10 @@ def test_a_row_is_learnt_only_if_its_rating_allows(name):
         assert read(PAIR | mark, name=name)[:2] == ([f"-{WRONG}"], []), mark
     for mark in JUDGED_GOOD:
         assert read(PAIR | mark, name=name) == ([f"+{WRONG}"], [], []), mark
-    assert read(PAIR | {"correction": RIGHT}, name=name) == ([f"{RIGHT} > {WRONG}"], [], [])
+    for field in "correction", "Correct answer", "should_be":
+        assert read(PAIR | {field: RIGHT}, name=name) == ([f"{RIGHT} > {WRONG}"], [], [])
+        assert read(PAIR | {field: WRONG}, name=name)[:2] == ([WRONG], [])
+    assert read(PAIR | {"completion": "No", "correct_answer": "Yes"}, name=name)[0] == ["Yes > No"]
     for mark in NOT_UNDERSTOOD:
         learnt, (reason,), _ = read(PAIR | mark, name=name)
         assert not learnt and reason.startswith(f"{UNCLEAR}, `{list(mark)[-1]}"), mark

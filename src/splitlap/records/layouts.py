@@ -100,7 +100,7 @@ TEMPLATE = re.compile(
 RUNS_ON = re.compile(r" [a-z]+[ .,]")  # as a sentence does, and no template
 FIELDS = "`text`, `messages`, or `prompt` and `completion`"
 NOT_TEXT = "has a picture, a recording or another part that is not text; remove it"
-BAD_ANSWER = "is labelled as a bad answer, which is not learnt"
+BAD_ANSWER = "is marked off or as a bad answer, but not by clear feedback, so it is left out"
 MARKED_OFF = "is marked as not to be learnt"
 ODD_WEIGHT = "has a weight other than 0 or 1; use one of those"
 RATED_QUESTION = f"{UNCLEAR}, on a question; put it on the answer that it is about"
@@ -467,7 +467,9 @@ def _with_feedback(answer: Message, fields: Row) -> Message:
         return answer
     if _last_said(first_of(fields, REJECTIONS)) not in (None, "false"):
         return answer  # a pair that is also rated, on either of its answers
-    written = (_answers_in(correction_in(each)) for each in with_inner(outside, CONTENTS))
+    written = (
+        _answers_in(correction_in(each, answer.content)) for each in with_inner(outside, CONTENTS)
+    )
     better = [x for x, *more in filter(None, written) if not more and x.content != answer.content]
     correction = better[0] if better and better[0].role == "assistant" else answer.correction
     return replace(answer, label=label, correction=None if label else correction)

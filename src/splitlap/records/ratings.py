@@ -78,8 +78,11 @@ BUTTON = _words(r"thumbs?(?:\W?_?up)?", "liked?", r"(?:up\W?_?)?voted?")  # like
 VOUCHING = _words("correct", "correctness")  # true says that this very answer is to be given
 # These hold a whole answer, and no remark on one.
 NEW_ANSWER = re.compile(
-    r"(?:user[\W_]?)?(?:correction|corrected)|"
-    r"(?:corrected|edited|revised|better)[\W_]?(?:answer|response|reply|text)"
+    r"(?:user[\W_]?)?(?:correction|corrected)|should[\W_]?be|"
+    r"(?:correct|corrected|right|ideal|edited|revised|better)[\W_]?(?:answer|response|reply|text)"
+)
+NO_ANSWER = re.compile(
+    r"\W*(?:ok(?:ay)?|fine|good|correct|same|unchanged|no changes?|none needed)?\W*"
 )
 EXPLICIT = "label", "kto_tag"  # one that is true settles what the row's other fields leave unclear
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
@@ -92,7 +95,10 @@ PRAISE = {"good", "up", "positive", "correct", "helpful", "approved", "accepted"
 BLAME = {"bad", "down", "negative", "incorrect", "wrong", "unhelpful", "rejected", "undesirable"}
 FLAGS = {"true": True, "yes": True, "y": True, "false": False, "no": False, "n": False}
 FLAGS |= dict.fromkeys("✓✔☑✅", True) | dict.fromkeys("✗✘❌", False)
-NOTHING = {"none", "null", "nan", "n/a"}
+# As Excel writes them in other languages.
+FLAGS |= dict.fromkeys(["wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "sant", "sand", "prawda"], True)
+FLAGS |= dict.fromkeys(["falsch", "faux", "falso", "onwaar", "falskt", "falsk", "fałsz"], False)
+NOTHING = {"none", "null", "nan", "n/a", "-", "--", "\u2013", "\u2014"}
 NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
 
 
@@ -129,11 +135,19 @@ def feedback_of(fields: Row, answer: str = "") -> bool | None:
     return True if any(x.is_feedback and x.rating is Rating.GOOD for x in found) else None
 
 
-def correction_in(fields: Row) -> Any:
-    """The answer as somebody wrote it anew, or None."""
-    given = (value for name, value in fields.items() if NEW_ANSWER.fullmatch(name))
-    answers = (x for x in given if is_filled(x) and _word(x) not in (*FLAGS, *NOTHING, "0", "1"))
-    return next(answers, None)
+def correction_in(fields: Row, answer: str) -> Any:
+    """That answer as somebody wrote it anew, or None."""
+    return next((x for name, x in fields.items() if _is_new_answer(name, x, answer)), None)
+
+
+def _is_new_answer(name: str, value: Any, answer: str) -> bool:
+    """A flag is one only in place of another, as "Yes" is for "No"."""
+    word = _word(value)
+    if not (NEW_ANSWER.fullmatch(name) and is_filled(value)) or word in (_word(answer), *NOTHING):
+        return False
+    if word in FLAGS or word in ("0", "1"):
+        return _number(_word(answer).removesuffix(".")) not in (None, _number(word))
+    return not NO_ANSWER.fullmatch(word)
 
 
 def unclear(field: str) -> Unusable:
@@ -145,7 +159,9 @@ def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
     for name, value in named(fields).items():
         kind, word = kind_of(name), _word(value)
         may_be_a_flag = word == "false" or (word in FLAGS and kind is not Kind.LABEL)
-        if is_filled(value) and (word != _word(answer) or may_be_a_flag):
+        if _is_new_answer(name, value, answer):
+            yield Mark(name, Rating.BAD, is_feedback=True)
+        elif is_filled(value) and (word != _word(answer) or may_be_a_flag):
             yield from _marks_in(name, kind, value, answer, depth)
 
 
@@ -200,6 +216,8 @@ def _rating(kind: Kind, word: str) -> Rating:
             return Rating.BAD if number == 0 else Rating.NONE
         case Kind.MASK:
             return Rating.UNCLEAR
+        case Kind.CORRECTION if number is None and NO_ANSWER.fullmatch(word):
+            return Rating.UNCLEAR
         case Kind.OBJECTION | Kind.COMPLAINT | Kind.CORRECTION:
             return Rating.NONE if number == 0 else Rating.BAD
     if word in PRAISE or FLAGS.get(word) is True or (kind is Kind.APPROVAL and number == 1):
@@ -219,8 +237,10 @@ def _is_feedback(name: str, kind: Kind, word: str, rating: Rating) -> bool:
     if BUTTON.search(name) and kind is Kind.APPROVAL and number == 0:
         return False
     match kind:
-        case Kind.COMPLAINT | Kind.CORRECTION:
+        case Kind.COMPLAINT:
             return True
+        case Kind.CORRECTION:  # where a tick may as well mean that none is needed
+            return word not in FLAGS or name == "corrected"
         case Kind.LABEL if word in ("positive", "negative"):  # the tone of a question, perhaps
             return False
         case Kind.APPROVAL | Kind.SCALE | Kind.LABEL:  # another score may be a model's own
