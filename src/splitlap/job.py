@@ -448,6 +448,7 @@ def with_settings(job: Job, settings: Iterable[str]) -> Job:
 def continued(saved: Job, new: Job) -> Job:
     """`new`, for a job that began as `saved`: a derived key that it leaves out keeps its value."""
     require_resumable(saved, new)
+    new = _without_lower_cover(saved, new)
     kept = {key: attrgetter(key)(saved) for key in DERIVED}
     if new.train.mode != saved.train.mode:  # a window that was derived for overlap ends lockstep
         # A window of more than a batch may be too long for a short job: see `recipe._window`.
@@ -504,6 +505,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction", "model.cover"]
     fixed += ["train.text", "train.replay"]
+    new = _without_lower_cover(saved, new)
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and after not in (before, msgspec.UNSET):
@@ -512,6 +514,14 @@ def require_resumable(saved: Job, new: Job) -> None:
                 f"{key} was {was} when this job began and cannot become {after!r}. "
                 "Change it back, or start a new job."
             )
+
+
+def _without_lower_cover(saved: Job, new: Job) -> Job:
+    """A cover that is too low has no effect at a job's start, and so none later."""
+    had, asked = saved.model.cover, new.model.cover
+    if had is msgspec.UNSET or asked is msgspec.UNSET or asked >= had:
+        return new
+    return replace(new, model=replace(new.model, cover=had))
 
 
 def _is_unset(job: Job, key: str) -> bool:

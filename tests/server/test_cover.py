@@ -11,10 +11,13 @@ from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train, continued, with_settings
 from splitlap.learning.layout import Layout
 from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.tier_messages import Close
 from splitlap.recipe import resolve
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Merging, Replica
-from splitlap.server.shared_block import holds_sum
+from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock, holds_sum
+from splitlap.storage.contents import Contents
 
 PHI = Facts(2048, 24, 18432, (OfficeProfile(1000),) * 8, (Speed(),))
 LAYOUT = Layout(("layers.1.up.lora_B.weight",), ((8, 4),))
@@ -40,8 +43,9 @@ def test_a_job_can_raise_its_cover_but_never_lower_it():
     usual = derived()
     assert derived("model.cover=1") == usual
     assert derived("model.cover=5120").fewest_merged == 160
+    assert continued(usual, with_settings(usual, ["model.cover=1"])) == usual
     with pytest.raises(UserError, match="cover was"):
-        continued(usual, with_settings(usual, ["model.cover=1"]))
+        continued(usual, with_settings(usual, ["model.cover=5120"]))
 
 
 def test_a_cluster_with_older_nodes_is_given_no_key_that_they_would_refuse():
@@ -64,3 +68,27 @@ def test_sgd_steps_only_on_a_full_cover_and_leaves_no_micro_batch_out(trips):
     steps = [*filter(None, sizes), round(float((weights - last)[0]))]
     assert job.fewest_merged == 16 and sum(steps) == trips
     assert min(steps) >= min(trips, 16) and len(steps) >= trips // 16 - 2
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(("offices", "steps"), [(3, False), (4, True)])
+def test_text_that_comes_again_hides_nothing(offices, steps, restarts):
+    """Each office has two micro-batches, and teaches them in each of six epochs."""
+    train = Train(optimizer="adam", sequence_length=64, epochs=6)
+    job, weights, state = (
+        Job(Model("any", lora_rank=4, cover=128), train=train),
+        torch.zeros(32),
+        {},
+    )
+    assert job.fewest_merged == 8
+    for epoch in range(6):
+        if restarts or not epoch:
+            start = Contents(Record(), job, weights, weights, {}, (LAYOUT, LAYOUT), state)
+            block = SharedBlock(job, start, Collective.alone("cpu"), 8)
+        part = PartialMerge.empty(LAYOUT.size, job)
+        for office in "abcd"[:offices]:
+            part.add(torch.ones(LAYOUT.size), 128, 2)
+            part.folds.append(Folded(office, 2, 0, distinct=2))
+        block.merge(part, 0, Close(1, 0, True, None))
+        before, weights, state = weights, block.replica.weights, block.replica.optimizer_state()
+        assert torch.equal(before, weights) != steps

@@ -87,7 +87,7 @@ def test_the_audit_of_a_folder_with_no_logs_exits_2(tmp_path):
 
 
 @pytest.mark.parametrize("frozen", [False, True])
-def test_a_job_with_too_little_text_for_a_merge_says_so_until_it_has_had_enough(lab, frozen):
+def test_a_job_with_too_little_text_for_a_merge_says_so_however_often_it_repeats_it(lab, frozen):
     lab.write_notes(offices=1, notes=2)
     settings = ["model.lora_rank=32", "train.batch=2", *["train.server_learning_rate=0"] * frozen]
     summary = lab.run(lab.job(*settings))
@@ -97,4 +97,4 @@ def test_a_job_with_too_little_text_for_a_merge_says_so_until_it_has_had_enough(
     if not frozen:  # what the servers have learnt stays
         again = lab.job(*settings, "train.server_learning_rate=0", "train.epochs=2")
         assert "were trained" in lab.complete(again).notice
-    assert "too little text" not in lab.complete(lab.job(*settings, "train.epochs=8")).notice
+    assert "too little text" in lab.run(lab.job(*settings, "train.epochs=8")).notice

@@ -46,7 +46,7 @@ from splitlap.server.reference import Reference
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
-from splitlap.server.shared_block import PartialMerge, SharedBlock
+from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task
 from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import EventLog
@@ -720,6 +720,8 @@ class Member:
         merge.add(gradient, fold.tokens, len(seqs), fold.padding)
         merge.prose_padding += fold.prose_padding
         merge.ages.append(fold.age)
+        padding = fold.padding + fold.prose_padding
+        merge.folds.append(Folded(fold.client, len(seqs), padding, fold.distinct))
         return share < 1
 
     def _fold_own(

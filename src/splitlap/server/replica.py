@@ -155,6 +155,10 @@ class Replica:
         return bool(self._waiting and self._waiting.tokens and not self.has_stepped)
 
     @property
+    def is_waiting(self) -> bool:
+        return self._waiting is not None
+
+    @property
     def holds_sums(self) -> bool:
         """Whether gradients that the ledger counts may still wait, in shards, for a step."""
         return bool(self._waiting) or self._optimizer.rare is not None

@@ -1,8 +1,11 @@
 """One server's copy of the shared client block: contributions in, coded blocks out."""
 
+from collections import Counter
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import torch
+from msgspec import UNSET
 from torch import Tensor
 
 from splitlap.job import Job
@@ -36,6 +39,15 @@ def holds_sum(job: Job, saved: Contents) -> bool:
     return bool(tokens and fewest >= job.fewest_merged_last)
 
 
+class Folded(NamedTuple):
+    """What one contribution adds to a merge's cover, in micro-batches."""
+
+    office: str
+    size: int
+    padding: float
+    distinct: float  # see `Fold`
+
+
 @dataclass(slots=True)
 class PartialMerge:
     """The contributions that one server has taken for the open merge."""
@@ -48,6 +60,7 @@ class PartialMerge:
     padding: float = 0  # in micro-batches
     prose_padding: float = 0
     ages: list[int] = field(default_factory=lambda: [0])  # in merges, of what it has taken
+    folds: list[Folded] = field(default_factory=list)
 
     @classmethod
     def empty(cls, size: int, job: Job) -> "PartialMerge":
@@ -85,6 +98,9 @@ class SharedBlock:
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.learning_layers
         self.has_blown_up = self._has_merged = False
+        # Servers of release 0.4.0 count repeats as cover, and all must step at the same merges.
+        self._has_repeats = job.train.most_passes > 1 and job.model.cover is not UNSET
+        self._in_sum = Counter[str]()  # each office's micro-batches since the block's last step
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
@@ -92,7 +108,7 @@ class SharedBlock:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
-        if close.pupils and not self._has_merged:
+        if (close.pupils or self._has_repeats) and not self._has_merged:
             self.replica.forget_cover()
         self._has_merged = True
         self.replica.accumulate(
@@ -103,12 +119,14 @@ class SharedBlock:
             part.layers,
             part.rehearsed,
             part.padding,
-            part.prose_padding,
+            part.prose_padding + sum(map(self._repeats, part.folds)),
         )
         kind, pace = close.holding, close.merge_pace or close
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         given = merging if close.holding else None
         weights = self.replica.step(pace.batch, pace.progress, share_of_merge(close), given).cpu()
+        if not self.replica.is_waiting:
+            self._in_sum.clear()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)
@@ -119,3 +137,11 @@ class SharedBlock:
             news, held = encode_news(codec, learnt.take(self.held), weights, self._layers)
             self.held = learnt.put(self.held, held)
             return codec.encode_block(self.held), news
+
+    def _repeats(self, fold: Folded) -> float:
+        """Counts what it adds of text that the sum has already, which hides nothing."""
+        self._in_sum[fold.office] += fold.size
+        beyond = self._in_sum[fold.office] - fold.distinct
+        if beyond <= 0 or not self._has_repeats:
+            return 0
+        return (fold.size - fold.padding) * min(1, beyond / fold.size)

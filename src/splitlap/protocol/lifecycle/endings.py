@@ -69,7 +69,7 @@ def with_offices_untrained(final: Status, is_frozen: bool) -> Status:
     others = "are frozen, so nothing was learnt" if is_frozen else "were trained"
     notice = (
         f"{final.notice} The offices' layers had too little text for a change that hides its "
-        f"words, and are as they began. The servers' {others}. Give it more text or epochs."
+        f"words, and are as they began. The servers' {others}. Give it more text."
     )
     has_failed = is_frozen and final.ending in ("complete", "limit")
     return replace(final, ending="failed" if has_failed else final.ending, notice=notice.strip())

@@ -234,5 +234,7 @@ class Collection:
         base = min((each.base.merges for each in taken), default=0)
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
         chats, prose = (sum(x.padding for x in taken if x.is_prose == y) for y in (False, True))
-        self.core.emit(Fold(session.client, offer, tokens, chats, prose, self.merges - base))
+        distinct = session.account.whole_epoch / self.train.chat_epochs
+        age = self.merges - base
+        self.core.emit(Fold(session.client, offer, tokens, chats, prose, age, distinct))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

@@ -1,6 +1,7 @@
 """What a shard asks of its server, besides the passes of its pipeline."""
 
 from dataclasses import dataclass
+from math import inf
 
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
@@ -89,6 +90,7 @@ class Fold(Effect):
     padding: float  # in micro-batches
     prose_padding: float = 0
     age: int = 0  # in merges, of its oldest micro-batch
+    distinct: float = inf  # the micro-batches that its office has before any text comes again
 
 
 @dataclass(slots=True)
