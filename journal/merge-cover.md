@@ -84,3 +84,9 @@ Its merges now wait too, four times as long for rare words since they are not le
 | Stop stepping once under two covers remain, by the job's progress | **Chosen.** A job that is tiny, or that ends sooner than its progress said, still has a thin last merge. So offices still decline SGD by default. |
 
 A stopped job's sum waits in its checkpoint, as under the other optimizers.
+
+## Text that comes again
+
+A tester found that four passages, taught for eight epochs, stepped the shared block as if they were 32, and that the ending of a tiny job advised more epochs.
+Each server now counts an office's micro-batches since the block's last step, and those beyond one epoch's hide nothing. That count is not saved, so in a job of several passes a sum that waits in a checkpoint counts for nothing after a restart.
+It still overcounts an office that moves to another server within one sum, and by up to a quarter a sum that straddles two shuffled epochs. A job whose whole text is under one cover now never trains the offices' layers, and says so.
