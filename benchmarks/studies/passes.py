@@ -19,7 +19,7 @@ from tokenizers import Tokenizer
 from torch import Tensor
 
 from benchmarks.corpora import texts
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
@@ -66,11 +66,12 @@ class Rig:
         hidden = office.run(self.below, text.ids, text.opens)
         mask = np.packbits(text.labels.numpy() != NO_LOSS).tobytes()
         item = Item(*codec.encode(1, hidden, text.opens), mask=mask)
-        item.output = self.run("forward", item).payload
-        output = codec.decode(output_kind(True), [item.output])
-        answer = partial(office.answer, output, text.labels, not text.opens.any())
+        sent = self.run("forward", item, spare_bytes=2**40)
+        item.output, draft = sent.payload, sent.draft
+        output = codec.decode(output_kind(draft), [item.output])
+        answer = partial(office.answer, output, text.labels, draft and not text.opens.any())
         (item.gradient,) = codec.encode(3, answer())
-        returned = codec.decode(4, [self.run("backward", item, draft=True).payload])
+        returned = codec.decode(4, [self.run("backward", item, draft=draft).payload])
         low = office.run(self.below, text.ids, text.opens, frozen)
         anchor = Item(*codec.encode(1, low, text.opens), mask=mask, cut=frozen)
         anchor.output = self.run("target", anchor).payload
@@ -78,7 +79,7 @@ class Rig:
 
         def trip() -> None:
             graph = self.run("forward", item, spare_bytes=2**40).graph
-            self.run("backward", replace(item, graph=graph), draft=True)
+            self.run("backward", replace(item, graph=graph), draft=draft)
 
         def at_the_office() -> None:
             sent, tape = office.forward(self.below.clone(), text.ids, text.opens)
@@ -104,13 +105,15 @@ def main() -> None:
     parser.add_argument("model")
     parser.add_argument("--corpus", type=Path)
     parser.add_argument("--rank", type=int, default=64)
+    parser.add_argument("--bits", type=int, nargs=4)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--only", nargs="*", help='such as "chats: trip"')
     given = parser.parse_args()
     use_cores(1), keep_freed_memory(), torch.manual_seed(0)
     model = Model(given.model, client_layers=2, freezes_first=True, lora_rank=given.rank)
     train = Train(sequence_length=TOKENS, batch=128, optimizer="soap", schedule="linear")
-    rig = Rig(folder := resolve_model(given.model), Job(model, train=train))
+    wire = Wire(bits=given.bits and tuple(given.bits))
+    rig = Rig(folder := resolve_model(given.model), Job(model, train=train, wire=wire))
     tokens = torch.randint(rig.office.vocabulary, (TOKENS + 1,))
     if given.corpus:
         encode = Tokenizer.from_file(f"{folder}/tokenizer.json").encode

@@ -148,3 +148,12 @@ def test_without_a_compiler_the_head_is_computed_in_fp32(monkeypatch, tmp_path):
     monkeypatch.setattr(fused_head, "library", fused_head.library.__wrapped__)
     monkeypatch.setattr(fused_head.team, "compiled", fused_head.team.compiled.__wrapped__)
     assert max(compare(10, 300, 32, rounded=True)) < 1e-5
+
+
+@pytest.mark.parametrize("moved", [0.003, 0.3, 3])
+def test_an_anchors_estimate_errs_by_a_small_share_of_its_drift_however_far(drawing_head, moved):
+    head, taught = drawing_head[0], 0.5 * torch.randn(200, 64)
+    hidden = taught + moved * torch.randn(200, 64)
+    exact = Head(drawing_head[1], head._bias[:3000], CPU, rounded=False)
+    assert relative_error(head.drift_from(hidden, taught), exact.drift_from(hidden, taught)) < 0.05
+    assert not head.drift_from(taught, taught).any()

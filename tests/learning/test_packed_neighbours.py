@@ -18,12 +18,14 @@ from tiny_models import (
     relative_error,
     write_model,
 )
+from transformers.models.gemma.modeling_gemma import GemmaMLP
 
 from splitlap.client.learner import Learner
 from splitlap.job import OwnCut, with_settings
-from splitlap.learning import head
+from splitlap.learning import head, stack
 from splitlap.learning.apart import MOST_PADDING, apart
 from splitlap.learning.blocks import ClientBlock, ServerBlock
+from splitlap.learning.kernels import wide
 from splitlap.learning.layout import Learnt
 from splitlap.learning.score import Scorer
 from splitlap.learning.tokenizer import ModelTokenizer
@@ -181,3 +183,32 @@ def test_any_marks_that_an_office_sends_cost_a_server_little_padding(share):
     counted = apart(lambda x: sizes.append(x.numel()) or x.cumsum(1), torch.ones(4, 512), opens)
     assert torch.equal(counted[:, 1:], 1 + counted[:, :-1] * ~opens[:, 1:])
     assert sum(sizes) <= (1 + MOST_PADDING) * opens.numel()
+
+
+@pytest.mark.parametrize("family", [*FAMILIES, *RELATIVES, "gemma"])
+def test_integer_layers_run_chats_in_one_row_only_where_that_changes_nothing(
+    tmp_path, family, monkeypatch
+):
+    if wide.library(torch.int16) is None:
+        pytest.skip("needs a C compiler and AVX2")
+    monkeypatch.setattr("splitlap.learning.blocks.layer_dtype", lambda *_: torch.int16)
+    sizes = GROUPED | RELATIVES.get(family, {}) if family not in FAMILIES else {}
+    sizes |= {"hidden_size": 64, "intermediate_size": 96, "ffn_dim": 96, "head_dim": 16}
+    if family == "gemma":  # made to stand for a hybrid, whose convolution mixes tokens too
+        real = GemmaMLP.forward
+        monkeypatch.setattr(GemmaMLP, "forward", lambda own, x: real(own, x.cumsum(1) / 8))
+    job = job_for(folder := write_model(tmp_path, family, **sizes), 48)
+    block, weights = ServerBlock(folder, job), moved_weights(folder, job)[1]
+    inputs, opens = torch.randn(2, 48, 64), torch.zeros(2, 48, dtype=torch.bool)
+    opens[0, 9] = opens[0, 40] = opens[1, 30] = True
+
+    def trip():
+        graph = block.trace(weights, inputs, kept=True, opens=opens)
+        return graph.outputs.detach(), *graph.backward(inputs, True)
+
+    found, has_groups = trip(), []
+    monkeypatch.setattr(stack, "apart", lambda *x: has_groups.append(True) or apart(*x))
+    trip()
+    assert bool(has_groups) == (family in ("qwen2", "gemma3_text", "cohere2", "gemma"))
+    block._stack._keeps_chats_apart = False
+    assert max(map(relative_error, found, trip())) < 1e-3

@@ -1,9 +1,11 @@
 """Runs each chat of a sequence as a sequence of its own, which is how a user will ask it.
 
 A mask would do for attention alone. This also restarts positions, and holds for any kind of layer.
+Integer layers that mix tokens only in plain attention run all chats in one row instead: see `Stack`.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -18,8 +20,7 @@ def apart(run: Callable[[Tensor], Tensor], rows: Tensor, opens: Tensor | None) -
     """
     if opens is None or not opens[:, 1:].any():
         return run(rows)
-    firsts = opens.index_fill(1, torch.tensor(0), True).flatten().nonzero()[:, 0]
-    lengths = firsts.diff(append=torch.tensor([opens.numel()]))
+    firsts, lengths = chats_in(opens)
     lengths, order = lengths.sort(descending=True, stable=True)
     flat, sizes = rows.flatten(0, 1), list(_group_sizes(lengths.tolist()))
     outputs, sources, done = [], torch.empty(len(flat), dtype=torch.long), 0
@@ -33,6 +34,28 @@ def apart(run: Callable[[Tensor], Tensor], rows: Tensor, opens: Tensor | None) -
         done += len(places)
     joined = torch.cat(outputs).index_select(0, sources.to(flat.device))
     return joined.view(*opens.shape, *joined.shape[1:])
+
+
+def chats_in(opens: Tensor) -> tuple[Tensor, Tensor]:
+    """Where each begins among the places of all sequences, and how long it is."""
+    firsts = opens.index_fill(1, torch.tensor(0), True).flatten().nonzero()[:, 0]
+    return firsts, firsts.diff(append=torch.tensor([opens.numel()]))
+
+
+def restarted(value: Any, lengths: Sequence[int]) -> Any:
+    """Turns what a layer is told of each place in the longest chat into that for all in a row."""
+    if isinstance(value, tuple):
+        return tuple(restarted(each, lengths) for each in value)
+    if not isinstance(value, Tensor):
+        return value
+    return torch.cat([value[:, :length] for length in lengths], 1)
+
+
+def is_by_place(value: Any, length: int) -> bool:
+    """Tells whether `restarted` can take it. A mask is by two places."""
+    if isinstance(value, tuple):
+        return all(is_by_place(each, length) for each in value)
+    return not isinstance(value, Tensor) or (value.ndim < 4 and value.shape[:2] == (1, length))
 
 
 def _group_sizes(falling: list[int]) -> Iterator[int]:

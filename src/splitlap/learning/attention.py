@@ -1,8 +1,10 @@
 """The attention that a block's layers call: causal.c where it fits, else transformers'."""
 
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
+import torch
 from torch import Tensor, nn
 from transformers import AttentionInterface
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
@@ -25,9 +27,18 @@ def _attend(
     k: Tensor,
     v: Tensor,
     attention_mask: Tensor | None,
+    chat_lengths: Sequence[int] = (),
     **kwargs: Any,
 ) -> Any:
+    """With `chat_lengths`, the one sequence has those chats in a row, and each sees only itself."""
     q, k = worked_out(q), worked_out(k)
+    if chat_lengths:
+        # Cut by position, so that the pieces' gradients are joined as the projections want them.
+        pieces = (x.transpose(1, 2).split(list(chat_lengths), 1) for x in (q, k, v))
+        chats = ([x.transpose(1, 2) for x in chat] for chat in zip(*pieces, strict=True))
+        attend = partial(_attend, may_round, module, attention_mask=attention_mask, **kwargs)
+        each = [attend(*chat)[0] for chat in chats]
+        return torch.cat(each, 1), None
     if _is_plain(module, attention_mask, kwargs) and causal.suits(q, k, v):
         return causal.attend(q, k, v, kwargs.get("scaling") or q.shape[3] ** -0.5, may_round), None
     # Taking one vector off every key changes no attention weight. It removes an offset in the

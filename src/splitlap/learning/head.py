@@ -102,7 +102,7 @@ class Head:
     def estimate(self, hidden: Tensor) -> Tensor:
         """m(h) on average, for a gradient. An office's own m(h) cancels only with `expected`."""
         if self._estimator and len(hidden):
-            return self._estimator(hidden)
+            return self._estimator(hidden[:, None])[:, 0]
         return self.expected(hidden)[0]
 
     def target(self, taught: Tensor) -> Tensor:
@@ -112,6 +112,13 @@ class Head:
     def drift(self, hidden: Tensor, target: Tensor) -> Tensor:
         """The gradient of the divergence from a teacher's predictions."""
         return self.expected(hidden)[0] - target
+
+    def drift_from(self, hidden: Tensor, taught: Tensor) -> Tensor:
+        """`drift` on average, given the teacher's own outputs. Its noise shrinks with the drift."""
+        if self._estimator and len(hidden):
+            means = self._estimator(torch.stack([hidden, taught], 1))
+            return means[:, 0] - means[:, 1]
+        return self.drift(hidden, self.target(taught))
 
     def nearest(self, points: Tensor) -> Tensor:
         """The row nearest to each point: m of a head so cold that one row has all the odds."""

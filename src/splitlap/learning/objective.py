@@ -44,5 +44,5 @@ class Divergence:
     def gradient(self, outputs: Tensor, rows: slice = ALL_ROWS) -> Tensor:
         taught, mask = self.taught[rows], self.mask[rows]
         drift = torch.zeros_like(taught)
-        drift[mask] = self.head.drift(outputs[mask], self.head.target(taught[mask]))
+        drift[mask] = self.head.drift_from(outputs[mask], taught[mask])
         return drift

@@ -2,10 +2,11 @@
 
 import threading
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from copy import copy, deepcopy
 from dataclasses import dataclass
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
+from statistics import fmean
 from typing import Any
 
 import torch
@@ -18,7 +19,7 @@ from transformers.pytorch_utils import Conv1D
 
 from splitlap.activity import advance
 from splitlap.learning import attention
-from splitlap.learning.apart import apart
+from splitlap.learning.apart import apart, chats_in, is_by_place, restarted
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
 from splitlap.learning.kernels import narrow
@@ -31,6 +32,7 @@ Call = tuple[tuple[Any, ...], dict[str, Any]]
 _flattened: Callable[[list[Tensor]], Tensor] = _flatten_dense_tensors  # in one call
 LEAST_HALVED_BYTES = 2**20  # smaller tensors cost more time than they save memory
 LENGTHS_KEPT = 32  # with their masks and positions: chats have every length
+SHORT_CHAT = 8  # tokens. Many shorter ones are quicker in a batch than each in a call of its own
 
 
 class Recorder(nn.Module):
@@ -161,7 +163,7 @@ class Stack:
     ) -> Tensor:
         """Stops after the `most` first layers."""
         self._bind(weights)
-        return apart(partial(self._forward, most=most), inputs, opens)
+        return self._forward_apart(inputs, opens, most=most)
 
     @torch.enable_grad()
     def trace(
@@ -172,11 +174,11 @@ class Stack:
         lean = kept and not self.dtype.is_floating_point
         has_own_size = lean or (kept and opens is not None and bool(opens.any()))
         if not has_own_size and inputs.shape in self._graph_bytes:
-            outputs = apart(self._forward, inputs, opens)
+            outputs = self._forward_apart(inputs, opens)
             return Graph(inputs, outputs, self._leaves, self._graph_bytes[inputs.shape])
         saved = _Saved(self._resident | set(map(_address, [inputs, *self._leaves])), lean)
         with torch.autograd.graph.saved_tensors_hooks(saved.pack, _unpack):
-            outputs = apart(self._forward, inputs, opens)
+            outputs = self._forward_apart(inputs, opens)
         nbytes = sum(saved.sizes.values()) + inputs.nbytes + outputs.nbytes
         if not has_own_size:
             self._graph_bytes[inputs.shape] = nbytes
@@ -186,11 +188,56 @@ class Stack:
     def trace_by_layer(self, weights: Tensor, inputs: Tensor, opens: Tensor) -> Graph:
         """Keeps only each layer's input. Back-propagate it before other weights are used."""
         self._bind(weights)
-        outputs = apart(partial(self._forward, by_layer=len(self._layers) > 1), inputs, opens)
+        outputs = self._forward_apart(inputs, opens, by_layer=len(self._layers) > 1)
         return Graph(inputs, outputs, self._leaves, len(self._layers) * inputs.nbytes)
 
-    def _forward(self, hidden: Tensor, by_layer: bool = False, most: int | None = None) -> Tensor:
-        calls = self._stem.calls(hidden.shape[1], self._device)[self._span.start : self._span.stop]
+    def _forward_apart(self, hidden: Tensor, opens: Tensor | None, **how: Any) -> Tensor:
+        """Chats in one row read the weights once, and make one gradient of them."""
+        if opens is not None and opens[:, 1:].any() and self._keeps_chats_apart:
+            lengths = chats_in(opens)[1].tolist()
+            if fmean(lengths) >= SHORT_CHAT and (calls := self._calls_for_chats(lengths)):
+                return self._forward(hidden.flatten(0, 1)[None], calls, **how).view_as(hidden)
+        return apart(partial(self._forward, **how), hidden, opens)
+
+    @cached_property
+    def _keeps_chats_apart(self) -> bool:
+        """Tells whether a chat's copy, after it in one row, comes out just the same."""
+        is_ours = self._config._attn_implementation in (attention.NAME, attention.ROUNDED_NAME)
+        if self.dtype.is_floating_point or not is_ours:
+            return False
+        if not (calls := self._calls_for_chats([SHORT_CHAT] * 2)):
+            return False
+        chat = self._stem.embed(torch.arange(SHORT_CHAT)[None])
+        with torch.no_grad(), suppress(TypeError, RuntimeError):  # a layer takes no such row
+            return torch.equal(*self._forward(chat.repeat(1, 2, 1), calls).chunk(2, 1))
+        return False
+
+    def _calls_for_chats(self, lengths: list[int]) -> list[Call] | None:
+        """None if a layer is given a mask, as where a chat is longer than its window."""
+        calls = self._calls(max(lengths))
+        given = {id(x): x for args, kwargs in calls for x in (*args, *kwargs.values())}
+        if not all(is_by_place(each, max(lengths)) for each in given.values()):
+            return None
+        made = {key: restarted(each, lengths) for key, each in given.items()}
+        return [
+            (
+                tuple(made[id(x)] for x in args),
+                {name: made[id(x)] for name, x in kwargs.items()} | {"chat_lengths": lengths},
+            )
+            for args, kwargs in calls
+        ]
+
+    def _calls(self, length: int) -> list[Call]:
+        return self._stem.calls(length, self._device)[self._span.start : self._span.stop]
+
+    def _forward(
+        self,
+        hidden: Tensor,
+        calls: list[Call] | None = None,
+        by_layer: bool = False,
+        most: int | None = None,
+    ) -> Tensor:
+        calls = calls or self._calls(hidden.shape[1])
         # Only the matrix products are bf16: the residual stream and the norms stay fp32.
         mixed = hidden.is_cuda and self.dtype == torch.bfloat16
         plain = nullcontext if self.dtype.is_floating_point else fusing

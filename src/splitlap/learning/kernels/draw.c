@@ -2,6 +2,9 @@
 //
 // Rough logits give each row a chance of being drawn, which is 1 for the likely ones. A row that is
 // drawn counts by its exact odds over that chance. So rough logits add noise, and no bias.
+//
+// A token may have two `sides`, a pupil's and its teacher's. They draw the same rows, by their mean
+// odds, so the noise in their difference shrinks with that difference.
 
 #include <math.h>
 #include <string.h>
@@ -14,10 +17,10 @@ enum { CHUNK = 128 };  // as in head.c
 typedef struct {
     const int16_t *weight;               // these four as in head.c
     const float *units, *steps, *bias;
-    const float *hidden;  // [tokens, width]
-    float *rough;         // [tokens, rows] logits, which are overwritten
-    float *mean;          // [tokens, width]
-    long tokens, rows, width, draws;
+    const float *hidden;  // [tokens, sides, width]
+    float *rough;         // [tokens, sides, rows] logits, which are overwritten
+    float *mean;          // [tokens, sides, width]
+    long tokens, sides, rows, width, draws;
     Each *each;
 } Draw;
 
@@ -50,38 +53,55 @@ static long draw_rows(const Draw *d, const float *odds, float gain, float runnin
     return count;
 }
 
-static void estimate_token(const Draw *d, long token) {
-    long vectors = d->width / LANES, drawn[d->draws + 2];
-    const floats *hidden = (floats *)d->hidden + token * vectors;
-    floats *mean = memset((floats *)d->mean + token * vectors, 0, vectors * sizeof(floats));
-    float *odds = d->rough + token * d->rows, total = exponentiate((floats *)odds, d->rows / LANES);
-    uint32_t seed = 0;  // the token's own bits are as good as random
-    UNROLLED(lane, 8) seed = (seed ^ seed >> 15 ^ ((words)*hidden)[lane]) * 0x9E3779B1u;
-    long count = draw_rows(d, odds, d->draws / total, (seed >> 8) * 0x1p-24f, drawn);
+// A running softmax of one side, over the rows drawn so far.
+typedef struct { const floats *hidden; floats *mean; float peak, sum; } Side;
 
-    float peak = -INFINITY, sum = 0;
-    drawn[count] = 0;
-    for (long i = 0; i < count; i++) {
-        long row = drawn[i], chunk = row / CHUNK;
-        floats product[2] = {0};
-        for (long k = 0; k < vectors; k += 2) {
-            __builtin_prefetch(d->weight + drawn[i + 1] * d->width + k * LANES, 0, 2);
-            UNROLLED(v, 2) product[v] += hidden[k + v] * counts(d, row, k + v);
-        }
-        float logit = sum_of(product[0] + product[1]) * d->units[chunk] + d->bias[row];
-        float share = odds[row] / total, shrink = logit > peak ? expf(peak - logit) : 1;
-        peak = logit > peak ? logit : peak;
-        float weight = expf(logit - peak) / fminf(1, share * d->draws);
-        sum = sum * shrink + weight;
-        const floats *steps = (floats *)d->steps + chunk * vectors;
-        for (long k = 0; k < vectors; k++) {
-            floats values = counts(d, row, k);
-            if (share > LIKELY)
-                values = WIDE(cvtepi32_ps)(WIDE(cvtps_epi32)(values * (1 / steps[k]))) * steps[k];
-            mean[k] = mean[k] * shrink + values * (weight * d->units[chunk]);
-        }
+// Adds a row that had that `share` of the rough odds, and fetches the `next` meanwhile.
+INLINE void add_row(const Draw *d, Side *side, long row, long next, float share) {
+    long vectors = d->width / LANES, chunk = row / CHUNK;
+    const floats *hidden = side->hidden, *steps = (floats *)d->steps + chunk * vectors;
+    floats product[2] = {0}, *mean = side->mean;
+    for (long k = 0; k < vectors; k += 2) {
+        __builtin_prefetch(d->weight + next * d->width + k * LANES, 0, 2);
+        UNROLLED(v, 2) product[v] += hidden[k + v] * counts(d, row, k + v);
     }
-    for (long k = 0; k < vectors; k++) mean[k] /= sum;  // NaN if the logits were
+    float logit = sum_of(product[0] + product[1]) * d->units[chunk] + d->bias[row];
+    float shrink = logit > side->peak ? expf(side->peak - logit) : 1;
+    side->peak = logit > side->peak ? logit : side->peak;
+    float weight = expf(logit - side->peak) / fminf(1, share * d->draws);
+    side->sum = side->sum * shrink + weight;
+    weight *= d->units[chunk];
+    for (long k = 0; k < vectors; k++) {
+        floats values = counts(d, row, k);
+        if (share > LIKELY)
+            values = WIDE(cvtepi32_ps)(WIDE(cvtps_epi32)(values * (1 / steps[k]))) * steps[k];
+        mean[k] = mean[k] * shrink + values * weight;
+    }
+}
+
+static void estimate_token(const Draw *d, long token) {
+    long vectors = d->width / LANES, across = d->rows / LANES, drawn[d->draws + 2];
+    Side sides[d->sides];
+    for (long s = 0, at = token * d->sides * vectors; s < d->sides; s++, at += vectors) {
+        floats *mean = memset((floats *)d->mean + at, 0, vectors * sizeof(floats));
+        sides[s] = (Side){(floats *)d->hidden + at, mean, -INFINITY};
+    }
+    floats *odds = (floats *)d->rough + token * d->sides * across;
+    float total = exponentiate(odds, across);
+    if (d->sides == 2) {
+        float gain = total / exponentiate(odds + across, across);
+        for (long k = 0; k < across; k++) odds[k] += odds[across + k] * gain;
+        total *= 2;
+    }
+    uint32_t seed = 0;  // the token's own bits are as good as random
+    UNROLLED(lane, 8) seed = (seed ^ seed >> 15 ^ ((words)*sides->hidden)[lane]) * 0x9E3779B1u;
+    long count = draw_rows(d, (float *)odds, d->draws / total, (seed >> 8) * 0x1p-24f, drawn);
+    drawn[count] = 0;
+    for (long i = 0; i < count; i++)
+        for (long s = 0; s < d->sides; s++)
+            add_row(d, sides + s, drawn[i], drawn[i + 1], ((float *)odds)[drawn[i]] / total);
+    for (long s = 0; s < d->sides; s++)
+        for (long k = 0; k < vectors; k++) sides[s].mean[k] /= sides[s].sum;  // NaN if the logits were
 }
 
 static void estimate_tokens(const void *d, long from, long to) {

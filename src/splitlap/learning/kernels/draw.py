@@ -16,7 +16,7 @@ LOGITS_AT_ONCE = 2**23 - 2**16  # so that the heap holds them, and no fresh page
 
 
 class _Draw(ctypes.Structure):
-    _fields_ = (("buffers", ctypes.c_void_p * 7), ("sizes", ctypes.c_int64 * 5))
+    _fields_ = (("buffers", ctypes.c_void_p * 7), ("sizes", ctypes.c_int64 * 6))
 
 
 def built(flags: tuple[str, ...]) -> ctypes.CDLL | None:
@@ -44,8 +44,9 @@ class Estimator:
         self._rough = wide.Frozen(rows, dtype)
 
     def __call__(self, hidden: Tensor) -> Tensor:
+        """For [tokens, sides, width]. A token's one or two sides draw the same rows."""
         rough, hidden, mean = self._rough, hidden.float().contiguous(), torch.empty(hidden.shape)
-        pieces = -(-len(hidden) * rough.outputs // LOGITS_AT_ONCE)
+        pieces = -(-hidden.shape[:2].numel() * rough.outputs // LOGITS_AT_ONCE)
         for tokens, means in zip(hidden.chunk(pieces), mean.chunk(pieces), strict=True):
             logits = wide.project(tokens, *rough.no_pair(), rough, self._bias)
             buffers = addresses(*self._head, self._bias, tokens, logits, means)
