@@ -1,7 +1,7 @@
 """Runs each chat of a sequence as a sequence of its own, which is how a user will ask it.
 
 A mask would do for attention alone. This also restarts positions, and holds for any kind of layer.
-Integer layers that mix tokens only in plain attention run all chats in one row instead: see `Stack`.
+Integer layers that mix tokens only in attention run all chats in one row instead: see `Stack`.
 """
 
 from collections.abc import Callable, Iterator, Sequence
