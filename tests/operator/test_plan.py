@@ -17,6 +17,7 @@ from splitlap.lab.plan.forecasts import Holding, forecast
 from splitlap.lab.plan.model import Depth, Machines, PassTime
 from splitlap.lab.plan.timing import Timing
 from splitlap.learning.builtin import write_builtin_model
+from splitlap.protocol.leader.anchoring import ANCHORS_A_TRIP
 from splitlap.protocol.messages import PROBE_BYTES
 from splitlap.protocol.shard.admission import Costs
 
@@ -25,10 +26,11 @@ NEVER_SAVED_OR_MERGED = ["checkpoint.every_versions=1000000000", "train.merge_ev
 FAR = LinkSettings(1000, 200, 0)
 
 
-def expect(*settings, machines=INSTANT, link=FAR, work=(600,) * 4):
+def expect(*settings, machines=INSTANT, link=FAR, work=(600,) * 4, away=0):
     job = with_settings(Job(Model("any")), [*NEVER_SAVED_OR_MERGED, *settings])
     holdings = {f"office-{n}": Holding(each, 128 * each, 0) for n, each in enumerate(work)}
-    return forecast(job, Timing(machines, 0, 0, 0), holdings, dict.fromkeys(holdings, link))
+    links = dict.fromkeys(holdings, link)
+    return forecast(job, Timing(machines, 0, 0, 0), holdings, links, away=away)
 
 
 def test_lockstep_pays_two_round_trips_a_step_and_overlap_a_sixth_of_that():
@@ -61,6 +63,15 @@ def test_busy_servers_share_the_work_over_their_lanes():
     result = expect("train.batch=32", machines=machines, work=(200,) * 16)
     assert result.seconds == pytest.approx(3200 * 0.4 / 4, rel=0.05)
     assert result.bottleneck == "servers"
+
+
+def test_absences_cost_busy_servers_their_anchors_and_a_slow_office_its_hours():
+    busy = {"machines": replace(INSTANT, backward=PassTime(0, 0.4)), "work": (50,) * 16}
+    slow = {"machines": replace(INSTANT, client=(1, 0, 0)), "work": (100, 10)}
+    for inputs, longer in (busy, 1 + ANCHORS_A_TRIP), (slow, 2):
+        present, absent = (expect("train.batch=32", **inputs, away=x) for x in (0, 0.5))
+        assert absent.seconds / present.seconds == pytest.approx(longer, rel=0.05)
+        assert absent.bottleneck == present.bottleneck
 
 
 def test_a_tight_bound_slows_small_batches():
@@ -252,6 +263,34 @@ def test_the_command_scales_to_more_cores_than_it_has(tmp_path, capsys, monkeypa
     assert "Lag 0 0" in said
     assert (timed[3].costs.lanes, timed[3].pace) == (4, pytest.approx(timed[1].pace / 4))
     assert sum(timed[3].client) < 0.7 * sum(timed[1].client)
+
+
+def test_it_plans_gpus_from_a_stated_speed_with_chats_and_needs(tmp_path, capsys, monkeypatch):
+    write_builtin_model(tmp_path / "model", layers=3, width=32)
+    monkeypatch.setattr(forecasts, "MODELLED_TRIPS", 500)
+    (tmp_path / "job.toml").write_text('model.name = "model"\nlocal.servers = 2\n')
+    words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
+    words += ["--tokens=1e7", "--chats=10%", "--server-speed=500", "--set=local.clients=8"]
+    assert main([*words, "--json"]) == 0
+    plan = json.loads(capsys.readouterr().out)
+    overlapped = plan["forecasts"][1]
+    assert overlapped["tokens_per_second"] == pytest.approx(2 * 500, rel=0.1)
+    assert plan["round_micro_batches"] == pytest.approx(1e6 / 512, rel=0.01)
+    assert 0.1 < plan["round_seconds"] / overlapped["seconds"] < 0.4
+    server, office = overlapped["server"], overlapped["largest_office"]
+    assert server["memory"] > 4096 * 2**20 > office["memory"] > 0
+    assert office["disk"] > 4 * overlapped["offices"][0]["tokens"]
+    assert 2 * server["receives"] > sum(each["bytes_up"] for each in overlapped["offices"])
+    assert main([*words, "--away=0.25"]) == 0
+    said = " ".join(capsys.readouterr().out.split())
+    assert "With 7 rounds of answers" in said and "Each server" in said
+
+
+@pytest.mark.parametrize("word", ["--chats=3", "--chats=nan", "--away=100%", "--server-speed=0"])
+def test_a_share_or_a_speed_that_cannot_be_is_refused(word, capsys):
+    with pytest.raises(SystemExit, match="2"):
+        main(["plan", "job.toml", word])
+    assert "give a" in capsys.readouterr().err
 
 
 def test_a_job_file_takes_all_that_the_plan_has_chosen():

@@ -13,8 +13,9 @@ from rich.table import Table
 from splitlap.choices import in_words
 from splitlap.cli.common import add_job_arguments, positive_count
 from splitlap.client.hours import Hours
-from splitlap.job import load_job
-from splitlap.lab.plan.forecasts import Forecast, Plan, plan_job
+from splitlap.job import Job, load_job
+from splitlap.lab.plan.forecasts import plan_job
+from splitlap.lab.plan.results import Forecast, Plan
 from splitlap.operator.monitoring.words import ADVICE, duration
 from splitlap.text import counted, printable
 
@@ -31,6 +32,26 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="in place of the data: its size, such as 1e9, dealt by local.clients and local.skew",
     )
     parser.add_argument(
+        "--chats",
+        type=_share,
+        default=0,
+        metavar="SHARE",
+        help="of those tokens that are in chats, such as 0.03 or 3%%",
+    )
+    parser.add_argument(
+        "--away",
+        type=_share_away,
+        default=0,
+        metavar="SHARE",
+        help="of the offices that are off at any time, in turns",
+    )
+    parser.add_argument(
+        "--server-speed",
+        type=_token_count,
+        metavar="N",
+        help="plan for servers with a GPU, which each train N tokens a second",
+    )
+    parser.add_argument(
         "--office-cores",
         type=positive_count,
         metavar="N",
@@ -43,12 +64,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     job = load_job(arguments.job, arguments.set)
     hours = Hours.parse(arguments.hours) if arguments.hours else None
-    plan = plan_job(job, arguments.tokens, arguments.office_cores, hours)
+    plan = plan_job(
+        job,
+        arguments.tokens,
+        arguments.office_cores,
+        hours,
+        chats=arguments.chats,
+        away=arguments.away,
+        server_speed=arguments.server_speed,
+    )
     if arguments.json:
         print(json.dumps(msgspec.to_builtins(plan), indent=2))
         return 0
     console = Console(markup=False, emoji=False, highlight=False)
-    console.print(_modes(plan), _offices(plan.forecasts[1]))
+    console.print(_modes(plan, job), _needs(plan.forecasts[1]), _offices(plan.forecasts[1]))
     if plan.forecasts[1].deadlines:
         console.print(_deadlines(plan.forecasts[1]))
     lockstep, overlapped = (each.tokens_per_second for each in plan.forecasts)
@@ -61,18 +90,25 @@ def run(arguments: argparse.Namespace) -> int:
             f"{counted(plan.most_rounds, 'time')}. If all need it, each round adds "
             f"{plan.round_micro_batches:,} micro-batches and about {duration(plan.round_seconds)}."
         )
+        if job.train.has_limit:
+            console.print("Rounds stay within the job's limit, and take up to its last tenth.")
     elif plan.most_rounds and (arguments.tokens or not job.local.data):
-        console.print("The text is taken for prose. Chats may add rounds of answers.")
+        console.print("The text is taken for prose. If some is chats, give --chats.")
     if plan.pseudonym_seconds:
         console.print(
             f"The largest office needs about {duration(plan.pseudonym_seconds)} for its "
             "pseudonyms. It trains meanwhile, or can do that ahead with `splitlap prepare`."
         )
+    server = f"a server: {plan.timed_server_cores} ({job.local.device}), and for "
+    if arguments.server_speed:
+        server = ""
+        console.print("The servers' speed is as stated, and their optimizer's time is left out.")
+    when = "in those hours" if arguments.hours else "all day"
+    if arguments.away:
+        when += f", but for {arguments.away:.0%} of the time"
     console.print(
-        f"Measured on this machine, with cores for a server: {plan.timed_server_cores} "
-        f"({job.local.device}), and for an office: {plan.timed_office_cores}. Each office is taken "
-        "to have a box of its own, and to be on "
-        f"{'in those hours' if arguments.hours else 'all day'}."
+        f"Measured on this machine, with cores for {server}an office: {plan.timed_office_cores}. "
+        f"Each office is taken to have a box of its own, and to be on {when}."
     )
     for node, wanted, timed in (
         ("A server", plan.server_cores, plan.timed_server_cores),
@@ -94,9 +130,23 @@ def _token_count(text: str) -> int:
     raise argparse.ArgumentTypeError("give a number from 1 to 1e15, such as 1e9")
 
 
-def _modes(plan: Plan) -> Table:
+def _share(text: str) -> float:
+    with suppress(ValueError):
+        share = float(text[:-1]) / 100 if text.endswith("%") else float(text)
+        if 0 <= share <= 1:
+            return share
+    raise argparse.ArgumentTypeError("give a share from 0 to 1, such as 0.25 or 25%")
+
+
+def _share_away(text: str) -> float:
+    if (share := _share(text)) == 1:
+        raise argparse.ArgumentTypeError("some offices must be on: give a share under 1")
+    return share
+
+
+def _modes(plan: Plan, job: Job) -> Table:
     table = Table("", "lockstep (sync)", "overlapped (async)", box=box.SIMPLE_HEAD)
-    columns = [_figures(plan, each) for each in plan.forecasts]
+    columns = [_figures(plan, job, each) for each in plan.forecasts]
     for label in columns[0]:
         table.add_row(label, *(column[label] for column in columns))
     table.add_section()
@@ -106,11 +156,15 @@ def _modes(plan: Plan) -> Table:
     return table
 
 
-def _figures(plan: Plan, forecast: Forecast) -> dict[str, str]:
+def _figures(plan: Plan, job: Job, forecast: Forecast) -> dict[str, str]:
     office = f" at {printable(forecast.slowest_office)}" * (forecast.bottleneck in AT_AN_OFFICE)
     traffic = sum(each.bytes_up + each.bytes_down for each in forecast.offices)
     is_scaled = plan.server_cores > plan.timed_server_cores
     figures = {"Training time" + ", at best" * is_scaled: duration(forecast.seconds)}
+    if plan.round_seconds and not job.train.has_limit:
+        for rounds in sorted({1, plan.most_rounds}):
+            label = f"With {counted(rounds, 'round')} of answers"
+            figures[label] = duration(forecast.seconds + rounds * plan.round_seconds)
     if forecast.calendar_seconds:
         figures["In those hours, begun now"] = duration(forecast.calendar_seconds)
     if plan.pseudonym_seconds:
@@ -130,6 +184,17 @@ def _figures(plan: Plan, forecast: Forecast) -> dict[str, str]:
         "Traffic of all offices": decimal(traffic),
         "Of that, for merges": decimal(forecast.merge_bytes),
     }
+
+
+def _needs(forecast: Forecast) -> Table:
+    table = Table("Needs, overlapped", box=box.SIMPLE_HEAD)
+    for heading in ("Memory", "Disk", "Sends", "Receives"):
+        table.add_column(heading, justify="right")
+    machines = {"Each server": forecast.server, "An office, at most": forecast.largest_office}
+    for label, needs in machines.items():
+        if needs:
+            table.add_row(label, *map(decimal, msgspec.structs.astuple(needs)))
+    return table
 
 
 def _deadlines(forecast: Forecast) -> Table:

@@ -1,5 +1,6 @@
 """A job's expected time, bottleneck and traffic in both modes, from a short measurement."""
 
+import dataclasses
 import math
 import time
 from collections.abc import Sequence
@@ -8,10 +9,9 @@ from pathlib import Path
 from statistics import fmean
 from tempfile import TemporaryDirectory
 
-from msgspec import Struct
 from msgspec.structs import replace
 
-from splitlap.choices import Choices, choices, keys_and_rest
+from splitlap.choices import choices, keys_and_rest
 from splitlap.client.hours import Hours
 from splitlap.client.introduction import NEARBY_SECONDS, most_timed_bytes
 from splitlap.cut import choose_cut, has_choice
@@ -21,6 +21,8 @@ from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
 from splitlap.lab.plan.model import Depth, Model, Office, Share
+from splitlap.lab.plan.needs import office_needs, server_needs
+from splitlap.lab.plan.results import Deadline, Forecast, Plan, Traffic
 from splitlap.lab.plan.scaling import Cores
 from splitlap.lab.plan.timing import Bench, Timing
 from splitlap.learning.base import Base
@@ -29,6 +31,8 @@ from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
 from splitlap.learning.start_text import taught_folder
 from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.protocol.leader.anchoring import ANCHORS_A_TRIP
+from splitlap.protocol.leader.anchoring import FEWEST as FEWEST_ANCHORS
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.evaluator import (
     GAP_FOR_EACH_SECOND_TAKEN,
@@ -38,7 +42,7 @@ from splitlap.protocol.leader.evaluator import (
 )
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
-from splitlap.recipe import resolve
+from splitlap.recipe import resolve, trip_tokens
 from splitlap.records.earlier_jobs import inherit_all
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.report import NO_NEW_TEXT
@@ -69,107 +73,107 @@ class Holding:
     chats: int = 0  # the micro-batches that a round of answers teaches again
 
 
-class Traffic(Struct):
-    name: str
-    link: LinkSettings
-    tokens: int
-    bytes_up: int
-    bytes_down: int
-
-    def scaled(self, share: float) -> "Traffic":
-        counts = (round(share * count) for count in (self.tokens, self.bytes_up, self.bytes_down))
-        return Traffic(self.name, self.link, *counts)
-
-
-class Deadline(Struct):
-    seconds: float
-    share: float  # of the tokens that the whole job has
-    offices_cut_short: int
-
-
-class Forecast(Struct):
-    mode: str
-    chosen: Choices  # keys of a job file
-    by_office: Choices  # sums up what each office is given for itself
-    seconds: float  # from the first update to the last
-    tokens: int
-    share: float  # of the tokens of all its epochs
-    offices_cut_short: int
-    tokens_per_second: float
-    bottleneck: Stage
-    slowest_office: str
-    server_busy_share: float
-    client_seconds: float  # for one micro-batch, as are the next
-    server_seconds: float
-    merge_bytes: int  # the part of the offices' traffic
-    deadlines: list[Deadline]  # for a job that has no limit
-    offices: list[Traffic]
-    calendar_seconds: float | None = None  # from now, if the offices keep hours
-
-
-class Plan(Struct):
-    server_cores: int
-    office_cores: int
-    timed_server_cores: int  # with fewer than those above, the times are scaled
-    timed_office_cores: int
-    pseudonym_seconds: float  # at the largest office, unless it has prepared ahead
-    forecasts: list[Forecast]  # which leave out the rounds of answers
-    most_rounds: int = 0
-    round_micro_batches: int = 0  # if every office with chats needs one
-    round_seconds: float = 0
-
-
 def plan_job(
-    job: Job, tokens: int | None = None, office_cores: int | None = None, hours: Hours | None = None
+    job: Job,
+    tokens: int | None = None,
+    office_cores: int | None = None,
+    hours: Hours | None = None,
+    *,
+    chats: float = 0,
+    away: float = 0,
+    server_speed: float | None = None,
 ) -> Plan:
-    """`tokens` stands in for the data: one epoch of all the offices together."""
+    """`tokens` stands in for the data: one epoch of all the offices, of which a share are `chats`.
+
+    Each office is `away` for a share of the time. `server_speed` is a GPU's, in tokens a second.
+    """
     if tokens is None and job.local.data is None:
         tokens = job.train.expected_tokens or None
     if tokens is None and job.local.data is None:
         raise UserError("the job names no data. Set local.data, or give its size with --tokens.")
+    if tokens is None and chats:
+        raise UserError("the chats in local.data are counted. Leave out --chats, or add --tokens.")
     here, wanted = usable_cores(), job.local.server_cores
     cores = plan_cores(replace(job.local, server_cores=wanted and min(wanted, len(here))), here)
-    if job.local.device != "cpu":
-        require_gpu()
+    device = "cuda" if server_speed else job.local.device
+    if device != "cpu":
         wanted = None  # a GPU's pace does not follow the cores
+    if device != "cpu" and not server_speed:
+        _require_gpu()
     of_server = Cores(wanted or len(cores.servers[0]), len(cores.servers[0]))
-    bench = Bench(job.local.device, cores.servers[0], of_server)  # it forks, so before any thread
+    bench = Bench(device, cores.servers[0], of_server, server_speed)  # it forks: before any thread
     model = base_folder(job := with_start(job))
     job = checked_with_start(model, job)
     base = Base(model, job)
-    holdings = _counted(job, model) if tokens is None else _dealt(job, tokens)
+    holdings = _counted(job, model) if tokens is None else _dealt(job, tokens, chats)
     links, holdings = among(job, draw_links(job, list(holdings))), among(job, holdings)
     require_room_for_anchors(job, describe(model, job), len(holdings), job.local.servers)
     if job.local.shaper == "none":
         links = dict.fromkeys(links, LinkSettings(10_000, 0.1, 0))
     office_cores = office_cores or cores.client_threads(len(holdings))
     of_office = Cores(office_cores, min(office_cores, len(here)))
-    office, server = Speed(), Speed()
+    measured, office, server = bench.office_speed(model, job, of_office), Speed(), Speed()
     if has_choice(job, base.width, len(base.layers)):
-        office, server = bench.speeds(model, job, of_office)
+        office, server = measured, bench.server_speed(model, job)
     profiles = [_profile(name, holdings[name], links[name], office) for name in holdings]
     facts = gathered_facts(base, job, profiles, len(profiles), [server], job.local.servers)
-    jobs = [resolve(choose_cut(each, facts), facts) for each in _both_modes(job)]
+    most_trips = max(each.micro_batches for each in holdings.values())
     forecasts = []
-    for each in jobs:
-        timed, depths = _depths(each, holdings, facts)
+    for asked in _both_modes(job):
+        resolved = resolve(choose_cut(asked, facts), facts)
+        timed, depths = _depths(resolved, holdings, facts)
         timing = bench.time(model, timed, of_office)
-        forecasts.append(forecast(each, timing, holdings, links, depths))
-    if hours:
-        now = time.time()
-        forecasts = [
-            replace(x, calendar_seconds=hours.end_of(x.seconds, now) - now) for x in forecasts
-        ]
+        found = forecast(resolved, timing, holdings, links, depths, away)
+        if hours:
+            now = time.time()
+            found.calendar_seconds = hours.end_of(found.seconds, now) - now
+        found.server = server_needs(resolved, base, timing, found)
+        found.largest_office = office_needs(resolved, base, measured, most_trips, found)
+        forecasts.append(found)
     # Names are looked for in a chat's questions too, which `tokens` leaves out.
-    size = job.train.micro_batch * job.train.length * job.local.pseudonymise
-    largest = size * max(each.micro_batches for each in holdings.values())
-    finding_names = largest / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
+    names = most_trips * trip_tokens(job) * job.local.pseudonymise
+    finding_names = names / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
     cores_used = of_server.wanted, office_cores, of_server.timed, of_office.timed
-    # A round has small steps and no lag, so it is given lockstep's pace.
-    chats, lockstep = sum(each.chats for each in holdings.values()), forecasts[0]
-    trips = job.train.epochs * lockstep.share * sum(x.micro_batches for x in holdings.values())
-    rounds = jobs[-1].train.most_rounds, chats, chats * lockstep.seconds / max(1, trips)
-    return Plan(*cores_used, finding_names, forecasts, *rounds)
+    rounds = resolved.train.most_rounds, sum(each.chats for each in holdings.values())
+    a_round = _round_seconds(resolved, facts, timing, holdings, links, depths)  # alike in lockstep
+    return Plan(*cores_used, finding_names, forecasts, *rounds, a_round)
+
+
+def _require_gpu() -> None:
+    try:
+        require_gpu()
+    except UserError as error:
+        raise UserError(f"{error} To plan with no GPU here, give --server-speed.") from None
+
+
+def _round_seconds(
+    job: Job,
+    facts: Facts,
+    timing: Timing,
+    holdings: dict[str, Holding],
+    links: dict[str, LinkSettings],
+    depths: dict[str, Depth],
+) -> float:
+    """For a round in which every office with chats teaches them: see `leader/round_crew.py`."""
+    pupils = {name: Holding(x.chats, x.chats, 0) for name, x in holdings.items() if x.chats}
+    if not (pupils and job.train.most_rounds):
+        return 0
+    whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=0)
+    alone = replace(facts, offices=(OfficeProfile(sum(x.chats for x in holdings.values())),))
+    suited = resolve(replace(job, train=replace(whole, batch=None)), alone).train.batch or 1
+    batch = min(job.train.batch or 1, max(len(pupils), suited))
+    anchors = max(ANCHORS_A_TRIP, FEWEST_ANCHORS * job.local.servers / batch)
+    small = replace(job, train=replace(whole, batch=batch))
+    model, scale = _run_model(small, _with_anchors(job, timing, anchors), pupils, links, depths)
+    return model.seconds + (scale - 1) * model.clock.now
+
+
+def _with_anchors(job: Job, timing: Timing, a_trip: float) -> Timing:
+    """Charges each trip's passes for so many anchors' passes."""
+    slowness = (1 + a_trip,) * job.local.servers
+    return dataclasses.replace(
+        timing, machines=dataclasses.replace(timing.machines, slowness=slowness)
+    )
 
 
 def forecast(
@@ -178,7 +182,10 @@ def forecast(
     holdings: dict[str, Holding],
     links: dict[str, LinkSettings],
     depths: dict[str, Depth] | None = None,
+    away: float = 0,
 ) -> Forecast:
+    if away and job.train.has_anchors:
+        timing = _with_anchors(job, timing, ANCHORS_A_TRIP)
     model, scale = _run_model(job, timing, holdings, links, depths or {})
     machines, offices = timing.machines, dict(zip(holdings, model.offices, strict=True))
     slowest = max(offices, key=lambda n: offices[n].done * max(_stages(model, offices[n]).values()))
@@ -193,7 +200,8 @@ def forecast(
         bottleneck = tier_bottleneck(busy > BUSY_SERVERS, [waits]) or bottleneck
 
     seconds = model.seconds + (scale - 1) * lasted
-    scorings = min(_checkpoints(job, timing, model, scale), _scorings(job, timing, model, seconds))
+    checkpoints = _checkpoints(job, timing, model, scale)
+    scorings = min(checkpoints, _scorings(job, timing, model, seconds))
     traffic, busiest, scored, merge_bytes = [], 0.0, 0.0, 0.0
     for name, office in offices.items():
         trips, holding, sizes = scale * office.done, holdings[name], office.sizes
@@ -209,16 +217,21 @@ def forecast(
         tokens = trips * holding.tokens / holding.micro_batches
         traffic.append(Traffic(name, office.link, round(tokens), round(up), round(down)))
     seconds = max(busiest, seconds + busy * scored * machines.forward.of(1) / lanes)
+    alone = [scale * each.done * _pace(model, each) for each in model.offices]
+    if away and max(alone) / (1 - away) > seconds:  # an office cannot make up for its absences
+        seconds, bottleneck = max(alone) / (1 - away), max(stages, key=stages.__getitem__)
+    versions = scale * model.leader.version
     if job.train.max_seconds and seconds > job.train.max_seconds:
         traffic = [each.scaled(job.train.max_seconds / seconds) for each in traffic]
         merge_bytes *= job.train.max_seconds / seconds
+        versions *= job.train.max_seconds / seconds
         seconds = job.train.max_seconds
     traffic = [_with_link_timed(x, machines.sizes, holdings[x.name]) for x in traffic]
     trained = [each.tokens for each in traffic]
     whole = [job.train.epochs * each.tokens for each in holdings.values()]
     deadlines = []
     if not job.train.has_limit:
-        alone = [scale * each.done * _pace(model, each) for each in model.offices]
+        alone = [each / (1 - away) for each in alone]
         by_tier = seconds * min(1, tier_busy)
         longest = seconds / max(by_tier, *alone)  # the model knows the whole better than its parts
         alone, by_tier = [each * longest for each in alone], by_tier * longest
@@ -241,6 +254,7 @@ def forecast(
         merge_bytes=round(merge_bytes),
         deadlines=deadlines,
         offices=traffic,
+        tier_bytes=round(versions * timing.exchange_bytes + checkpoints * _copied(job, timing)),
     )
 
 
@@ -323,15 +337,15 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
     return holdings
 
 
-def _dealt(job: Job, tokens: int) -> dict[str, Holding]:
+def _dealt(job: Job, tokens: int, chats: float) -> dict[str, Holding]:
     weights = [(n + 1) ** -job.local.skew for n in range(job.local.clients or DEFAULT_CLIENTS)]
     unit, size = tokens / sum(weights), job.train.micro_batch * job.train.length
-    return {
-        f"client-{n}": Holding(
-            math.ceil(unit * weight / size), unit * weight, job.train.scored_batches
-        )
-        for n, weight in enumerate(weights)
-    }
+
+    def holding(own: float) -> Holding:
+        trips = math.ceil(own / size)
+        return Holding(trips, own, job.train.scored_batches, math.ceil(chats * trips))
+
+    return {f"client-{n}": holding(unit * weight) for n, weight in enumerate(weights)}
 
 
 def _run_model(
@@ -411,6 +425,12 @@ def _pace(model: Model, office: Office) -> float:
 
 def _carrying(link: LinkSettings, size: float) -> float:
     return 8 * size * (1 + HEADER_BYTES / SEGMENT_BYTES) / (link.mbps * 1e6)
+
+
+def _copied(job: Job, timing: Timing) -> float:
+    """Returns the bytes that a server sends for a checkpoint: its state to all, and the copies."""
+    others = job.local.servers - 1
+    return timing.checkpoint_bytes * (2 / 3 * others + min(2, others)) / job.local.servers
 
 
 def _checkpoints(job: Job, timing: Timing, model: Model, scale: float) -> float:

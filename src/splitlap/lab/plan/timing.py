@@ -9,8 +9,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
+import psutil
 import torch
 from msgspec.structs import replace
 from torch import Tensor
@@ -43,6 +45,7 @@ HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each ten
 HANDLING_SECONDS_A_BYTE = 3e-9
 OFFICE_HANDLING_SECONDS = 0.0013  # for each pass: the same, and caches that have gone cold
 MERGING_CORES = 8  # of the servers that `MERGING_SECONDS` is from
+GPU_PROCESS_BYTES = 3 * 2**30  # of the host's memory: a guess, for torch with CUDA's libraries
 YOUNG_STEPS = 7  # SOAP turns its bases oftener in these
 TIER_TRIPS_A_STEP = 1.5  # three exchanges, as in a step that is clipped
 
@@ -53,26 +56,48 @@ class Timing:
     block_bytes: int  # the whole client block
     evaluation_bytes: int  # one held-out micro-batch, each way
     checkpoint_bytes: int
+    exchange_bytes: int = 0  # that a server sends to the others in a step
+    server_bytes: int = 0  # its process, with the model and the passes under way
+
+
+class Passes(NamedTuple):
+    """A server's, as in `Machines`."""
+
+    times: tuple[PassTime, PassTime]
+    graph_bytes: int
+    graph_trip: tuple[float, float]
+    alone: float
+    lanes: int
+    process_bytes: int
 
 
 class Bench:
-    def __init__(self, device: str, server_cores: list[int], server: Cores) -> None:
-        """Times a server on those cores, and scales its times to as many as are wanted."""
+    def __init__(
+        self, device: str, server_cores: list[int], server: Cores, stated: float | None = None
+    ) -> None:
+        """Times a server on those cores, and scales its times to as many as are wanted.
+
+        With a `stated` speed, in tokens a second, the server has a GPU and is not timed.
+        """
         self._device, self._cores, self._server = device, server_cores, server
+        self._stated = stated
         with _pinned(server_cores):
             self._lanes = Lanes(device, len(server_cores))
 
-    def speeds(self, model: Path, job: Job, office_cores: Cores) -> tuple[Speed, Speed]:
-        """An office's and a server's, as each reports it before a job's first step."""
+    def office_speed(self, model: Path, job: Job, office_cores: Cores) -> Speed:
+        """As an office reports it before a job's first step."""
         use_cores(office_cores.timed)
         office = replace(measure_speed(model, job), box=None)  # each will have its own
-        office = scaled_speed(office, office_cores.gain)
+        return scaled_speed(office, office_cores.gain)
+
+    def server_speed(self, model: Path, job: Job) -> Speed:
+        """Likewise."""
         if self._device != "cpu":
-            return office, Speed()
+            return Speed()
         with _pinned(self._cores):
             server = server_speed(base := Base(model, job), len(self._cores))
             lanes = count_lanes(model, trip_tokens(job) * base.width, self._server.wanted)
-            return office, replace(scaled_speed(server, self._server.gain), lanes=lanes, box=None)
+            return replace(scaled_speed(server, self._server.gain), lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: Cores) -> Timing:
         """`job` is resolved."""
@@ -89,12 +114,15 @@ class Bench:
         use_cores(1)
         trim_heap()
         served = torch.cat([client_weights, weights]) if job.model.serves_shared_block else weights
-        with _pinned(self._cores):
-            passes, graph_bytes, graph_trip, alone = asyncio.run(
-                self._passes(model, job, sizes, item, served.to(self._device))
-            )
+        if self._stated:
+            server = _as_stated(job, sizes, self._stated)
+        else:
+            with _pinned(self._cores):
+                server = asyncio.run(self._passes(model, job, sizes, item, served.to(self._device)))
+        passes, graph_bytes, graph_trip, alone, lanes, server_bytes = server
         trim_heap()
-        step_work, step_wire = self._step(job, describe(model, job).server, shared_width=None)
+        above = describe(model, job).server
+        step_work, step_wire = self._step(job, above, shared_width=None)
         learnt = Learnt(block.layout, job).layout
         merge = sum(self._step(job, learnt, shared_width=block.width))
         news = torch.full((learnt.size,), 1e-3)
@@ -103,7 +131,7 @@ class Bench:
         draft = sizes.sends_drafts(graph_bytes < job.server.memory_mib * 2**20)
         trial = try_block(block, replace(job, wire=replace(job.wire, predicted=None)), draft)
         office = (trial.forward_seconds, trial.loss_seconds, trial.backward_seconds)
-        costs = sizes.costs(learnt.size, self._lanes.count, len(weights) + len(client_weights))
+        costs = sizes.costs(learnt.size, lanes, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
         news_share = Learnt(block.layout, job, with_a=False).layout.size / learnt.size
         shares_process = self._device == "cpu" and sizes.values > NARROW_VALUES  # with the lanes
@@ -131,21 +159,18 @@ class Bench:
             lanes = count_lanes(model, sizes.values, self._server.wanted)
             machines = scaled_server(machines, self._server.gain, lanes)
         checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
-        return Timing(machines, block_bytes, sizes.held_out_codec.size(1), checkpoint_bytes)
+        sent = sizes.held_out_codec.size(1), checkpoint_bytes, _exchange_bytes(job, above)
+        return Timing(machines, block_bytes, *sent, server_bytes)
 
     async def _passes(
         self, model: Path, job: Job, sizes: Sizes, item: Item, weights: Tensor
-    ) -> tuple[tuple[PassTime, PassTime], int, tuple[float, float], float]:
+    ) -> Passes:
         await self._lanes.load(model, job, sizes)
         count = min(sizes.pass_size, LARGEST_TIMED_PASS)
         small, _ = await self._trip([item], weights, 0)
         large = (await self._trip([item] * count, weights, 0))[0] if count > 1 else small
         # The server's own loop runs on the same cores as its lanes.
-        share, size = self._lanes.count / len(self._cores), sizes.codec.size
-        there, back = (
-            share * (2 * HANDLING_SECONDS + (size(n) + size(n + 1)) * HANDLING_SECONDS_A_BYTE)
-            for n in (1, 3)
-        )
+        there, back = (self._lanes.count / len(self._cores) * x for x in _handling(sizes))
         passes = []
         for one, many, handling in zip(small, large, (there, back), strict=True):
             each = min(max(0, (many - one) / (count - 1)), many / count) if count > 1 else one
@@ -157,7 +182,11 @@ class Bench:
         if self._lanes.count > 1 and sizes.values > NARROW_VALUES:  # those lanes share their cores
             lone, _ = await self._trip([item], weights, sizes.keeps_graphs * sys.maxsize, lanes=1)
             alone = max(1, sum(kept) / sum(lone))
-        return (passes[0], passes[1]), graph_bytes, (kept[0] + there, kept[1] + back), alone
+        graph_trip = kept[0] + there, kept[1] + back
+        held = psutil.Process().memory_info().rss + self._lanes.own_memory
+        return Passes(
+            (passes[0], passes[1]), graph_bytes, graph_trip, alone, self._lanes.count, held
+        )
 
     async def _trip(
         self, items: list[Item], weights: Tensor, spare: int, lanes: int | None = None
@@ -189,7 +218,12 @@ class Bench:
 
     def _step(self, job: Job, layout: Layout, shared_width: int | None) -> tuple[float, float]:
         """The seconds in which each server updates its tensors, and exchanges the others twice."""
-        local = job.local
+        local, wire = job.local, 0.0
+        if local.servers > 1:
+            carrying = 8 * _exchange_bytes(job, layout) / (local.tier_mbps * 1e6)
+            wire = carrying + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
+        if self._stated:
+            return 0, wire
         own = max(owners(layout, local.servers), key=len)
         part = Layout(layout.names[own.start : own.stop], layout.shapes[own.start : own.stop])
         gradient = torch.randn(part.size, generator=torch.Generator()).to(self._device)
@@ -202,13 +236,28 @@ class Bench:
 
         for _ in range(YOUNG_STEPS):
             step()
-        seconds = usual_seconds(step)
-        if local.servers == 1:
-            return seconds, 0
-        block_bytes = layout.size * exchanged_dtype(job, layout, local.servers).itemsize
-        exchanged = 2 * block_bytes * (1 - 1 / local.servers)
-        wire = 8 * exchanged / (local.tier_mbps * 1e6) + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
-        return seconds, wire
+        return usual_seconds(step), wire
+
+
+def _exchange_bytes(job: Job, layout: Layout) -> int:
+    servers = job.local.servers
+    block_bytes = layout.size * exchanged_dtype(job, layout, servers).itemsize
+    return round(2 * block_bytes * (1 - 1 / servers))
+
+
+def _handling(sizes: Sizes) -> list[float]:
+    """Returns the seconds of a server's loop for a trip's two passes."""
+    size = sizes.codec.size
+    return [
+        2 * HANDLING_SECONDS + (size(n) + size(n + 1)) * HANDLING_SECONDS_A_BYTE for n in (1, 3)
+    ]
+
+
+def _as_stated(job: Job, sizes: Sizes, tokens_a_second: float) -> Passes:
+    """A GPU's backward pass repeats its forward one, and its loop runs beside it."""
+    seconds = max(trip_tokens(job) / tokens_a_second, sum(_handling(sizes)))
+    passes = PassTime(0, seconds / 3), PassTime(0, 2 * seconds / 3)
+    return Passes(passes, 0, (0, 0), 1, 1, GPU_PROCESS_BYTES)
 
 
 def _with_predicted(
