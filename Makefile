@@ -10,7 +10,9 @@ PROGRAMS := $(if $(shell command -v etcd),,$(BIN)/etcd)
 PROGRAMS += $(if $(shell command -v promtool),,$(BIN)/promtool)
 PROGRAMS += $(if $(AS_ROOT)$(shell command -v ip),,iproute2)
 
-.PHONY: demo test test-system-python test-windows lint iproute2
+WINDOWS_TESTS ?= tests/windows/test_windows_office.py tests/windows/test_windows_installer.py
+
+.PHONY: demo test test-system-python test-windows windows-installer lint iproute2 wine
 
 demo: .venv/installed
 	$(BIN)/splitlap demo
@@ -26,9 +28,15 @@ test-system-python: .venv/installed-dev
 	.venv/system/bin/python -P -m pytest --numprocesses $(WORKERS) --dist worksteal tests/records
 
 # An office in Windows' Python, under Wine. Its tests share one Wine, so they take turns.
-test-windows: .venv/installed-dev
+test-windows: .venv/installed-dev wine
 	tests/windows/install .venv/windows
-	SPLITLAP_WINDOWS=.venv/windows $(BIN)/pytest tests/windows/test_windows_office.py
+	SPLITLAP_WINDOWS=.venv/windows $(BIN)/pytest -p no:cacheprovider $(WINDOWS_TESTS)
+
+# The download for offices on Windows: docs/windows.md.
+windows-installer: | $(BIN)/pip
+	@command -v makensis >/dev/null || { echo "Install Debian's nsis, then try again."; exit 1; }
+	deploy/windows/gather .venv/installer
+	deploy/windows/pack .venv/installer dist
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
@@ -50,6 +58,12 @@ $(BIN)/etcd $(BIN)/promtool: | $(BIN)/pip
 # For the packet shaper, whose tests run only as root.
 iproute2:
 	apt-get -qq update && apt-get -qq install --no-install-recommends iproute2
+
+wine:
+	@{ test -x /usr/lib/wine/wine64 && command -v x86_64-w64-mingw32-gcc && command -v makensis; } \
+	    >/dev/null || { $(AS_ROOT) apt-get -qq update && \
+	    $(AS_ROOT) env DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends \
+	    gcc-mingw-w64-x86-64-win32 nsis wine64 >/dev/null; }
 
 $(BIN)/pip:
 	$(PYTHON) -m venv .venv

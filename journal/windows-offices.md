@@ -86,4 +86,5 @@ None is built. Measure BBR2 on a real box first, since it would cost no code.
 | `realpath` fails past 260 characters | No test of long paths |
 | pip reads a package's conditions for the machine that it runs on | uv installs the packages |
 
-`make test-windows` took 8.5 minutes on two busy cores, and 2 GB. So `.ci/run` leaves it out.
+`make test-windows` took 8.5 minutes on two busy cores, and 2 GB. So `.ci/run` has only its job with a
+kill, beside the other tests. With the installation, that took 3.6 minutes on one core.

@@ -6,6 +6,7 @@ import pytest
 from wine import Wine
 
 sys.path.append(str(Path(__file__).parents[1] / "operator"))  # for its cluster of real nodes
+sys.path.append(str(Path(__file__).parents[1] / "page"))
 
 
 @pytest.fixture(scope="session")

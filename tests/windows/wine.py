@@ -21,12 +21,12 @@ def on_windows(path):
 
 class Wine:
     def __init__(self, home):
+        self.home = home
         self.prefix, self._python = home / "prefix", home / "python/python.exe"
         self._environment = os.environ | {
             "WINEPREFIX": str(self.prefix),
             "WINEDEBUG": "-all",
-            "WINEDLLOVERRIDES": f"mscoree,mshtml=;{','.join(MICROSOFTS)}=n,b",
-            "WINEPATH": on_windows(home / "python/Library/bin"),
+            "WINEDLLOVERRIDES": f"mscoree,mshtml,winemenubuilder.exe=;{','.join(MICROSOFTS)}=n,b",
             "PYTHONPATH": "",
             "PYTEST_ADDOPTS": "",
             "PYTHONUNBUFFERED": "1",
@@ -56,6 +56,11 @@ class Wine:
         link.unlink(missing_ok=True)
         link.symlink_to(folder)
         return rf"\\files\{name}"
+
+    def launch(self, *words):
+        """Runs a program that has windows, and returns its exit code."""
+        quiet = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
+        return subprocess.call([WINE, *words], env=self._environment, **quiet)
 
     def _open(self, words, errors, settings, folder=None):
         """Python under Wine takes only pipes for its standard streams."""

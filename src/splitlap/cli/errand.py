@@ -3,6 +3,7 @@
 The options come on the standard input, since every user can read a command line.
 """
 
+import io
 import json
 import os
 import sys
@@ -30,6 +31,8 @@ def run(command: str, page: int) -> int:
     options = json.load(sys.stdin)
     if not host.end_with(page):
         return 1
+    assert isinstance(sys.stderr, io.TextIOWrapper)
+    sys.stderr.reconfigure(encoding="utf-8", errors="backslashreplace")
     out, writing = os.fdopen(os.dup(1), "wb"), threading.Lock()
     os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
 

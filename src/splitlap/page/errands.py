@@ -72,7 +72,7 @@ class Errand:
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
-                env={**os.environ, **variables, "PYTHONIOENCODING": "utf-8"},
+                env={**os.environ, **variables},
                 **host.DEAF_TO_CTRL_C,
             )
             self._started.set()
