@@ -43,8 +43,17 @@ def test_the_window_covers_a_trips_time_on_one_of_a_servers_lanes():
     assert resolved(server=four_lanes).train.window >= 2 * resolved(server=BUSY).train.window
 
 
+def test_offices_with_time_to_spare_sweep_the_head_for_busy_servers():
+    assert resolved(server=BUSY).wire.bits == (4, 6, 4, 2)
+    assert resolved("train.sequence_length=64", server=BUSY).wire.bits is None  # keeps no graph
+
+
+def test_hundreds_of_offices_score_less_each_so_that_a_stop_is_quick():
+    assert [resolved(offices=n).train.held_out_batches for n in (40, 400, 4000)] == [8, 2, 1]
+
+
 def test_bits_stay_where_links_are_not_the_limit_or_the_model_is_narrow():
-    assert resolved(server=BUSY).wire.bits is None
+    assert resolved(server=BUSY, mbps=7).wire.bits is None
     assert resolved(shape=PYTHIA, mbps=0.5).wire.bits == (5, 2, 4, 2)
 
 
@@ -81,7 +90,7 @@ def test_a_delicate_model_gets_a_fine_first_tensor_on_any_link():
 
 
 def test_a_deep_cut_gets_a_fine_last_tensor():
-    assert resolved("model.client_layers=12", server=BUSY).wire.bits == (4, 4, 4, 4)
+    assert resolved("model.client_layers=12", server=BUSY).wire.bits[3] == 4
 
 
 def test_a_short_job_that_only_the_offices_learn_keeps_few_trips_in_flight():

@@ -31,6 +31,8 @@ SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twen
 USUAL_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 # The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
 NARROW_BITS, DELICATE_BITS = 5, 8
+FINE_BITS = 6  # of tensor 2, from which an office's own sweep of the head needs no refresh
+LONE_PASS_VALUES = 2**18  # in a trip that a processor runs alone, and whose graph it keeps
 DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning
 EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers allow
 WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
@@ -68,6 +70,7 @@ FEWEST_STEPS_OF_A, NEURONS = 16, 4  # the second for each unit of width, as is u
 REHEARSAL = 0.25  # the weight of public chats, against the offices' text
 NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
 LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
+MOST_SCORED = 2**19  # with as many, chance is a tenth of the least change that counts
 
 
 def resolve(job: Job, facts: Facts) -> Job:
@@ -126,17 +129,32 @@ def _steady_boost(job: Job, facts: Facts) -> int:
 
 
 def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
-    """None is the usual bits with drafts of 2, which is the least work for the servers."""
+    """None is the usual bits with drafts of 2."""
     largest = _largest(facts)
     others = max(_rtt(largest) / 2, _computing_seconds(job, largest))
     is_slow = _upload_seconds(job, facts, largest) > others
     is_limit = is_slow and _offices_rate(job, facts) <= _tier_rate(job, facts)
     is_coarse = is_limit and job.train.refreshes
     first, second, third, fourth = SLOW_LINK_BITS if is_coarse else USUAL_BITS
+    if _offices_sweep_the_head(job, facts):
+        second = FINE_BITS
     if facts.delicate or facts.width < NARROW_WIDTH:
         first = DELICATE_BITS if facts.delicate else NARROW_BITS
     chosen = first, second, third, DEEP_BITS if _depth(job, facts) else fourth
     return None if chosen == USUAL_BITS else chosen
+
+
+def _offices_sweep_the_head(job: Job, facts: Facts) -> bool:
+    """Tells whether the tier is the limit by so much that offices should spare it the head.
+
+    Their timings have the whole head in them. See journal/an-assistants-passes.md.
+    """
+    if trip_tokens(job) * facts.width < LONE_PASS_VALUES or job.wire.codec != "compact":
+        return False
+    trips = [1 if job.train.has_limit else office.per_epoch for office in facts.offices]
+    busiest = max(n * _pace(job, facts, x) for n, x in zip(trips, facts.offices, strict=True))
+    tier = _tier_rate(job, facts)
+    return tier > 0 and busiest <= EFFICIENCY * sum(trips) / tier
 
 
 def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:
@@ -303,7 +321,7 @@ def _merge_every(job: Job, facts: Facts) -> int:
 
 
 def _held_out_batches(job: Job, facts: Facts) -> int:
-    tokens = max(LEAST_SCORED, SCORED_SHARE * _tokens(job, facts))
+    tokens = min(MOST_SCORED, max(LEAST_SCORED, SCORED_SHARE * _tokens(job, facts)))
     return min(8, max(1, int(tokens / trip_tokens(job) / len(facts.offices))))
 
 

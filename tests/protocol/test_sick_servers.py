@@ -36,6 +36,22 @@ def test_servers_that_still_load_the_model_do_not_outnumber_a_leader(loading, le
     assert (f.Prepare() in rules.poll(30)) == leads
 
 
+def test_servers_that_finish_loading_one_after_another_cost_one_regrouping(monkeypatch):
+    specs = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.5) for n in range(4))
+    world = World(Scenario(JOB, specs, 16))
+    late, gather = world.tier.servers[-3:], Failover._gather
+
+    def knowing(rules):
+        rules.still_loading(late)
+        gather(rules)
+
+    monkeypatch.setattr(Failover, "_gather", knowing)
+    for server, seconds in zip(late, (25, 32, 39), strict=True):
+        world.tier.crash(server, seconds)
+    run(world, 70)
+    assert (world.tier.generation.number, len(members(world))) == (2, 16)
+
+
 @pytest.mark.parametrize(("unreached", "makes_way"), [("bc", True), ("b", False)])
 def test_a_leader_without_the_checkpoint_that_can_dial_nobody_makes_way(unreached, makes_way):
     rules = elected("a", "abc")

@@ -18,7 +18,8 @@
   the tier and commits first. While nothing can be saved it is put off, even once the drain has
   begun, or it would stop training.
 - After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
-  a rolling restart, one regrouping lets one server go and takes the last one back.
+  a rolling restart, one regrouping lets one server go and takes the last one back. They wait as
+  long after a start without servers that were still loading, so that those join together.
 - Nothing here gives up a download or a load, but the others may go on without its server.
 
 Feed it events, then call `poll` and carry out the effects in order.
@@ -98,7 +99,7 @@ class Failover(Core):
         self._stands_from = now
         self._is_member = self._was_member = False
         self._leave_by = inf
-        self._departure_at = -inf  # when another server last said that it was leaving
+        self._departure_at = -inf  # when another server last said that it was leaving, or was late
         # As a follower.
         self._followed = self._lost_leader = ""
         self._is_needed = False  # for the copies, even if it sits out
@@ -517,6 +518,8 @@ class Failover(Core):
     def _open(self, holders: tuple[str, ...] = ()) -> None:
         self.phase, self._members, self._is_member = "leading", self._able, True
         self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(self._able, self.now)
+        if self._loading - self._together:
+            self._departure_at = self.now
         self.replication.end()
         self.emit(f.Open(self._able, holders))
 
