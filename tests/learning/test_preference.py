@@ -9,7 +9,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 from tiny_models import Unsplit, job_for, moved_weights, relative_error, write_model
-from torch.nn.functional import logsigmoid
+from torch.nn.functional import kl_div, logsigmoid
 
 from splitlap.client.learner import Learner
 from splitlap.job import with_settings
@@ -75,10 +75,11 @@ class Office:
         (out,) = self.run(Task("forward", [item])).outcomes
         back = self.learner.carry_out(c.Loss(seq, out.payload, out.draft, out.fine, out.reference))
         item = replace(item, output=out.payload, gradient=back.payload, reference=b"")
-        return replace(item, mask=back.mask, weights=back.weights), out.draft
+        item = replace(item, mask=back.mask, weights=back.weights, starting_output=out.reference)
+        return item, out.draft
 
     def unsplit(self, seq):
-        """The gradients of the published losses. Chats are told by their text, not their marks."""
+        """The gradients of the losses as written. Chats are told by their text, not their marks."""
         unsplit, tokenizer = Unsplit(self.folder, self.job), ModelTokenizer(self.folder)
         opening, chats = tokenizer.asking("?")[:5], []
         for ids in self.text.batch(0, seq)[0].tolist():
@@ -94,12 +95,19 @@ class Office:
             torch.nn.utils.vector_to_parameters(torch.cat(weights), unsplit.parameters)
             for _, ids, asked, _ in chats:
                 logits = unsplit.model(ids[None]).logits[0, asked - 1 : -1]
-                yield logits.log_softmax(1).gather(1, ids[asked:, None]).sum()
+                yield logits.log_softmax(1)
 
-        then = [each.detach() for each in log_odds(self.start)]
-        now, loss, kinds = list(log_odds((self.learner.shared, self.upper))), 0, set()
+        def of_answers(each):
+            answers = (ids[asked:, None] for _, ids, asked, _ in chats)
+            return [x.gather(1, y).sum() for x, y in zip(each, answers, strict=True)]
+
+        before = [each.detach() for each in log_odds(self.start)]
+        after, loss, kinds = list(log_odds((self.learner.shared, self.upper))), 0, set()
+        then, now = of_answers(before), of_answers(after)
         for at, (row, *_, text) in enumerate(chats):
             reward = BETA * (now[at] - then[at])
+            if row.get("label") is False:
+                loss += kl_div(after[at], before[at], reduction="sum", log_target=True)
             if "label" in row:
                 loss += 4 / BETA * (1 - torch.sigmoid(reward if row["label"] else -reward))
             elif "chosen" not in row:

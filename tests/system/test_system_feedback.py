@@ -66,6 +66,14 @@ def test_feedback_is_learnt_beside_notes_and_shown_in_the_status(lab):
     assert "pairs, better answer preferred" in summary.describe()
 
 
+def test_bad_ratings_alone_move_the_model_off_that_answer_and_not_off_every_other(lab):
+    write(lab, "one", ({"prompt": x, "completion": RASH, "label": False} for x in questions(1, 80)))
+    assert lab.complete(lab.job(*SETTINGS, "local.servers=1", "train.epochs=2")).succeeded
+    export = lab.out / "model"
+    bad, other = (log_odds(export, x, False) - log_odds(export, x) for x in (RASH, CAREFUL))
+    assert bad > 5 and other < min(10, bad / 2)
+
+
 def test_the_reference_of_a_later_job_is_its_starting_adapter(lab):
     """It goes only a little way back, which against the base model would still be wrong."""
     write(lab, "one", pairs(1, 40))

@@ -46,3 +46,18 @@ class Divergence:
         drift = torch.zeros_like(taught)
         drift[mask] = self.head.drift_from(outputs[mask], taught[mask])
         return drift
+
+
+@dataclass(frozen=True)
+class Ratings:
+    """Turns the gradient of a batch's cross-entropy into that of its feedback's losses.
+
+    See preference.py. Screening needs the first, so the two are computed apart.
+    """
+
+    weights: Tensor  # [sequences, tokens, 1]: signed, and 1 outside feedback
+    hold: Divergence  # from the starting model
+
+    def gradient(self, plain: Tensor, outputs: Tensor, rows: slice = ALL_ROWS) -> Tensor:
+        signed = plain * self.weights[rows]
+        return signed + self.hold.gradient(outputs, rows) if self.hold.mask[rows].any() else signed

@@ -3,10 +3,15 @@
 The gradient of either is each answer's cross-entropy gradient times one signed number. So the
 office sends its usual tensor 3 and those numbers, and the server refreshes and screens the tensor
 as ever before it multiplies. Each loss is scaled so that an answer starts with the weight of a
-plain one. KTO's reference point is 0. See journal/feedback.md.
+plain one. KTO's reference point is 0.
+
+A bad answer with no partner says only what to avoid, and the cheapest way to avoid it is to ruin
+the model. So the server also holds its places to the starting model's predictions, by their
+divergence. See journal/feedback.md.
 """
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
@@ -75,12 +80,19 @@ def are_bounded(weights: Weights, opens: Tensor) -> bool:
     return is_whole and all(abs(each) <= MOST_WEIGHT for each in weights if each is not None)
 
 
-def by_place(weights: Weights, opens: Tensor) -> tuple[Tensor, Tensor]:
-    """Returns the weight of each place of one trip, and whether it is in a rated chat."""
+class Places(NamedTuple):
+    """What a trip's weights say of each of its places."""
+
+    weights: Tensor
+    is_rated: Tensor
+    is_held: Tensor  # it is in a bad answer whose weight the one before does not cancel
+
+
+def by_place(weights: Weights, opens: Tensor) -> Places:
     given = weights if weights and are_bounded(weights, opens) else (None,) * int(opens.sum())
     each = torch.tensor([torch.nan if x is None else x for x in (None, *given)])
-    spread = each[_chat_numbers(opens)]
-    return spread.nan_to_num(1), ~spread.isnan()
+    is_held, chats = each.signbit() & (each.roll(1) != -each), _chat_numbers(opens)
+    return Places(each.nan_to_num(1)[chats], ~each.isnan()[chats], is_held[chats])
 
 
 def _chat_numbers(opens: Tensor) -> Tensor:

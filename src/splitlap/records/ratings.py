@@ -96,8 +96,8 @@ BLAME = {"bad", "down", "negative", "incorrect", "wrong", "unhelpful", "rejected
 FLAGS = {"true": True, "yes": True, "y": True, "false": False, "no": False, "n": False}
 FLAGS |= dict.fromkeys("✓✔☑✅", True) | dict.fromkeys("✗✘❌", False)
 # As Excel writes them in other languages.
-FLAGS |= dict.fromkeys(["wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "sant", "sand", "prawda"], True)
-FLAGS |= dict.fromkeys(["falsch", "faux", "falso", "onwaar", "falskt", "falsk", "fałsz"], False)
+FLAGS |= dict.fromkeys(["wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "prawda"], True)
+FLAGS |= dict.fromkeys(["falsch", "faux", "falso", "onwaar", "fałsz"], False)
 NOTHING = {"none", "null", "nan", "n/a", "-", "--", "\u2013", "\u2014"}
 NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
 

@@ -6,7 +6,7 @@ import torch
 from torch import Tensor
 
 from splitlap.learning.objective import ALL_ROWS
-from splitlap.learning.preference import by_place
+from splitlap.learning.preference import Places, by_place
 from splitlap.learning.screening import ends_of_answers
 from splitlap.learning.stack import Graph
 from splitlap.server.tasks import Task
@@ -31,12 +31,10 @@ class Batch:
         if any(item.weight != 1 for item in self.items):
             each = self.activations.new_tensor([item.weight for item in self.items])
             self._weights = each.repeat_interleave(len(self.opens) // self.trips).view(-1, 1, 1)
-        self.is_rated: Tensor | None = None  # whether each place is feedback. On the host
+        self.feedback: Places | None = None  # on the host
         if any(item.weights for item in self.items):
             trips = map(by_place, (item.weights for item in self.items), self.each(self.opens))
-            signed, self.is_rated = map(torch.cat, zip(*trips, strict=True))
-            signed = signed.unsqueeze(2).to(device)
-            self._weights = signed if self._weights is None else self._weights * signed
+            self.feedback = Places(*map(torch.cat, zip(*trips, strict=True)))
 
     @cached_property
     def outputs(self) -> Tensor:
@@ -58,12 +56,20 @@ class Batch:
     def mask(self) -> Tensor:
         return self.host_mask.to(self._device)
 
+    def starting_outputs(self, codec: Codec) -> Tensor:
+        """Tensor 2 by the job's starting model, and 0 for a trip with no feedback."""
+        outputs = torch.zeros_like(self.activations)
+        for own, item in zip(self.each(outputs), self.items, strict=True):
+            if item.starting_output:
+                own[:] = codec.decode(2, [item.starting_output], self._device)
+        return outputs
+
     def each(self, tensor: Tensor) -> Tensor:
         """Views [sequences, ...] as [trips, sequences, ...]."""
         return torch.unflatten(tensor, 0, (self.trips, -1))
 
     def weighted(self, gradients: Tensor, rows: slice = ALL_ROWS) -> Tensor:
-        """Multiplies the gradients of the sequences `rows` by the trips' and ratings' weights."""
+        """Multiplies the gradients of the sequences `rows` by their trips' weights."""
         return gradients if self._weights is None else gradients * self._weights[rows]
 
     def paddings(self, usual_length: int) -> list[tuple[float, bool]]:

@@ -622,6 +622,7 @@ class Member:
             item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask
             item.graph, item.examine = trip.graph, trip.examine
             item.stops, item.weights = trip.session.stops, trip.weights
+            item.starting_output = trip.starting_output
         return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
 
     def _run(

@@ -26,6 +26,7 @@ class Item(Struct, array_like=True):
     stops: tuple[int, ...] = ()  # the tokens that end its office's answers
     reference: bytes = b""  # forward or held out: as in an Activation
     weights: tuple[float | None, ...] = ()  # backward: as in a Gradient
+    starting_output: bytes = b""  # backward: what its forward pass made of the reference
 
 
 class Task(Struct, array_like=True):

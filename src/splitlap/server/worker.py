@@ -17,7 +17,7 @@ from splitlap.job import Job
 from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import Shape
-from splitlap.learning.objective import CrossEntropy, Divergence, Objective
+from splitlap.learning.objective import CrossEntropy, Divergence, Objective, Ratings
 from splitlap.learning.rehearsal import Rehearsal
 from splitlap.lengths import trip_scale
 from splitlap.protocol.shard.admission import Budget, Costs
@@ -154,6 +154,7 @@ class Backward(Struct, frozen=True):
 
     outputs: Tensor  # at the pass's own weights
     gradients: Tensor  # the objective's, at those outputs
+    rated: Tensor  # the same, as feedback has changed them
     returned: Tensor  # tensor 4
     gradient: Tensor | None  # of the weights. A replay has none
     checksums: list[Tensor]  # of that gradient's parts, as autograd gave them
@@ -336,8 +337,8 @@ class Worker(Sizes):
         more = prominence(self.job, self.block.model_layers)
         each = zip(batch.each(batch.host_mask), batch.each(batch.opens), strict=True)
         weights = torch.cat([answer_weights(mask, opens, tokens, more) for mask, opens in each])
-        if batch.is_rated is not None:  # or the two answers of a pair would weigh differently
-            weights = weights.masked_fill(batch.is_rated, 1)
+        if batch.feedback:  # or the two answers of a pair would weigh differently
+            weights = weights.masked_fill(batch.feedback.is_rated, 1)
         return weights.unsqueeze(2).to(self.device)
 
     def _rows_at_once(self, batch: Batch) -> int:
@@ -357,7 +358,7 @@ class Worker(Sizes):
         rows: int,
     ) -> Backward:
         """Takes the objective's gradient back through the layers, `rows` sequences at a time."""
-        gradient, pieces, checksums = None, [], []
+        gradient, pieces, checksums, ratings = None, [], [], self._ratings(batch)
 
         def note(part: Tensor) -> None:
             checksums.append(checksum(self._own(part)))
@@ -368,16 +369,26 @@ class Worker(Sizes):
             graph = batch.graph or self.block.trace(weights, inputs, batch.cut, opens=opens)
             outputs = graph.outputs.detach()
             gradients = objective.gradient(outputs, at)
-            weighted = batch.weighted(gradients, at)
+            rated = ratings.gradient(gradients, outputs, at) if ratings else gradients
+            weighted = batch.weighted(rated, at)
             if emphasis is not None:
                 weighted = weighted * emphasis[at]
             part, returned = self.block.backward(
                 weights, inputs, weighted, batch.mask[at], None, graph, not batch.task.replay, note
             )
             gradient = added(gradient, part)
-            pieces.append((outputs, gradients, returned))
-        outputs, gradients, returned = map(_joined, zip(*pieces, strict=True))
-        return Backward(outputs, gradients, returned, gradient, checksums)
+            pieces.append((outputs, gradients, returned, rated))
+        *plain, rated_pieces = zip(*pieces, strict=True)
+        outputs, gradients, returned = map(_joined, plain)
+        rated = _joined(rated_pieces) if ratings else gradients
+        return Backward(outputs, gradients, rated, returned, gradient, checksums)
+
+    def _ratings(self, batch: Batch) -> Ratings | None:
+        if not batch.feedback:
+            return None
+        is_held = (batch.host_mask & batch.feedback.is_held).to(self.device)
+        hold = Divergence(self.block.head, batch.starting_outputs(self.held_out_codec), is_held)
+        return Ratings(batch.feedback.weights.unsqueeze(2).to(self.device), hold)
 
     def _runs_shared_layers(self, cut: int | None) -> bool:
         return (cut or math.inf) < self.job.model.cut
@@ -390,7 +401,7 @@ class Worker(Sizes):
             return ""
         if refusal := self._objection(batch, objective, backward, weights):
             return refusal
-        grew = self._objections.overflowed(batch, backward.gradients, backward.returned)
+        grew = self._objections.overflowed(batch, backward.rated, backward.returned)
         is_finite = backward.gradient is None or math.isfinite(backward.gradient.norm())
         return OVERFLOW if grew or not is_finite else ""
 

@@ -305,6 +305,7 @@ class Trip:
     mask: bytes = b""
     reference: bytes = b""  # this and the next are for feedback, as its office sent them
     weights: tuple[float | None, ...] = ()
+    starting_output: bytes = b""  # for that reference
     tokens: int = 0
     expiring_since: float | None = None
     in_pass: bool = False

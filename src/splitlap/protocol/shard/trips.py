@@ -111,6 +111,7 @@ class Trips:
             trip.held_until = now + trip.session.hold_seconds
             trip.session.expect(now)
             trip.session.awaited_gradients += 1
+            trip.starting_output = outcome.reference
             output = m.Output(trip.seq, trip.output, trip.draft, outcome.fine, outcome.reference)
             self.core.emit(ToClient(trip.session.link, output))
 
