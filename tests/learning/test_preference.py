@@ -22,6 +22,7 @@ from splitlap.protocol.shard.conduct import MISFIT
 from splitlap.records import packing
 from splitlap.records.chat_sample import chat_sample
 from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.segment import RATED_ELSEWHERE
 from splitlap.records.snapshot import open_snapshot
 from splitlap.server.reference import Reference
 from splitlap.server.worker import Item, Task, Worker
@@ -187,6 +188,14 @@ def test_feedback_is_no_fixed_answer_and_has_its_own_score(tmp_path):
 def test_some_feedback_is_held_out_though_each_answer_is_short_and_its_own(tmp_path):
     rows = [{"prompt": f"q{n}", "chosen": f"{n}", "rejected": f"not {n}"} for n in range(100)]
     assert Office(tmp_path, rows).text.held_out_feedback
+
+
+def test_an_answer_that_is_rated_bad_is_learnt_from_no_log_that_has_it_too(tmp_path):
+    wrong = {"prompt": "Due?", "completion": "Never"}
+    rows = [wrong, wrong | {"correction": "Friday"}, {"prompt": "Fee?", "completion": "Never"}]
+    office = Office(tmp_path, rows)
+    assert "".join(x.learnt for x in office.text.sequences(office.folder)).count("Never") == 1
+    assert [*office.text.report.skipped["rows.jsonl"]] == [RATED_ELSEWHERE]
 
 
 def test_a_server_that_takes_no_feedback_is_sent_no_bad_answer(tmp_path):

@@ -37,7 +37,7 @@ from splitlap.records.documents import (
     with_strings,
 )
 from splitlap.records.doubtful import AllDoubtful, Doubtful
-from splitlap.records.edited_chats import Answer, EditedChats, answers
+from splitlap.records.edited_chats import Answer, EditedChats, answers, rated_bad
 from splitlap.records.families import Families, digest_of
 from splitlap.records.folder import Placed
 from splitlap.records.lines import Line, digests_of, lines_of, split_lines
@@ -58,6 +58,9 @@ from splitlap.text import printable
 NOT_ENGLISH = (
     "has text that is not English, in which names cannot be found; translate it, or teach real "
     "names with --keep-names"
+)
+RATED_ELSEWHERE = (
+    "has an answer that other feedback rates as bad, and so is not learnt as a right one"
 )
 BYTES_A_TOKEN = 4  # of original text, roughly
 MOST_FOREIGN = 1 / 3  # of a document's prose; beyond it, what is left is likely foreign too
@@ -125,6 +128,9 @@ class Segment:
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         self._doubtful = Doubtful(privacy.skip_doubtful)
+        self._rated_bad: set[bytes] = (
+            set()
+        )  # exchanges, which count as repeats where they are plain
         digests, usable = set(), []
         present, owed = earlier.present, earlier.owed or set()
         due = owed.union(unlearnt)
@@ -162,6 +168,7 @@ class Segment:
             except Unusable as problem:
                 self.skip(entry, str(problem))
             else:
+                self._rated_bad.update(rated_bad(document) if isinstance(document, Chat) else ())
                 report.repeats += digest in digests
                 usable += [self.write(entry, document)] if digest not in digests else []
             own = [] if isinstance(document, Chat) else lines_of(document.text)
@@ -212,7 +219,7 @@ class Segment:
         for name in earlier.held.keys() - self.held.keys():
             if is_within(name, unread):  # it may still spell them as they were taught
                 self.corrected -= earlier.held[name]
-        seen = (seen - self.corrected).union(tested or ())
+        seen = (seen - self.corrected).union(tested or (), self._rated_bad)
         earlier.withdrawn -= self.corrected
         repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
         self.searched: list[Entry] = []  # for names that recur
@@ -311,6 +318,8 @@ class Segment:
         if isinstance(document, Chat):
             if any(self._in_english([text]) != [text] for _, text in strings(document)):
                 raise Unusable(NOT_ENGLISH)
+            if repeats and any(x.exchange in self._rated_bad for _, x in answers(document)):
+                self._report.skip(entry.file, RATED_ELSEWHERE, entry.place)
             part, fresh = repeats.new_answers(document) if repeats else (Chat(()), [])
             if self._is_unlisted(entry.digest):  # its later turns must not even be read
                 end = max((at + 1 for at, x in answers(document) if x in fresh), default=0)
