@@ -116,14 +116,15 @@ def retrain(folder: Path, findings: Findings) -> None:
 
 
 def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
-    """Lists it and the jobs that began where one of its ancestors did, the newest first."""
-    found, starts = [last], {each.start for each in last.job.model.start_taught or ()}
-    for each in sorted(jobs, key=lambda each: -job_number(each.commit.job)):
-        model = each.job.model
-        is_same_base = each.commit.model == last.commit.model
-        if is_same_base and (model.start_digest or "")[:SHORT_DIGEST] in starts:
+    """Lists it, and for each of its ancestors' starts the first job that had it, newest first."""
+    firsts: dict[str, KeptJob] = {}
+    for each in sorted(jobs, key=lambda each: job_number(each.commit.job)):
+        if each.commit.model == last.commit.model:
+            firsts.setdefault((each.job.model.start_digest or "")[:SHORT_DIGEST], each)
+    found = [last]
+    for start, each in reversed(firsts.items()):
+        if any(x.start == start for heir in found for x in heir.job.model.start_taught or ()):
             found.append(each)
-            starts |= {taught.start for taught in model.start_taught or ()}
     return found
 
 
