@@ -99,6 +99,7 @@ PATTERNS = {
     "deep": Pattern(tables=4, settings=("model.client_layers=4",)),
     "drowned": Pattern(prose_tokens=3_000_000, chats=102, characters=16_000),
     "few": Pattern(chats=102),
+    "alike": Pattern(tables=4, chats=102, prose_tokens=100_000),
     "mixed": Pattern(tables=3, chats=102, is_mixed=True),
     "limit": Pattern(chats=102, settings=("train.max_tokens=200000",)),
     "restart-in-round": Pattern(

@@ -21,7 +21,6 @@ from splitlap.lab.simulator.referee import Violation
 from splitlap.lab.simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.leader.anchoring import FEWEST
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -703,7 +702,28 @@ def test_anchors_cost_their_share_of_passes_however_offices_come_and_go():
     naps = [Fault("crash", 2 + 3 * number, 40, number) for number in range(8)]
     result = simulate(Scenario(make_job(train(batch=48)), offices(*[400] * 12), 2, tuple(naps)))
     passes = Counter(each["applied_at"] for each in events(result, "anchor"))
-    assert len(passes) > 10 and max(passes.values()) <= 48 / 4 + FEWEST
+    assert len(passes) > 10 and max(passes.values()) <= 48 / 6 + 1
+
+
+@pytest.mark.parametrize(("batch", "most_at_one", "in_all"), [(128, 5, 128 / 3 / 6), (2, 2, 2)])
+def test_a_versions_anchors_are_drawn_over_the_tier_and_keep_their_weight(
+    batch, most_at_one, in_all
+):
+    servers = [f"server-{number}" for number in range(16)]
+    leader = Leader(make_job(train()), 1, Record(), 1, servers, "model", 0)
+    leader.set_roster(frozenset(servers))  # each holds one office, of its own name
+    for server in servers:
+        leader.anchoring.take(server, Anchored(frozenset([server])))
+    leader.measures.crew.anchored = dict.fromkeys(servers, 1 / 3 / 16)
+    tallies = {server: Tally(drift=9 if server == servers[0] else 1) for server in servers}
+    close = Close(batch, 0, False, None, trips=batch)
+    drawn = [dict(leader.anchoring.orders(close, batch, tallies)) for _ in range(500)]
+    orders = [order for each in drawn for order in each.values()]
+    assert max(each.anchors for each in orders) <= most_at_one
+    assert sum(each.anchors for each in orders) / 500 == pytest.approx(in_all, rel=0.05)
+    assert sum(each.pull for each in orders) / 500 == pytest.approx(batch / 3, rel=0.05)
+    assert sum(each[servers[0]].pull for each in drawn) / 500 > batch / 3 / 4
+    assert all(any(each[server].looks for each in drawn) for server in servers)
 
 
 def test_training_goes_on_at_once_after_all_offices_pause_on_a_tight_budget():

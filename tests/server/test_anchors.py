@@ -69,6 +69,7 @@ class Server:
         """Each idle office stands for one trip."""
         self.pipeline.version += 1
         held = dict.fromkeys(idle, 1)
+        fields = {"looks": anchors // 3} | fields
         close = Close(8, 0, False, None, held=held, anchors=anchors, pull=len(held), **fields)
         self.stand_ins.follow(close, self.sessions.values())
         self.pipeline.weights_version += 1
@@ -77,10 +78,10 @@ class Server:
         self.merges.merges += 1
         self.feed.add(b"", b"", self.pipeline.version, cut=False)
 
-    def run(self, length_of=lambda _: 1, is_training=True):
+    def run(self, length_of=lambda _: 1, is_training=True, has_time=True):
         """Runs all passes, and returns them. A target names the version that gave it."""
         passes = []
-        while task := self.stand_ins.next_pass(is_training):
+        while task := self.stand_ins.next_pass(is_training, has_time):
             passes.append(task)
             if isinstance(task, TargetPass):
                 self.stand_ins.finish_target(task, b"%d" % task.version)
@@ -201,6 +202,33 @@ def test_targets_are_from_when_the_office_fell_idle_and_last_until_it_teaches_ag
     server.close("ab")
     server.run()
     assert server.targets("a") == {b"4"}
+
+
+def test_a_busy_server_makes_one_target_for_each_anchor_and_those_of_chats_first():
+    server = Server(chats=range(20, 24))
+    server.teach("a", *range(24))
+    made = []
+    for _ in range(12):
+        server.close("a", anchors=2)
+        targets = [x.anchor for x in server.run(has_time=False) if isinstance(x, TargetPass)]
+        assert 0 < len(targets) <= 2
+        made += [each.seq for each in targets]
+        if len(made) == 24:
+            break
+    assert len(set(made)) == len(made) > 20 and {20, 21, 22, 23} < set(made[:12])
+
+
+def test_later_departures_change_no_target_of_the_first_and_keep_two_copies_of_the_weights():
+    server = Server()
+    for office in "abcd":
+        server.teach(office, 0, 1)
+    for idle in "a", "ab", "abc":
+        server.close(idle)
+    assert server.stand_ins.versions_in_use() == {0, 2}
+    assert [each.office for each in server.run()[:2]] == ["a", "a"]
+    assert [server.targets(x) for x in "abc"] == [{b"0"}, {b"2"}, {b"2"}]
+    server.close("abcd")
+    assert server.stand_ins.versions_in_use() == {3}
 
 
 def test_a_pupil_is_held_on_its_prose_alone_and_to_what_it_was_before_its_rounds():

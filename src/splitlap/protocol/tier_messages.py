@@ -249,6 +249,7 @@ class Close(Message, frozen=True):
     held: dict[str, float] = field(default_factory=dict)  # idle offices, each with its stake
     pull: float = 0  # the weight of this server's anchors together, in trips
     pupils: frozenset[str] = frozenset()  # of a round, so anchors hold only their prose
+    looks: int = 0  # of `anchors`, those that go to each office in turn
 
 
 class Merged(Message, frozen=True):

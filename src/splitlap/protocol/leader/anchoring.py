@@ -2,21 +2,36 @@
 
 Only a server's memory may hold anchors, so a restart loses them. An idle office of which no server
 has any is *recalled*: it sends them again. Training goes on meanwhile.
+
+A version's passes are drawn over the whole tier, so a server may have none. Most go to the servers
+whose offices the model has drifted from, and the rest *look* at every office in turn.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from math import ceil
+from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from splitlap.protocol import tier_messages as t
+from splitlap.protocol.drawing import spread
 from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.measures import Measures
 
-ANCHORS_A_TRIP = 1 / 4  # an anchor's pass costs a server about as much as a trip
-FEWEST = 3  # anchors at a server in a version, unless they weigh less than a trip
+TRIPS_AN_ANCHOR = 6  # that the idle would have sent. Its pass costs a little more than one of those
+FEWEST, FEWEST_A_SERVER = 6, 3  # passes in a version, unless they would weigh very little
+LOOKING = 1 / 3  # of the passes, which have `t.EXPLORING` of the weight
+
+
+class Part(NamedTuple):
+    """One server's part of a version's anchors."""
+
+    passes: int
+    weight: float  # together, in trips
 
 
 class Anchoring:
@@ -30,6 +45,7 @@ class Anchoring:
         self._held: dict[str, frozenset[str]] = {}  # by server
         self._spares: dict[str, frozenset[str]] = {}  # likewise
         self._withdrawn: dict[str, set[str]] = {server: set() for server in servers}
+        self._random = Random(measures.record.version)
 
     def take(self, server: str, report: t.Anchored) -> None:
         """An office's newest anchors stand for it, and those at any other server go."""
@@ -73,26 +89,50 @@ class Anchoring:
     ) -> Iterator[tuple[str, t.Close]]:
         """Yields each server's Close, with its anchors for a next version of `batch` trips.
 
-        Their weight goes to the servers whose offices the model has drifted from. An office that
-        no server has anchors of is named to all, so that any can later give them their targets.
+        An office that no server has anchors of is named to all, so that any can later give them
+        their targets.
         """
         anchored = self.measures.crew.anchored
         homeless = dict.fromkeys(sorted(anchored.keys() - self.holders.keys()), 0.0)
         held: dict[str, dict[str, float]] = {server: {} for server in self.servers}
         for office in sorted(anchored.keys() - homeless.keys()):
             held[self.holders[office]][office] = anchored[office]
-        stakes = {server: sum(own.values()) for server, own in held.items()}
-        odds = {server: stakes[server] * (tallies[server].drift + t.LEAST_DRIFT) for server in held}
-        total, all_odds = sum(stakes.values()), sum(odds.values())
+        stakes = {server: sum(own.values()) for server, own in held.items() if close.trips}
+        stakes = {server: stake for server, stake in stakes.items() if stake}
+        pull = batch * sum(stakes.values())
+        budget = self._budget(pull, batch)
+        odds = {
+            server: stakes[server] * (tallies[server].drift + t.LEAST_DRIFT) for server in stakes
+        }
+        offices = {server: len(held[server]) for server in stakes}
+        looks = self._deal(offices, LOOKING, budget, t.EXPLORING * pull, batch)
+        draws = self._deal(odds, 1 - LOOKING, budget, (1 - t.EXPLORING) * pull, batch)
         for server, own in held.items():
+            look, draw = looks[server], draws[server]
             order = replace(close, held=own | homeless, withdrawn=self._to_drop(server))
-            if close.trips and stakes[server]:
-                share = stakes[server] / total
-                by_drift = (1 - t.EXPLORING) * odds[server] / all_odds + t.EXPLORING * share
-                pull = batch * total * by_drift
-                most = max(FEWEST, round(ANCHORS_A_TRIP * batch * share))
-                order = replace(order, pull=pull, anchors=min(ceil(FEWEST * pull), most))
-            yield server, order
+            count, weight = look.passes + draw.passes, look.weight + draw.weight
+            yield server, replace(order, anchors=count, looks=look.passes, pull=weight)
+
+    def _budget(self, pull: float, batch: int) -> float:
+        """Returns the tier's passes in a version. Servers that have no trip in it cost nothing."""
+        servers = len(self.servers)
+        fewest = max(min(FEWEST, FEWEST_A_SERVER * servers), servers - batch)
+        return max(min(pull, batch) / TRIPS_AN_ANCHOR, min(fewest, ceil(FEWEST_A_SERVER * pull)))
+
+    def _deal(
+        self, odds: Mapping[str, float], share: float, budget: float, pull: float, batch: int
+    ) -> dict[str, Part]:
+        """Deals that share of the budget, so that each server's mean weight follows its odds.
+
+        A version waits for the server with most. So one with high odds gets heavier passes, once it
+        has its even part of the budget, or of half the batch.
+        """
+        most, total = ceil(share * max(budget, batch / 2) / len(self.servers)), sum(odds.values())
+        rates = {server: min(most, share * budget * own / total) for server, own in odds.items()}
+        dealt = dict.fromkeys(self.servers, Part(0, 0))
+        for server, count in Counter(spread(rates, self._random.random())).items():
+            dealt[server] = Part(count, pull * odds[server] / total * count / rates[server])
+        return dealt
 
     def _to_drop(self, server: str) -> tuple[str, ...]:
         held = self._held.get(server, frozenset())

@@ -517,9 +517,9 @@ class Shard(Core):
         if guest := self.lending.next_pass():
             return guest
         stand_ins, is_training = self.stand_ins, self.desk.plan.admitting
-        if self._has_just_held:
-            return self._next_for_offices(relies_on_graphs) or stand_ins.next_pass(is_training)
-        return stand_ins.next_pass(is_training) or self._next_for_offices(relies_on_graphs)
+        task: AnyPass | None = None if self._has_just_held else stand_ins.next_pass(is_training)
+        task = task or self._next_for_offices(relies_on_graphs)
+        return task or stand_ins.next_pass(is_training, has_time=not self.running)
 
     def _note_turn(self, task: AnyPass) -> None:
         """The offices' turn lasts until it has finished some work, which no forward pass does."""

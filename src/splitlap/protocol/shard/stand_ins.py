@@ -6,18 +6,22 @@ gradient joins only through `finish`, within the job's lag and K, and with a lin
 Few anchors run in a version, so most are drawn from the offices that the model has lately drifted
 from. They have equal weights, since unbiased ones pull back too weakly. The rest look at each
 office in turn, since an answer can go within four steps. See journal/crew.md and anchors.md.
+
+An anchor's target is made once, from the weights that its office left: its *teacher*. A crowd may
+leave at once, so a target is made only when it is drawn, for each anchor that ran, or on a server
+that has nothing else to do.
 """
 
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from heapq import nsmallest
-from itertools import accumulate, count, zip_longest
-from math import ceil
+from itertools import count, zip_longest
 from random import Random
 from typing import NamedTuple
 
 from splitlap.protocol import ledger
 from splitlap.protocol import tier_messages as t
+from splitlap.protocol.drawing import spread
 from splitlap.protocol.effects import Core
 from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.shard.collection import Collection as Merges
@@ -25,7 +29,7 @@ from splitlap.protocol.shard.effects import Anchor, AnchorPass, JoinAnchor, Targ
 from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.shard.session import Session
 
-LOOKING = 1 / 3  # of the passes, which have `t.EXPLORING` of the weight
+MOST_TEACHERS = 2  # each is a copy of the weights
 
 
 class Draw(NamedTuple):
@@ -39,7 +43,9 @@ class StandIns:
     def __init__(self, core: Core, anchors: Anchors, pipeline: Pipeline, merges: Merges) -> None:
         self.core, self.anchors, self.pipeline, self.merges = core, anchors, pipeline, merges
         self.held: dict[str, float] = {}  # as in the last Close
-        self._teacher = pipeline.version  # the weights that give targets
+        self._pupils: frozenset[str] = frozenset()  # likewise
+        self._teachers: dict[str, int] = {}  # the version of each one's
+        self._targets_earned = 0  # in this version, by anchors that already had theirs
         self._draws: list[Draw] = []
         self._untargeted: deque[tuple[str, Anchor]] = deque()
         self._running: list[AnchorPass | TargetPass] = []
@@ -55,19 +61,35 @@ class StandIns:
         kept.call_up(close.held)
         self.anchors.drop_stale(close.held, here, self.merges.merges)
         newly_idle = close.held.keys() - (self.held.keys() - self.anchors.have_taught)
+        newly_idle |= close.held.keys() & self._pupils - close.pupils
         self.anchors.have_taught.clear()
-        if newly_idle:
-            self._teacher = pipeline.weights_version
+        self.held, self._pupils, self._targets_earned = close.held, close.pupils, 0
         self._drifts = {x: d for x, d in self._drifts.items() if x not in newly_idle}
         usable = {x: self._usable(x, x in close.pupils) for x in close.held}
         usable = {office: anchors for office, anchors in usable.items() if anchors}
-        self.held = close.held
-        lacking = ([(x, a) for a in own if not a.target] for x, own in usable.items())
-        self._untargeted = deque(each for row in zip_longest(*lacking) for each in row if each)
+        self._plan_targets(usable, newly_idle)
         self._draws = [x for x in self._draws if x.office in usable and self._is_in_time(x.version)]
         for office, weight in self._choose({x: close.held[x] for x in usable}, close):
             anchor = self._pick(usable[office])
             self._draws.append(Draw(office, anchor, weight, pipeline.version))
+            self._targets_earned += bool(anchor.target)
+
+    def _plan_targets(self, usable: dict[str, list[Anchor]], newly_idle: set[str]) -> None:
+        """Gives the newly idle their teacher, and queues the targets that are lacking.
+
+        With too many teachers, the last one's offices get the new one. The first is never replaced,
+        and its targets come first. Chats come before prose, which is lost more slowly.
+        """
+        teachers = {x: version for x, version in self._teachers.items() if x in self.held}
+        teachers |= dict.fromkeys(newly_idle, self.pipeline.weights_version)
+        lacking = {x: [a for a in own if not a.target] for x, own in usable.items()}
+        versions = sorted({teachers[office] for office, own in lacking.items() if own})
+        earlier, newest = versions[: MOST_TEACHERS - 1], max(teachers.values(), default=0)
+        self._teachers = {x: own if own in earlier else newest for x, own in teachers.items()}
+        rows = zip_longest(*([(office, a) for a in own] for office, own in lacking.items()))
+        queue = [each for row in rows for each in row if each]
+        queue.sort(key=lambda each: (self._teachers[each[0]], not each[1].is_chat))
+        self._untargeted = deque(queue)
 
     def due(self) -> int:
         """Counts the passes that would be lost if the version closed now."""
@@ -76,14 +98,17 @@ class StandIns:
         return [*running, *(each.version for each in self._draws)].count(last)
 
     def versions_in_use(self) -> set[int]:
-        return {self._teacher} if self.held else set()
+        return set(self._teachers.values())
 
-    def next_pass(self, is_training: bool) -> AnchorPass | TargetPass | None:
-        """Starts a pass that a version needs, or else one that a later version may."""
+    def next_pass(
+        self, is_training: bool, has_time: bool = False
+    ) -> AnchorPass | TargetPass | None:
+        """Starts a pass that a version needs, or else a target that a later version may."""
         task = self._next_drawn()
-        while task is None and is_training and self._untargeted:
-            office, anchor = self._untargeted.popleft()
-            task = self._target_pass(office, anchor)
+        may_add = is_training and (has_time or self._targets_earned > 0)
+        while task is None and may_add and self._untargeted:
+            if task := self._target_pass(*self._untargeted.popleft()):
+                self._targets_earned -= 1
         if task:
             self._running.append(task)
         return task
@@ -138,25 +163,19 @@ class StandIns:
         if not (total and close.anchors):
             return []
         pull = close.pull * min(1, total / sum(close.held.values()))
-        looks = min(len(shares), ceil(LOOKING * close.anchors))
+        looks = min(len(shares), close.looks)
         looked = nsmallest(looks, shares, key=lambda office: self._looked_at.get(office, 0))
         self._looked_at |= {office: next(self._looks) for office in looked}
         if looks == close.anchors:
             return [(office, pull / looks) for office in looked]
         odds = {office: shares[office] * (drifts[office] + t.LEAST_DRIFT) for office in shares}
-        drawn = list(self._spread(odds, close.anchors - looks))
+        draws, all_odds = close.anchors - looks, sum(odds.values())
+        rates = {office: draws * own / all_odds for office, own in odds.items()}
+        of_looks = t.EXPLORING * pull if looks else 0
         return [
-            *((office, (1 - t.EXPLORING) * pull / len(drawn)) for office in drawn),
-            *((office, t.EXPLORING * pull / looks) for office in looked),
+            *((x, (pull - of_looks) / draws) for x in spread(rates, self._random.random())),
+            *((office, of_looks / looks) for office in looked),
         ]
-
-    def _spread(self, odds: dict[str, float], draws: int) -> Iterator[str]:
-        """Yields each office as nearly in proportion to its odds as so many draws allow."""
-        scale, due = draws / sum(odds.values()), self._random.random()
-        for office, edge in zip(odds, accumulate(odds.values()), strict=True):
-            while due < scale * edge:
-                due += 1
-                yield office
 
     def _pick(self, anchors: list[Anchor]) -> Anchor:
         """An office's chats and its prose get even odds, however many it has of each."""
@@ -176,4 +195,4 @@ class StandIns:
     def _target_pass(self, office: str, anchor: Anchor) -> TargetPass | None:
         if anchor.target or any(each.anchor is anchor for each in self._running):
             return None
-        return TargetPass(office, anchor, self._teacher)
+        return TargetPass(office, anchor, self._teachers[office])
