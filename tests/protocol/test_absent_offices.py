@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
 
-from splitlap.job import Clients
+from splitlap.job import Clients, Model
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
 from splitlap.lab.simulator.world import World, simulate
@@ -19,6 +19,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.leader.weighting import MOST_WEIGHT, Weighting
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.shard.stand_ins import StandIns
 from splitlap.protocol.tier_messages import Claim, Confirm
 
 
@@ -27,12 +28,38 @@ def applied(result):
 
 
 @pytest.mark.parametrize("mode", ["async", "sync"])
-def test_a_late_office_is_mixed_with_half_of_the_others_text(mode):
-    late = (Fault("join_late", 150, target=5),)
+def test_a_late_shift_is_mixed_with_half_of_the_others_text(mode):
+    late = tuple(Fault("join_late", 150, target=number) for number in (3, 4, 5))
     result = simulate(Scenario(make_job(train(mode=mode)), offices(*[100] * 6), 2, late))
     after = [each["client"] for each in applied(result) if each["time"] > 150]
-    assert len(after) == 100 + 5 * 50
-    assert after[-70:].count("client-5") < 35  # 20, if all ended together
+    assert len(after) == 3 * 100 + 3 * 50
+    assert after[-90:].count("client-5") < 35  # 20, if all ended together
+
+
+@pytest.mark.parametrize("mode", ["async", "sync"])
+@pytest.mark.parametrize("kind", ["join_late", "crash"])
+def test_nobody_waits_for_a_quarter_that_is_on_holiday_and_the_rate_has_decayed(
+    monkeypatch, mode, kind
+):
+    progress, follow = [], StandIns.follow
+
+    def following(stand_ins, close, here):
+        progress.extend([close.progress] * (stand_ins.core.now < 150))
+        follow(stand_ins, close, here)
+
+    monkeypatch.setattr(StandIns, "follow", following)
+    at = {"join_late": (150, 0), "crash": (3, 150)}[kind]
+    away = tuple(Fault(kind, *at, target=number) for number in (6, 7))
+    result = simulate(Scenario(make_job(train(mode=mode)), offices(*[100] * 8), 2, away))
+    after = {each["client"] for each in applied(result) if each["time"] > 150}
+    assert after == {"client-6", "client-7"} and max(progress) > 0.95
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+
+
+def test_text_is_kept_back_for_a_late_office_where_the_first_layer_learns():
+    job = replace(make_job(train()), model=Model("symbolic", client_layers=1))
+    result = simulate(Scenario(job, offices(*[100] * 6), 2, (Fault("join_late", 150, target=5),)))
+    assert sum(each["time"] > 150 for each in applied(result)) == 100 + 5 * 50
 
 
 def test_a_small_office_that_never_comes_holds_back_little():
@@ -193,7 +220,7 @@ def test_a_new_job_does_not_wait_twice_for_an_office_that_missed_the_gathering(g
 
 
 def test_a_small_office_that_never_comes_does_not_make_the_job_wait_for_those_that_sleep():
-    attendance = Attendance(1000, Record())
+    attendance = Attendance(make_job(train()), Record())
     work = {str(number): (15, 100) for number in range(99)} | {"never": None}
     attendance.count({"never", *map(str, range(20))}, 60)
     attendance.weigh(work, 1)

@@ -278,5 +278,6 @@ class Referee:
         if self._calm and self._unlimited and is_dry:
             # Each of its sessions may lead the plan by a window and some slack.
             lead = 2 * (self.train.most_in_flight + 3) / self.work[office]
-            behind = max(1 - self._trained[x] / work for x, work in self.work.items() if work)
+            came = ((x, work) for x, work in self.work.items() if work and x in self._welcomed)
+            behind = max(1 - self._trained[x] / work for x, work in came)
             require(behind <= lead + 0.1, "progress", "{} ran dry {:.0%} early", office, behind)

@@ -4,18 +4,22 @@ A model forgets whatever it has not seen lately, so much text is best mixed with
 
 1. An office is awaited while it has work left, until it has been away for its grace since it last
    saved anything, the operator dismisses it, or it stays paused as faulty.
-2. Every office keeps back half as much of its work as an awaited office has left, unless those that
-   are as far behind have only a little of the text. Some small office is always away, and anchors
-   let it train alone. A job without anchors keeps text back for any office.
+2. Nobody keeps text back while those who are here have most of it: anchors hold them when the rest
+   come. Where half of it or more is awaited, the offices work in shifts, and each shift must teach
+   again after the other. So each keeps half as much of its work as an awaited office has left.
+3. A job whose anchors cannot hold an office that is off keeps text back for all but a little, and
+   one without anchors for any office.
 
 `crew.py` says how whoever is here trains meanwhile.
 """
 
 from collections.abc import Collection, Mapping
 
+from splitlap.job import Job
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.turns import LITTLE
 
+HALF = 0.499  # so that equal shifts are treated alike, however their shares round
 NEARLY_DONE = 0.2  # of an office's work: so little cannot take over, and is not worth a wait
 BRIEF_ABSENCE_SECONDS = 10  # a move or a regrouping
 LEAST_UNSAVED_SECONDS = 30
@@ -24,9 +28,10 @@ FIRST_NOTE_SECONDS = 3
 
 
 class Attendance:
-    def __init__(self, grace_seconds: float, start: Record, has_anchors: bool = True) -> None:
-        self._little = LITTLE if has_anchors else 0
-        self.grace_seconds = grace_seconds
+    def __init__(self, job: Job, start: Record) -> None:
+        with_anchors = HALF if job.model.frozen_layers else LITTLE
+        self._least_share = with_anchors if job.train.has_anchors else 0  # to keep text back for
+        self.grace_seconds = job.clients.grace_seconds
         self.away_seconds = dict(start.absent_seconds)
         self.dismissed: Collection[str] = ()
         self.given_up: Collection[str] = ()  # paused as faulty, and not mended in time
@@ -106,7 +111,7 @@ class Attendance:
         for left, size in sorted(awaited, key=lambda each: -each[0] / each[1]):
             share += left / (total + unknown)  # at those with this much left, or more
             part = min(limit_left, left / size)
-            if part >= NEARLY_DONE and share >= self._little * part:
+            if part >= NEARLY_DONE and share >= self._least_share * part:
                 self.keep = max(self.keep, round(part / 2, 3))
 
     def can_wait_for_idle(self, client: str) -> bool:

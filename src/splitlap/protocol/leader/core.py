@@ -500,7 +500,7 @@ class Leader(Core):
         if collecting and batching.total("uncollected") and not gives_way:
             return
         is_unsure = self.directory.suspects or self.history.may_have_diverged
-        has_ended_turn = idle and not ending and self.measures.crew.takes_turns
+        has_ended_turn = idle and not ending and self._is_a_turn()
         if idle and can_cut and not has_work and (is_unsure or has_ended_turn):
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
             # And only a score from the end of an office's turn can show what it later loses.
@@ -521,6 +521,12 @@ class Leader(Core):
             self._offer_lanes([server for server in grants if server in self.broker.reach], grants)
             for server, count in grants.items():
                 self.emit(ToShard(server, t.Slots(count)))
+
+    def _is_a_turn(self) -> bool:
+        """Tells whether others are yet to train on weights that have no score."""
+        measures = self.measures
+        is_unscored = self.history.latest_checkpoint < measures.record.weights_from
+        return measures.crew.takes_turns or (is_unscored and bool(measures.attendance.awaited))
 
     def _for_rounds(self) -> Literal["regroup"] | None:
         return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None

@@ -1,6 +1,6 @@
 """Trains whoever is at work, the *crew*, as they would be trained with everyone there.
 
-1. The rate is never cut. While much of the text is idle, its decay follows the crew's own progress.
+1. The rate is never cut. While any text is idle, its decay follows the crew's own progress.
 2. An answer is learnt by the steps that it reaches. So a crew with at most half of the text gets
    that share of the batch, and as many steps as the whole job.
 3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
@@ -152,7 +152,7 @@ class Crew:
         former = self._members
         self._members, is_minority = crew, text <= rest + unknown * total / len(sizes)
         self._count_alone(is_minority, sizes)
-        self.progress = progress if rest > MUCH * text else None
+        self.progress = progress if idle else None
         by_chance = sum(sizes[x] for x in finished.intersection(idle) - self._overtaken)
         is_whole = self._is_sum or text > rest - by_chance * (not self._overtaken)
         self.batch_share = 1 if is_whole else text / (text + rest)

@@ -252,7 +252,7 @@ class Evaluator:
             return True
         if checkers := history.owing_checks(newest.candidate):
             return self._awaits(checkers & measures.roster)
-        is_needed = measures.crew.takes_turns or history.lacks_scores(newest.candidate)
+        is_needed = measures.crew.takes_turns or unheard or history.lacks_scores(newest.candidate)
         if not (is_needed and history.points and history.batches):
             return False
         taught = {x for x in measures.roster & newest.steps.keys() if newest.steps[x]}

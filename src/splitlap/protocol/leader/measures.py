@@ -68,7 +68,7 @@ class Measures:
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
-        self.attendance = Attendance(job.clients.grace_seconds, record, job.train.has_anchors)
+        self.attendance = Attendance(job, record)
         self.rounds = record.history.rounds  # `Rounds` keeps this and the next two current
         self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
