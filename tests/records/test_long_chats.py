@@ -90,3 +90,13 @@ def test_a_chat_that_a_reread_added_is_held_to_the_derived_length(office):
     office({1: 10, 2: 20})
     office(sizes := {1: 10, 2: 20, 3: 800}, "changes")
     assert not office(sizes, sequence_length=512).long_chats()
+
+
+@pytest.mark.parametrize(("passes", "rows"), [(1, 1), (3, 1), (1, 2)])
+def test_an_office_names_the_micro_batches_of_its_first_epoch_that_have_chats(office, passes, rows):
+    sizes = {n: n % 3 * 60 for n in range(12)}
+    text = office(sizes, sequence_length=400, prose_length=64, chat_epochs=passes, micro_batch=rows)
+    with_chats = [at for at in range(text.per_epoch) if text.opens(0, at).any()]
+    named = list(text.manifest.first_chats)
+    assert named == with_chats[: len(named)] != list(text.manifest.chats)
+    assert len(named) == len(with_chats) // passes

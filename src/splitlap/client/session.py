@@ -212,6 +212,7 @@ class Office:
                 exits=not self.dialler.options.stay,
                 has_feedback=self.learner.snapshot.has_feedback or self.learner.test.has_feedback,
                 has_start=self.learner.start is not None,
+                chats=self.learner.snapshot.manifest.first_chats,
             )
         )
         chores = [

@@ -16,7 +16,7 @@ from splitlap.protocol.answers import CHECKED_BATCHES, Standing
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import Offer
+from splitlap.protocol.rounds import MOST_EDGES, Offer
 from splitlap.protocol.status import Activity, ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
 
@@ -93,6 +93,11 @@ class Hello(Message, frozen=True):
     offer: Offer = Offer()
     has_feedback: bool = False  # so some of its trips come with a reference
     has_start: bool = False  # the block that the job started from, which makes those
+    chats: Ranges = Ranges()  # the indices of its first epoch's, or the earliest, for anchors
+
+    def __post_init__(self) -> None:
+        if len(self.chats.edges) > MOST_EDGES:
+            raise ValueError("an office's chats have too many ranges")
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""

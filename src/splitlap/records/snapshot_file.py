@@ -26,6 +26,7 @@ from splitlap.errors import UserError
 from splitlap.job import Taught
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import MOST_EDGES
 from splitlap.records.chats import FEEDBACK, is_taught
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
@@ -171,6 +172,17 @@ class Manifest(msgspec.Struct, frozen=True):
                 chats |= Ranges((first, first - -part.chats // self.recipe.micro_batch))
             first += self.micro_batches(part)
         return chats
+
+    @property
+    def first_chats(self) -> Ranges:
+        """The indices of the earliest micro-batches with chats, which an epoch mixes with prose."""
+        indices, first = [], 0
+        for part in (self.training, *self.later):
+            if part.chats:  # only their first pass, if they have several
+                places = np.flatnonzero(self.order(part, 0) >= part.firsts[-part.chats])
+                indices += (first + places[: part.chats] // self.recipe.micro_batch).tolist()
+            first += self.micro_batches(part)
+        return Ranges(Ranges.of(indices).edges[:MOST_EDGES])
 
     def rows_of(self, epoch: int, index: int) -> Indices:
         size, rest = self.recipe.micro_batch, index

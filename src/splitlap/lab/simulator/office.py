@@ -219,7 +219,7 @@ class Office:
         is_lost, seconds = self._text.digest == LOST, 3 * self.spec.compute
         hello = replace(self.core.hello(), may_reread=is_lost, compute_seconds=seconds)
         hello = replace(hello, texts=m.Texts(chat_batches=min(1, self.spec.chats)))
-        hello = replace(hello, has_feedback=self.spec.has_feedback)
+        hello = replace(hello, has_feedback=self.spec.has_feedback, chats=self.core.offer.chats)
         connection.send(connection.up, hello)
         if self.rng.random() < 0.5:
             self._hello = hello

@@ -274,7 +274,7 @@ class Shard(Core):
             ),
             admit.lead,
             admit.round,
-            hello.offer.chats,
+            hello.chats,
             starting=bool(self.pipeline.bound),
             scale=bulk * scale,
             bulk=bulk,

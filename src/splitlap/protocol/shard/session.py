@@ -53,7 +53,7 @@ class Session:
     conduct: Conduct
     lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
     round: Ranges | None = None  # as in its Welcome
-    chats: Ranges = field(default_factory=Ranges)  # as in its `Offer`
+    chats: Ranges = field(default_factory=Ranges)  # as in its Hello
     starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     scale: int = 1  # trips of prose whose bytes each of its own reserves
     bulk: int = 1  # the factor in `scale` that is for feedback's tensors, and not for length
