@@ -20,6 +20,7 @@ from splitlap.protocol.leader.rounds import Rounds
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, number, place, round_numbers
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import Offer
+from splitlap.protocol.shard.stand_ins import StandIns
 
 CHATS = 12
 
@@ -67,6 +68,24 @@ def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(mo
     assert result.status.saved == result.status.micro_batches == 120 + 2 * CHATS
     records = [each.record for each in result.referee.committed.values()]
     assert not audit_events(result.events, drawn.job, records, ending="complete").violations
+
+
+@pytest.mark.parametrize(("chats", "lags"), [(3, False), (600, True)])
+def test_a_rounds_rate_falls_from_the_top_and_only_a_long_one_has_a_lag(monkeypatch, chats, lags):
+    seen, follow = [], StandIns.follow
+
+    def following(stand_ins, close, here):
+        if close.pupils and close.trips:
+            seen.append((close.progress, stand_ins.pipeline.max_lag))
+        follow(stand_ins, close, here)
+
+    monkeypatch.setattr(StandIns, "follow", following)
+    monkeypatch.setattr(rounds, "MARKS", ())
+    pupil = OfficeSpec("client-0", chats, chats=chats, answers="slow", most_rounds=1)
+    job = make_job(train(batch=2, max_lag=2), every_seconds=30)
+    run_with_rounds(World(Scenario(job, (pupil,), 1)))
+    assert {lag for _, lag in seen} == {2 if lags else 0}
+    assert seen[0][0] < 0.4 and 0.6 < seen[-1][0] < 1
 
 
 def test_noise_and_contradiction_end_when_rounds_gain_nothing_and_block_nobody():

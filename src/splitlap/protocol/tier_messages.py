@@ -174,7 +174,7 @@ class Plan(Message, frozen=True):
     draining: bool = False  # training has stopped, so scoring may have the whole budget
     waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
     is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
-    is_round: bool = False  # so no gradient may lag
+    is_exact: bool = False  # no gradient may lag, as in a short round
     calmest: float = inf  # of any server's `Report`
 
 

@@ -23,7 +23,7 @@ from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.measures import Measures
 
 TRIPS_AN_ANCHOR = 6  # that the idle would have sent. Its pass costs a little more than one of those
-FEWEST, FEWEST_A_SERVER = 6, 3  # passes in a version, unless they would weigh very little
+FEWEST = 3  # passes in a version, unless they weigh less than a trip
 LOOKING = 1 / 3  # of the passes, which have `t.EXPLORING` of the weight
 
 
@@ -115,9 +115,8 @@ class Anchoring:
 
     def _budget(self, pull: float, batch: int) -> float:
         """Returns the tier's passes in a version. Servers that have no trip in it cost nothing."""
-        servers = len(self.servers)
-        fewest = max(min(FEWEST, FEWEST_A_SERVER * servers), servers - batch)
-        return max(min(pull, batch) / TRIPS_AN_ANCHOR, min(fewest, ceil(FEWEST_A_SERVER * pull)))
+        fewest = min(max(FEWEST, len(self.servers) - batch), ceil(FEWEST * pull))
+        return max(fewest, min(pull, batch) / TRIPS_AN_ANCHOR)
 
     def _deal(
         self, odds: Mapping[str, float], share: float, budget: float, pull: float, batch: int

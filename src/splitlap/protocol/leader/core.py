@@ -42,6 +42,7 @@ from splitlap.protocol.leader.evaluator import (
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
+from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.leader.rounds import Next, Rounds
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
@@ -100,7 +101,8 @@ class Leader(Core):
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
         self.directory = Directory(self, generation, record.accounts, model, job.train.epochs, book)
-        self.batching = Batching(servers, 0 if book.pupils else job.train.lag_bound)
+        max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
+        self.batching = Batching(servers, max_lag)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         if was_over:  # those that had finished were told of an ending, and may have exited
@@ -593,7 +595,7 @@ class Leader(Core):
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
             is_at_limit=self._is_at_limit(),
-            is_round=is_round,
+            is_exact=is_round and not self.batching.max_lag,
             calmest=self.placement.calmest,
         )
         self._plan_at = now

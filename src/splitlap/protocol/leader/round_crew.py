@@ -5,6 +5,7 @@
 2. Anchors stand for every other office's text, and for the pupils' own prose.
 3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
    lower where most of the pupils' answers are right.
+4. A lag may halve each step, so only a round with steps to spare has one.
 """
 
 from collections import Counter
@@ -15,9 +16,22 @@ from splitlap.job import Job
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.ledger import Record
+from splitlap.protocol.rounds import RoundBook
 from splitlap.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
 
 LEAST_RATE = 1 / 5  # of the job's
+
+
+def lag_of_round(job: Job, book: RoundBook) -> int:
+    """Applies rule 4 to the open round."""
+    trips = sum(book.sizes[office] for office in book.pupils)
+    steps = trips / _batch(job, trips, len(book.pupils))
+    return job.train.lag_bound if steps >= 2 * FEWEST_VERSIONS else 0
+
+
+def _batch(job: Job, trips: int, pupils: int) -> float:
+    usual = min(BATCH_TOKENS * sqrt(trips / trip_tokens(job)), trips / FEWEST_VERSIONS)
+    return min(max(pupils, usual), job.train.batch or 1)
 
 
 class RoundCrew(Crew):
@@ -26,8 +40,7 @@ class RoundCrew(Crew):
         book = start.history.rounds
         self._sizes = {office: len(book.chats_of(office)) for office in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
-        self._passes = job.train.most_passes
-        self._trip_tokens, self._whole_batch = trip_tokens(job), job.train.batch or 1
+        self._job = job
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
         standings = start.history.standings(start.weights_from)
         wrong = [own.wrong / (own.right or 1) for x, own in standings.items() if x in self.pupils]
@@ -54,14 +67,20 @@ class RoundCrew(Crew):
         here = self._sizes.keys() & self._ready
         self._members = {office for office in here if self._left[office]}
         self.resting = self._ready & stakes.keys()
-        if not self._members:
+        if not here:
             return
         size = max(1, sum(self._sizes[office] for office in here))
-        self._share_left = sum(self._left[office] for office in here) / size
-        self.batch_share = min(1, max(len(here), self._batch(size)) / self._whole_batch)
+        batch = _batch(self._job, size, len(here))
+        # As the open version began, or a round of three steps would waste its last.
+        self._share_left = min(1, (sum(self._left[office] for office in here) + batch) / size)
+        if not self._members:
+            return
+        self.batch_share = batch / (self._job.train.batch or 1)
         self.pupils = frozenset(here)  # anchors hold the chats of one that has gone
         for office in here & stakes.keys():
-            stakes[office] *= 1 - self._sizes[office] * self._passes / work[office][1]
+            stakes[office] *= (
+                1 - self._sizes[office] * self._job.train.most_passes / work[office][1]
+            )
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), size)
 
@@ -80,6 +99,3 @@ class RoundCrew(Crew):
 
     def merge_pace(self, batch: int, progress: float) -> None:
         """The offices' layers keep the round's own pace, since a deep cut has few others."""
-
-    def _batch(self, trips: int) -> float:
-        return min(BATCH_TOKENS * sqrt(trips / self._trip_tokens), trips / FEWEST_VERSIONS)

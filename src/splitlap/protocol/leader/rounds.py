@@ -1,7 +1,7 @@
 """Has offices teach their chats again, in *rounds*, until each passes its own check.
 
 1. A round is a generation of its own. Its *pupils* send all of their chats once, under new numbers,
-   with no lag, and nobody else trains. `round_crew.py` says at what pace.
+   and nobody else trains. `round_crew.py` says at what pace.
 2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
    Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if

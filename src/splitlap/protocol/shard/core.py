@@ -209,7 +209,7 @@ class Shard(Core):
             case t.Plan():
                 self.desk.follow(message)
                 self.pipeline.is_slow = message.most_credit == 0
-                if message.is_round:
+                if message.is_exact:
                     self.pipeline.max_lag = 0
             case t.Borrow():
                 self.borrowing.follow(message)
