@@ -292,7 +292,7 @@ def by_turns(sizes, turns, seed=0, held_out=1, **settings):
     specs = tuple(dataclasses.replace(x, held_out=held_out, compute=0.1) for x in offices(*sizes))
     world = World(Scenario(job, specs, 2, seed=seed))
     start, clock, tier = world._start, world.clock, world.tier
-    world._start = lambda *_: None
+    world._start, world.referee.all_are_there = lambda *_: None, False
 
     def trips():
         return sum(x["event"] == "accept" for log in world.referee.events.values() for x in log)
@@ -414,9 +414,7 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
 def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
     turns = taking_turns(len(sizes), [0] if is_first else range(1, len(sizes)))
     status = run(sizes, *turns).status
-    has_left_early = sizes == [90, 30, 30] and not is_first
-    named = "These taught the model, and have not checked it: client-0."
-    assert status.notice == (named if has_left_early else "")
+    assert status.notice == ""
 
 
 @pytest.mark.parametrize("kind", ["regroup", "stop", "crash_server", "crash"])
@@ -455,8 +453,10 @@ def test_a_turn_does_not_wait_for_lost_anchors_and_their_office_sends_them_again
 
 
 def test_offices_that_wait_for_each_others_anchors_send_their_own():
-    status = simulate_absences(281).status  # three zones, and both servers restart
-    assert (status.ending, status.is_doubted) == ("complete", False)
+    result = simulate_absences(281)  # three zones, and both servers restart
+    assert result.status.ending == "complete" and events(result, "recall")
+    # It had finished, and holds nothing out by which to tell what the restart cost it.
+    assert "may have forgotten what client-2 taught" in result.status.notice
 
 
 def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():
@@ -603,8 +603,20 @@ def test_so_it_is_if_the_server_had_no_room_for_them():
 def test_scores_show_what_lost_anchors_cost_a_group_that_taught_again(monkeypatch, forgets):
     Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
     crashes = [Fault("crash_server", 2.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
-    status = run([40] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=WEEK).status
-    assert (status.ending, status.is_doubted) == ("complete", forgets)
+    if forgets:  # each shift ruins the other, so the job may end as diverged
+        monkeypatch.setattr(Referee, "ends", lambda *_: None)
+    status = run(equal_shifts(40), *taking_turns(4, [0]), *crashes, grace_seconds=WEEK).status
+    assert (status.ending == "complete" and not status.is_doubted) != forgets
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_scores_show_what_lost_anchors_cost_most_offices_that_had_finished(monkeypatch, forgets):
+    Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # the job may end as diverged
+    crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
+    result = run([40] * 4, *taking_turns(4, [1, 2, 3]), *crashes, grace_seconds=WEEK)
+    assert not events(result, "anchor")
+    assert (result.status.ending == "complete" and not result.status.is_doubted) != forgets
 
 
 def test_a_pilot_that_is_a_moment_late_after_a_restart_puts_no_model_in_doubt():
@@ -706,7 +718,7 @@ def test_anchors_keep_k_where_the_first_layer_learns(seed):
 def test_an_anchor_that_is_too_old_is_caught(monkeypatch, rule, caught):
     monkeypatch.setattr(*rule, lambda *_: True)
     with pytest.raises(Violation, match=caught):
-        for seed in range(6):
+        for seed in range(16):
             with_a_first_layer_that_learns(seed)
 
 

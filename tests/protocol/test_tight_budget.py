@@ -26,10 +26,14 @@ def test_an_office_that_returns_gets_its_share_under_a_limit(kind):
 @pytest.mark.parametrize("budget_trips", [3, 8])
 def test_offices_with_feedback_take_more_of_the_budget_and_never_starve(budget_trips):
     job, faults = make_job(train(), budget_trips=budget_trips), (Fault("crash", 2, 1, target=0),)
-    rating = offices(40, 40, 40, has_feedback=True)
-    results = [simulate(Scenario(job, each, 1, faults)) for each in (offices(40, 40, 40), rating)]
-    assert [each.status.ending for each in results] == ["complete"] * 2
-    plain, rated = (len(events(each, "refuse")) for each in results)
+
+    def refusals(has_feedback):
+        specs = offices(40, 40, 40, has_feedback=has_feedback)
+        results = [simulate(Scenario(job, specs, 1, faults, seed=seed)) for seed in range(4)]
+        assert {each.status.ending for each in results} == {"complete"}
+        return sum(len(events(each, "refuse")) for each in results)
+
+    plain, rated = refusals(False), refusals(True)
     assert (rated > plain) == (budget_trips == 8)  # with less, the server takes no feedback
 
 

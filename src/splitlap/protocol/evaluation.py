@@ -65,6 +65,8 @@ class History(CheckBook, frozen=True):
     waited_seconds: float = 0  # in the last scoring, for offices that have left
     checked_at: int = 0  # the last checkpoint that any of them compared with the job's start
     rounds: RoundBook = RoundBook()
+    # Each office's steps when it last scored, if nobody had trained without its anchors since them.
+    scored_at: dict[str, int] = field(default_factory=dict)
 
     @property
     def first(self) -> Scores:
@@ -124,6 +126,7 @@ class History(CheckBook, frozen=True):
             texts=but(self.texts, gone),
             ratios=but(self.ratios, gone),
             lows=but(self.lows, gone),
+            scored_at=but(self.scored_at, gone),
             gathered=replace(self.gathered, scores=but(self.gathered.scores, gone)),
         )
 
@@ -131,8 +134,9 @@ class History(CheckBook, frozen=True):
         """Drops scores of another number of tokens, as after a change of `held_out_batches`."""
         gone = set().union(*(differing(row.scores, scores) for row in self.table.values()))
         history = self._outdated(lambda row: differing(row.scores, scores))
-        lows = but(self.lows, differing(self.lows, scores))
-        return replace(history, ratios=but(self.ratios, gone), lows=lows)
+        other = differing(self.lows, scores)
+        lows, scored_at = but(self.lows, other), but(self.scored_at, other)
+        return replace(history, ratios=but(self.ratios, gone), lows=lows, scored_at=scored_at)
 
     def _outdated(self, offices: Callable[[Candidate], set[str]]) -> "History":
         return replace(self, table={n: x.outdated_for(offices(x)) for n, x in self.table.items()})

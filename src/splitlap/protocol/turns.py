@@ -75,6 +75,14 @@ def undisturbed(turns: Mapping[str, Turns], before: Candidate, after: Candidate)
     return {x for x in after.steps.keys() - missed if after.steps_since(before, [x])}
 
 
+def unharmed(turns: Mapping[str, Turns], scored: Candidate) -> dict[str, int]:
+    """Returns the steps of the scorers that have missed no turn without anchors since the last."""
+    steps = {office: scored.steps.get(office, 0) for office in scored.scores}
+    return {
+        x: own for x, own in steps.items() if turns.get(x, Turns()).has_taught_since_unheld(own)
+    }
+
+
 def in_doubt(
     turns: Mapping[str, Turns],
     steps: Mapping[str, int],

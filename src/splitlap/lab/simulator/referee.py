@@ -100,6 +100,7 @@ class Referee:
         self.longest_stall = 0.0
         self.accepted_at: dict[int, dict[tuple[object, ...], float]] = {}  # by generation
         self._calm = not (scenario.faults or any(each.overflows for each in scenario.offices))
+        self.all_are_there = self._calm  # so none may finish long before the others
         self._unlimited = not self.train.has_limit
         self._trained: Counter[str] = Counter()
         self._progress_at = max((f.at + f.seconds for f in scenario.faults), default=0)
@@ -275,9 +276,8 @@ class Referee:
             self._applied_at, self.longest_stall = self.clock.now, max(stall, self.longest_stall)
             require(stall < LONGEST_STALL_SECONDS, "progress", "all waited {:.0f} s for one", stall)
         is_dry = self._trained[office] == self.work[office] and not is_round(seq)
-        if self._calm and self._unlimited and is_dry:
+        if self.all_are_there and self._unlimited and is_dry:
             # Each of its sessions may lead the plan by a window and some slack.
             lead = 2 * (self.train.most_in_flight + 3) / self.work[office]
-            came = ((x, work) for x, work in self.work.items() if work and x in self._welcomed)
-            behind = max(1 - self._trained[x] / work for x, work in came)
+            behind = max(1 - self._trained[x] / work for x, work in self.work.items() if work)
             require(behind <= lead + 0.1, "progress", "{} ran dry {:.0%} early", office, behind)

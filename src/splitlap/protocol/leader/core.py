@@ -527,7 +527,7 @@ class Leader(Core):
     def _is_a_turn(self) -> bool:
         """Tells whether others are yet to train on weights that have no score."""
         measures = self.measures
-        is_unscored = self.history.latest_checkpoint < measures.record.weights_from
+        is_unscored = max(0, self.history.latest_checkpoint) < measures.record.weights_from
         return measures.crew.takes_turns or (is_unscored and bool(measures.attendance.awaited))
 
     def _for_rounds(self) -> Literal["regroup"] | None:

@@ -18,7 +18,7 @@ from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.scorecard import Scorecards, scorecards
 from splitlap.protocol.scores import but, speak_for
-from splitlap.protocol.turns import LITTLE, did_much, undisturbed
+from splitlap.protocol.turns import LITTLE, did_much, undisturbed, unharmed
 
 LEAST_EVALUATION_GAP_SECONDS = 45
 POINTS_A_JOB = 15  # at the least, if checkpoints come often enough
@@ -487,6 +487,7 @@ class Evaluator:
         history = self.history.with_scores(scored, voters, is_open)
         before = self.history.row(self.history.latest_checkpoint)
         history = history.with_own_rises(before, undisturbed(record.turns, before, scored))
+        history = replace(history, scored_at=history.scored_at | unharmed(record.turns, scored))
         self.history = history
         self.loss_rose = self._is_ruin(scored)
         first = self._rose_at and Candidate(self._rose_at.number, steps=self._rose_at.steps)

@@ -249,8 +249,10 @@ class Measures:
         turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
         checked, has_no_anchors = history.counted(scored), not self.job.train.has_anchors
         for office in history.row(scored).scores.keys() & turns.keys() if is_complete else ():
-            # One that never taught again may have no score from its best to compare with.
-            if turns[office].has_taught_since_unheld(steps.get(office, 0)) or has_no_anchors:
+            # It needs a score to compare with, from after its last step and before any harm.
+            has_own = history.scored_at.get(office) == steps.get(office)
+            has_taught = turns[office].has_taught_since_unheld(steps.get(office, 0))
+            if has_own or has_taught or has_no_anchors:
                 checked.add(office)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)
