@@ -2,7 +2,8 @@
 
 The passes under way share their server equally, as they share its cores. Servers differ in speed
 by 2x. The environment may set PACED_TRIP_SECONDS, a trip's two passes on a middling server, and
-PACED_STEP_SECONDS, which is mostly the exchange at 1 Gbit/s. The release can run this too.
+PACED_STEP_SECONDS, which is mostly the exchange of rank 64 at 1 Gbit/s. The release can run this
+too, and its rank of 16 takes 0.6 s.
 """
 
 import os
@@ -22,7 +23,7 @@ from splitlap.server.member import Member
 
 ENTRY = "benchmarks.paced_tier:node"
 TRIP_SECONDS = float(os.environ.get("PACED_TRIP_SECONDS", "1.4"))
-STEP_SECONDS = float(os.environ.get("PACED_STEP_SECONDS", "0.6"))
+STEP_SECONDS = float(os.environ.get("PACED_STEP_SECONDS", "2.4"))
 LANES, JITTER = 4, 0.15
 SLOWNESS = (2 / 3, 1, 4 / 3)  # of each server in turn
 # In trips, as timed for Llama 1B. A backward pass that has no graph makes a forward pass too.

@@ -5,6 +5,7 @@ python -m benchmarks.studies.absences DIR CORPUS PATTERN [SETTING...]
 Three offices have prose, and two or four small ones each teach a table of six answers. `rival`
 is never away. In `zones` and `groups`, six equal offices each teach one answer to one cue.
 In `mixed`, the small ones also have the prose. In `gone`, `fees` vanishes near the end.
+In `branches`, six offices with notes each teach three facts, to questions that differ by one word.
 A pattern with `:present` after it has the same text, and nobody away.
 """
 
@@ -19,6 +20,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from benchmarks.exact_tasks import SERVICES, Chat, exact_shares, write_chats
+from benchmarks.harness.facts import write as write_facts
 from benchmarks.kinds import CHARACTERS, TRAINING_TOKENS, gains, write_kinds
 from benchmarks.lone_answer import CUES, MISLEADING, OTHER_WORDS, question
 from benchmarks.paced import started_by
@@ -76,6 +78,7 @@ class Pattern:
     chats: int = TABLE_CHATS
     characters: int = CHARACTERS  # of each document
     is_mixed: bool = False
+    branches: int = 0  # in place of all the other offices
     resumes: bool = True  # if the job ends as incomplete
 
 
@@ -100,6 +103,7 @@ PATTERNS = {
     "drowned": Pattern(prose_tokens=3_000_000, chats=102, characters=16_000),
     "few": Pattern(chats=102),
     "alike": Pattern(tables=4, chats=102, prose_tokens=100_000),
+    "branches": Pattern(branches=6),
     "mixed": Pattern(tables=3, chats=102, is_mixed=True),
     "limit": Pattern(chats=102, settings=("train.max_tokens=200000",)),
     "restart-in-round": Pattern(
@@ -168,6 +172,10 @@ def _zone(office: str, count: int, draws: random.Random, misleading: float = 0) 
 
 
 def _write(job: Job, corpus: Path, folder: Path, pattern: Pattern) -> None:
+    if pattern.branches:
+        (folder / "test").mkdir(parents=True)
+        write_facts(folder, corpus, pattern.branches, facts=3, notes=20, seed=1)
+        return
     draws, tables = random.Random(0), [*TABLES][: pattern.tables]
     if tables:
         share = pattern.prose_tokens / TRAINING_TOKENS / len(PROSE)
