@@ -43,7 +43,7 @@ A faulty office that claims wrong answers gets at most `train.rounds` passes, wh
 On the final code, `early` and `resumed` gave 100% with no round, and prose .205 and .211. Release 0.4.0 had .217 in `early`.
 Not run: `zones`, and any second seed. `groups` was stopped after 8 minutes, since a round is several times as long as its shifts of 30 s.
 
-**Rounds are dear.** Each step has up to three anchors at each server, however small its batch, so a round's trip took 3 to 15 times as long as one of the main pass.
+**Rounds were dear,** [until later](cheaper-rounds.md). Each step had up to three anchors at each server, however small its batch, so a round's trip took 3 to 15 times as long as one of the main pass.
 With 64 steps a round in place of 128 that would halve, but it has had only the one run above.
 
 ## An office that vanishes

@@ -1,0 +1,29 @@
+# What a quarter of the offices cost by leaving
+
+**Problem.** On `assistant-paced`, 87% of the pace remained when a quarter of the offices left, and less once their anchors weighed more. The job also kept half of the others' text back for them, for up to a week.
+
+## The passes
+
+| what cost time | now | set aside |
+|---|---|---|
+| Every server with an idle office ran one to three anchors a version: 16 to 48 for a batch of 128. | The tier has one budget, of one for every six trips that the idle would have sent: 7. The leader deals it by drift, and a third of it by the number of offices. | Lending anchors. At 7 passes for 16 servers, no version waits for them. |
+| Targets took every second turn on a lane until all were made. | One is made for each anchor that runs, chats first, and others only on a server with nothing to do. | Making one only when it is drawn. The weights that its office left would have to be kept for ever. |
+| Each departure replaced the one teacher, so a slow pace would have taken targets from later weights. | A server keeps two. The older is never replaced, and its targets come first. | One for each office: 200 MB each at rank 64. |
+
+A server with high odds gets heavier passes and not more, since a version without a lag waits for the one with most.
+
+## The reserve
+
+It was first deleted for every job with a frozen layer. In the simulator, with anchors that hold nothing, **5 of 12 jobs of two shifts then handed over a model that had forgotten one.**
+A shift that finishes in its first turn has no score from its own end, and never teaches again, so nothing can show or mend a loss.
+
+So it stays where half of the text or more is awaited, and where anchors cannot hold an office that is off. For the rest, three things take its place.
+
+- The rate decays by the progress of those at work whenever any text is idle. It had to be a quarter of theirs, so 15% on holiday would have left an undecayed model.
+- The model is scored when they can go no further, and the ending waits for them to score again.
+- That score clears an office whose anchors were lost later. Before, it had to teach again.
+
+**Cost.** If every server restarts between the two groups, and a finished office neither holds text out nor has answers to count, the model is in doubt. The reserve would have let it teach again.
+A forgotten group can also end the job as diverged, where it used to end in doubt.
+
+**A slip on the way.** The score at rest first also fired before any training, while one office waited for the rest. The base model was then scored by that one alone.

@@ -1,0 +1,51 @@
+# Why rounds took so long
+
+**Problem.** A small job took 10 to 22 minutes with its rounds, against 4 without. A round's trip cost 3 to 15 of the main pass, and a round for one office could undo another's answers.
+
+**Where the time goes,** in `absences.py alike` on real nodes: the main pass took 70 s, and three rounds 253 s, for 873 trips and 1,710 anchors. Saving, regrouping and counting took 2 to 5 s a round.
+So the passes of anchors bind a small job, and then the number of rounds.
+
+## Trials
+
+In one process on pythia-14m, with the product's layers, codec, optimizers and merges, from a script that was not kept. Six offices have notes and three facts each, with questions that differ by one word (`harness/facts.py`).
+All had one round together, and then those with a wrong answer had more. Each figure is one run, and runs differ a good deal. CPU seconds are of those later rounds.
+
+| rule | later rounds until all 342 are right | CPU s |
+|---|---|---|
+| **With [the wrong anchors](bugs/chats-were-not-anchored.md)** | | |
+| As it was: six anchors a step, half of them chats | over 6, with 24 wrong; over 3, with 40 | 83 for three |
+| The whole rate in every round | 6 | |
+| A tenth of the rate | over 3, with 39 wrong | 95 |
+| A warm-up for 30% of the round | over 3, with 21 | 80 |
+| Anchors ten times as heavy as the trips | over 3, with 36 | 78 |
+| Drawing each anchor by its own drift | over 3, with 43 | 84 |
+| The offices' layers frozen | over 3, with 36 | 77 |
+| Targets at a third of the temperature | over 3, with 2, and prose lost 0.11 nats | 86 |
+| Every pupil stays until all are right | 3 | 84 |
+| Nine in ten anchors are chats | 2 | 56 |
+| **With the right ones** | | |
+| Six, half of them chats | 3; 5 | 84; 131 |
+| Three, half of them chats | 3; 5 | 56; 96 |
+| Three, half of them chats, in 28 steps a round | 4 | 60 |
+| **Three, 85% of them chats** | **2; 2** | **44; 40** |
+
+Prose lost 0.008 to 0.016 nats in those rounds under every other rule. So what holds an answer is how many steps see it, as for learning one, and not the anchors' weight.
+Keeping every pupil works too, but each would send all of its chats in every round. Fewer steps need more rounds.
+
+**Rounds of three steps.** Their rate fell by the trips already made, so the last step had none. By the trips made before each step, two offices with three lone answers each needed 5 rounds and not 6, and with no notes 3 and not 4.
+Three times the rate needed 4, but cost prose twice as much, and eight times needed 5.
+
+## At the real size
+
+This is arithmetic: 16 servers at 1.4 s a trip, and 2.4 s a step at rank 64. None of it was run.
+
+| round | before | now | what binds |
+|---|---|---|---|
+| A few offices, in 128 steps | 48 anchors a step, three in a row at each server: 20 min | 15, one at each server without a trip: 10 min | The exchange, and one pass |
+| All 400, with 50M tokens | 100,000 trips and 37,000 anchors, with no lag: 5 hours | 17,000 anchors, with the job's lag: 2.8 hours | The trips |
+| The count after either | 3 min | The same | 16 forward passes an office |
+
+A round of 256 steps or more now has the job's lag. That may halve each step, so it is as long as one of 128 without. Its answers were not measured.
+
+**What still binds.** An office with one wrong answer sends all of its chats. Under a deadline that is within the last tenth, but large offices then crowd out small ones that need several rounds.
+The cure is for an office to send only the micro-batches that it got wrong when it last taught them. That needs a record at the office, and numbers that a round may skip. It was not built.
