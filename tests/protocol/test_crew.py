@@ -452,11 +452,16 @@ def test_a_turn_does_not_wait_for_lost_anchors_and_their_office_sends_them_again
     assert "client-0" not in later[0].held and "client-0" in later[-1].held
 
 
-def test_offices_that_wait_for_each_others_anchors_send_their_own():
-    result = simulate_absences(281)  # three zones, and both servers restart
-    assert result.status.ending == "complete" and events(result, "recall")
-    # It had finished, and holds nothing out by which to tell what the restart cost it.
-    assert "may have forgotten what client-2 taught" in result.status.notice
+@pytest.mark.parametrize("seed", [312, 439])
+def test_offices_that_wait_for_each_others_anchors_send_their_own(seed):
+    result = simulate_absences(seed)  # the only server restarts twice
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert len({each["client"] for each in events(result, "recall")}) > 1
+
+
+def test_a_restart_leaves_a_finished_office_in_doubt_if_it_holds_nothing_out():
+    status = simulate_absences(281).status
+    assert status.ending == "complete" and "forgotten what client-2 taught" in status.notice
 
 
 def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():
@@ -543,12 +548,12 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, limit=None, **clients):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, limit=None, held_out=1, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
     job = make_job(train(batch=2, max_seconds=limit), budget)
     job = replace(job, clients=replace(job.clients, **clients))
-    world = World(Scenario(job, offices(*sizes), servers, faults))
+    world = World(Scenario(job, offices(*sizes, held_out=held_out), servers, faults))
     real = Measures.work_in_hand
     with (
         patch.object(Measures, "work_in_hand", lambda x: (real(x)[0], 0)),
@@ -595,7 +600,7 @@ def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(ver
 
 
 def test_so_it_is_if_the_server_had_no_room_for_them():
-    status = widened_pilot([60, 60, 1], budget=5)
+    status = widened_pilot([60, 60, 1], budget=5, held_out=0)  # or its scores could clear it
     assert status.is_doubted and "forgotten what client-0" in status.notice
 
 
