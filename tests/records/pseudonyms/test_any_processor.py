@@ -15,7 +15,7 @@ SCORE = """
 import pathlib, sys, torch
 from splitlap.records.pseudonyms import detector
 with torch.no_grad():
-    logits = detector._load_model(pathlib.Path(sys.argv[1]))(torch.arange(100)[None]).logits
+    logits = detector._load_model(pathlib.Path(sys.argv[1]))(torch.arange(100)[None])[0]
 torch.save(logits, sys.argv[2])
 """
 
@@ -45,12 +45,11 @@ def test_each_build_of_the_kernels_gives_what_torch_gives(flags, is_extreme):
         elif is_extreme and each.dim() == 2 and "encoder" in name:
             each[::7] = 0.004 * each[::7, :1].sign()
     twin = copy.deepcopy(fast)
-    encoder.quantise(fast, flags)
-    encoder.quantise(twin, None)
+    in_c, in_torch = encoder.quantise(fast, flags), encoder.quantise(twin, None)
     assert not list(fast.encoder.parameters())
     for tokens in 2, 5, 6, 7, 33, 100, 512:
         ids = torch.randint(99, (1, tokens))
-        assert (fast(ids)[0] - twin(ids)[0]).abs().max() < 1e-12
+        assert (in_c(ids) - in_torch(ids)).abs().max() < 1e-12
 
 
 def test_a_processor_without_avx2_gives_the_same_whatever_engine_torch_has_there(monkeypatch):

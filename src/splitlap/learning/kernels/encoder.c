@@ -197,7 +197,8 @@ INLINE void multiply(const Linear *l, long p, const Strip *strips, int zero, con
 #endif
 
 // y [tokens, outputs] = bias + x weight. x is in doubles, or if `activated` it is GELU of floats.
-void project(const Linear *l, const void *x, long activated, long tokens, Strip *strips, float *y) {
+static void project(const Linear *l, const void *x, long activated, long tokens, Strip *strips,
+                    float *y) {
     long deep = l->inputs / DEEP;
     Grid grid = activated ? round_all(x, tokens, l->inputs, strips, 1)
                           : round_all(x, tokens, l->inputs, strips, 0);
@@ -262,7 +263,8 @@ INLINE doubles exponential(doubles x) {
 
 // Attention with no mask. Each token has its query, key and value, and y is [tokens, width].
 // `scratch` has 2 * HEAD doubles for each token, counted in whole KEYS.
-void attend(const float *q, long tokens, long width, double *restrict scratch, double *restrict y) {
+static void attend(const float *q, long tokens, long width, double *restrict scratch,
+                   double *restrict y) {
     long n = (tokens + KEYS - 1) / KEYS * KEYS, used = (tokens + STRIDE - 1) / STRIDE * STRIDE;
     double *keys = memset(scratch, 0, HEAD * n * sizeof(double)), *values = scratch + HEAD * n;
     double __attribute__((aligned(64))) rows[ROWS][HEAD] = {0}, scores[ROWS][n], shares[ROWS];
@@ -297,9 +299,12 @@ void attend(const float *q, long tokens, long width, double *restrict scratch, d
     }
 }
 
+typedef struct { const double *gain, *bias; double epsilon; } Norm;
+
 // y = LayerNorm(x + before), each [tokens, width]. y may be `before`.
-void normalise(const float *x, const double *before, const double *gain, const double *bias,
-               double epsilon, long tokens, long width, double *y) {
+static void normalise(const float *x, const double *before, const Norm *norm, long tokens,
+                      long width, double *y) {
+    const double *gain = norm->gain, *bias = norm->bias, epsilon = norm->epsilon;
     for (; tokens--; x += width, before += width, y += width) {
         for (long i = 0; i < width; i += 8) __builtin_prefetch(y + width + i);
         _Pragma("GCC ivdep") for (long i = 0; i < width; i++) y[i] = x[i] + before[i];
@@ -307,5 +312,25 @@ void normalise(const float *x, const double *before, const double *gain, const d
         for (long i = 0; i < width; i++) y[i] -= mean;
         double scale = 1 / sqrt(total(y, width, 1) / width + epsilon);
         for (long i = 0; i < width; i++) y[i] = fma(y[i] * scale, gain[i], bias[i]);
+    }
+}
+
+typedef struct { Linear spread, mix, up, down; Norm norms[2]; } Layer;
+
+// Runs every layer. `states` is [layers + 1, tokens, width], and has the embeddings first. `wide`
+// has room for the widest product's outputs, and `narrow` for the others'.
+void encode(const Layer *layers, long count, long tokens, double *states, Strip *strips,
+            float *wide, float *narrow, double *scratch) {
+    for (const Layer *l = layers; l < layers + count; l++) {
+        long width = l->mix.outputs;
+        const double *x = states;
+        double *y = states += tokens * width;
+        project(&l->spread, x, 0, tokens, strips, wide);
+        attend(wide, tokens, width, scratch, y);
+        project(&l->mix, y, 0, tokens, strips, narrow);
+        normalise(narrow, x, l->norms, tokens, width, y);
+        project(&l->up, y, 0, tokens, strips, wide);
+        project(&l->down, wide, 1, tokens, strips, narrow);
+        normalise(narrow, y, l->norms + 1, tokens, width, y);
     }
 }

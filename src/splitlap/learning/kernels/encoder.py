@@ -8,6 +8,7 @@ encoder.c gives the same as torch does. It is optional: it needs a C compiler an
 
 import ctypes
 import warnings
+from collections.abc import Callable
 from ctypes import c_double, c_int64, c_void_p
 from typing import Any
 
@@ -16,7 +17,7 @@ from torch import Tensor, nn
 
 from splitlap.learning.kernels.builds import WINOGRAD
 from splitlap.learning.kernels.fused_head import instruction_sets
-from splitlap.learning.kernels.loader import compiled
+from splitlap.learning.kernels.loader import addresses, compiled
 
 ROWS, DEEP, STRIP_BYTES, HEAD, KEYS, LARGEST = 6, 64, 448, 64, 32, 127  # as in encoder.c
 
@@ -26,8 +27,11 @@ def builds() -> list[tuple[str, ...]]:
     return [flags for flags in instruction_sets() if flags != WINOGRAD]
 
 
-def quantise(bert: Any, flags: tuple[str, ...] | None) -> None:
-    """Changes a `BertModel` in place, to take one sequence at a time. No `flags` means torch."""
+def quantise(bert: Any, flags: tuple[str, ...] | None) -> Callable[[Tensor], Tensor]:
+    """Uses up a `BertModel`. No `flags` means torch.
+
+    Returns what turns the ids [1, tokens] into the states [layers + 1, tokens, width].
+    """
     config = bert.config
     for module in bert.modules():
         if isinstance(module, nn.LayerNorm):
@@ -35,13 +39,14 @@ def quantise(bert: Any, flags: tuple[str, ...] | None) -> None:
     suits = config.hidden_size == HEAD * config.num_attention_heads
     suits &= config.intermediate_size % DEEP == 0 and config.hidden_act == "gelu"
     if flags and suits and (kernels := compiled("encoder", *flags)):
-        _use_kernels(bert, kernels)
-    elif builds():
+        return _Encoder(bert, kernels)
+    if builds():
         _use_torch(bert)
     else:  # without AVX2, torch's eight-bit engine is another, which rounds otherwise
         for name, module in [*bert.named_modules()]:
             if isinstance(module, nn.Linear):
                 bert.set_submodule(name, _PlainLinear(module))
+    return lambda ids: torch.cat(bert(ids, output_hidden_states=True).hidden_states)
 
 
 def _counts_and_units(weight: Tensor) -> tuple[Tensor, Tensor]:
@@ -79,61 +84,60 @@ def _use_torch(bert: Any) -> None:
             module.register_forward_hook(lambda _, __, made: made.double())
 
 
-def _use_kernels(bert: Any, kernels: ctypes.CDLL) -> None:
-    kernels.project.argtypes = [c_void_p] * 2 + [c_int64] * 2 + [c_void_p] * 2
-    kernels.attend.argtypes = [c_void_p] + [c_int64] * 2 + [c_void_p] * 2
-    kernels.normalise.argtypes = [c_void_p] * 4 + [c_double, c_int64, c_int64, c_void_p]
-    for layer in bert.encoder.layer:
-        layer.forward = _Layer(kernels, layer)
-        del layer.attention, layer.intermediate, layer.output
+class _Linear(ctypes.Structure):
+    _fields_ = (("buffers", c_void_p * 6), ("sizes", c_int64 * 2))
 
 
-class _Linear:
-    def __init__(self, kernels: ctypes.CDLL, *linears: nn.Linear) -> None:
+class _Norm(ctypes.Structure):
+    _fields_ = (("buffers", c_void_p * 2), ("epsilon", c_double))
+
+
+class _Layer(ctypes.Structure):
+    _fields_ = (("linears", _Linear * 4), ("norms", _Norm * 2))
+
+
+class _Encoder:
+    """Runs all layers in one call, so that a thread seldom waits for the interpreter."""
+
+    def __init__(self, bert: Any, kernels: ctypes.CDLL) -> None:
+        kernels.encode.argtypes = [c_void_p] + [c_int64] * 2 + [c_void_p] * 5
+        self._kernels, self._embed, self._kept = kernels, bert.embeddings, list[Tensor]()
+        self._widest = max(3 * bert.config.hidden_size, bert.config.intermediate_size)
+        self._layers = (_Layer * len(bert.encoder.layer))()
+        for at, layer in enumerate(bert.encoder.layer):
+            own, mixed = layer.attention.self, layer.attention.output
+            linears = [self._linear(own.query, own.key, own.value)]
+            linears += (self._linear(x.dense) for x in (mixed, layer.intermediate, layer.output))
+            norms = (self._norm(each.LayerNorm) for each in (mixed, layer.output))
+            self._layers[at] = _Layer(tuple(linears), tuple(norms))
+            del layer.attention, layer.intermediate, layer.output
+
+    def _keep(self, *tensors: Tensor) -> tuple[int | None, ...]:
+        own = [each.detach().clone(memory_format=torch.contiguous_format) for each in tensors]
+        self._kept += own
+        return addresses(*own)
+
+    def _norm(self, norm: nn.LayerNorm) -> _Norm:
+        return _Norm(self._keep(norm.weight, norm.bias), norm.eps)
+
+    def _linear(self, *linears: nn.Linear) -> _Linear:
         """Joins layers that have one input."""
-        self._kernels, panel = kernels, kernels.panel()
         weight = torch.cat([each.weight.detach() for each in linears])
         bias = torch.cat([each.bias.detach() for each in linears])
-        self._outputs, inputs = weight.shape
+        (outputs, inputs), panel = weight.shape, self._kernels.panel()
         counts, units = _counts_and_units(weight)
         tiles = counts.view(-1, panel, inputs // DEEP, DEEP // 4, 2, 2).permute(0, 2, 3, 1, 4, 5)
         squares, halves = tiles.square().sum(2).sum(-1).amax((2, 3)), tiles.sum(2).sum(-1).short()
         fields = tiles.char(), squares, halves, counts.sum(1).int(), units, bias
-        self._kept = [each.clone(memory_format=torch.contiguous_format) for each in fields]
-        self._fields = (c_int64 * 8)(*(x.data_ptr() for x in self._kept), inputs, self._outputs)
+        return _Linear(self._keep(*fields), (inputs, outputs))
 
-    def __call__(self, x: Tensor) -> Tensor:
-        """Takes doubles, or floats that are yet to pass through GELU. Returns floats."""
-        _, tokens, inputs = x.shape
-        strips = torch.empty(-(-tokens // ROWS) * inputs // DEEP * STRIP_BYTES, dtype=torch.uint8)
-        y, activated = torch.empty(1, tokens, self._outputs, dtype=torch.float32), x.itemsize == 4
-        self._kernels.project(
-            self._fields, x.data_ptr(), activated, tokens, strips.data_ptr(), y.data_ptr()
-        )
-        return y
-
-
-class _Layer:
-    """Calls the kernels in turn. Going through the layer's own modules took a fifth of the time."""
-
-    def __init__(self, kernels: ctypes.CDLL, layer: Any) -> None:
-        own, mixed = layer.attention.self, layer.attention.output
-        self._kernels, self._norms = kernels, (mixed.LayerNorm, layer.output.LayerNorm)
-        self._spread = _Linear(kernels, own.query, own.key, own.value)
-        self._mix, self._up, self._down = (
-            _Linear(kernels, each.dense) for each in (mixed, layer.intermediate, layer.output)
-        )
-
-    def __call__(self, x: Tensor, *_masks: object, **_more: object) -> Tensor:
-        _, tokens, width = x.shape
-        spread, y = self._spread(x), torch.empty_like(x)
-        scratch = x.new_empty(2 * HEAD * (tokens + KEYS))
-        self._kernels.attend(spread.data_ptr(), tokens, width, scratch.data_ptr(), y.data_ptr())
-        del spread, scratch  # so that the next tensors are in the cache
-        self._normalise(self._norms[0], self._mix(y), x, y)
-        self._normalise(self._norms[1], self._down(self._up(y)), y, y)
-        return y
-
-    def _normalise(self, norm: nn.LayerNorm, change: Tensor, before: Tensor, y: Tensor) -> None:
-        given = map(Tensor.data_ptr, (change, before, norm.weight, norm.bias))
-        self._kernels.normalise(*given, norm.eps, *y.shape[1:], y.data_ptr())
+    def __call__(self, ids: Tensor) -> Tensor:
+        _, tokens, width = (embedded := self._embed(ids)).shape
+        states = embedded.new_empty(len(self._layers) + 1, tokens, width)
+        states[:1] = embedded
+        strip_bytes = -(-tokens // ROWS) * self._widest // DEEP * STRIP_BYTES
+        strips = torch.empty(strip_bytes, dtype=torch.uint8)
+        products = (torch.empty(tokens, x, dtype=torch.float32) for x in (self._widest, width))
+        buffers = states, strips, *products, states.new_empty(2 * HEAD * (tokens + KEYS))
+        self._kernels.encode(self._layers, len(self._layers), tokens, *addresses(*buffers))
+        return states

@@ -177,12 +177,11 @@ def load_reader(folder: Path | None) -> Reader:
     model = _load_model(folder)
 
     def run(ids: list[int], opens: list[bool]) -> tuple[torch.Tensor, torch.Tensor]:
-        output = model(torch.tensor([[first, *ids, last]]), output_hidden_states=True)
+        logits, states = model(torch.tensor([[first, *ids, last]]))
         rows = torch.tensor([False, *opens]).nonzero()[:, 0]
         # The labels are: none, then a first and a later word of each of Tag's four kinds.
-        by_kind = output.logits[0, rows].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
-        probed = output.hidden_states[PROBED_LAYERS]
-        return by_kind, torch.cat([each[0].index_select(0, rows) for each in probed], -1)
+        by_kind = logits[rows].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
+        return by_kind, states[PROBED_LAYERS].transpose(0, 1).index_select(0, rows).flatten(1)
 
     @torch.no_grad()
     def read(window: str) -> Reading:
@@ -247,7 +246,8 @@ def _from_hub() -> Path:
     )
 
 
-def _load_model(folder: Path) -> Any:
+def _load_model(folder: Path) -> Callable[[torch.Tensor], tuple[torch.Tensor, torch.Tensor]]:
+    """Returns what gives each piece's logits, and its states in every layer."""
     from safetensors.torch import load_file
     from transformers import BertConfig, BertForTokenClassification
 
@@ -257,9 +257,14 @@ def _load_model(folder: Path) -> Any:
     ).eval()
     weights = load_file(folder / "model.safetensors")
     model.load_state_dict({name: weights[name] for name in model.state_dict()}, assign=True)
-    encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
-    model.classifier.double()
-    return model
+    encode = encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
+    classify = model.classifier.double()
+
+    def run(ids: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+        states = encode(ids)
+        return classify(states[-1]), states
+
+    return run
 
 
 def _is_sound(file: Path) -> bool:
