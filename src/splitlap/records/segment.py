@@ -276,7 +276,7 @@ class Segment:
             names = Pseudonymiser(
                 detector, known_names(listed_names(privacy)), key, kept_words(privacy)
             )
-            for part in parts:
+            for part, following in zip(parts, [*parts[1:], []], strict=True):
                 # The last also has the documents with nothing new, whose names count.
                 own = [*unstudied] if part is parts[-1] else [entry.digest for entry in part]
                 texts = partial(self._texts, [*map(unstudied.pop, own)])
@@ -284,7 +284,10 @@ class Segment:
                 told = names.keep_labels(self.chats, every) if part is parts[0] else {}
                 for entry in (each for each in self.entries if each.digest in told):
                     self._doubt(entry, told[entry.digest])
-                yield replaced(part)
+                # Replacing takes one core. After the first part the office times its box.
+                ahead = [] if part is parts[0] or cores == 1 else following
+                with detector.working_ahead(self._texts(ahead), cores - 1):
+                    yield replaced(part)
 
     def _keep_doubts(self, earlier: Contents, present: set[bytes]) -> None:
         """Reports again what is to be checked in the documents that have no new text.

@@ -3,6 +3,7 @@
 import random
 import re
 import shutil
+import threading
 from collections import Counter
 from contextlib import closing
 from functools import partial
@@ -197,3 +198,30 @@ def test_new_text_is_prepared_in_parts_after_old_text_that_was(office):
     held = re.findall(r"<\w+ \w+>", " ".join(office.texts(first, held_out=[True])))
     assert taught(office, second) == Counter(MATTERS[40:] + held)
     assert not second.account(1).rereads.was_reread
+
+
+def test_spare_cores_that_search_the_next_part_change_nothing(office, tagged):
+    documents = [*map(document, MATTERS)]
+    alone, searched = office.prepare(documents, node="alone"), set(tagged)
+    tagged.clear()
+    assert office.prepare(documents, cores=3).account(1) == alone.account(1)
+    assert set(tagged) == searched
+    assert "detector" not in {thread.name for thread in threading.enumerate()}
+
+
+def test_what_was_searched_ahead_is_kept_and_a_fault_there_waits_for_its_turn(tagged, tmp_path):
+    tag, met = detector.load_tagger(None), threading.Event()
+
+    def failing(window):
+        if "Wade" in window:
+            met.set()
+            raise MemoryError
+        return tag(window)
+
+    with closing(detector.Detector(failing, tmp_path / "tags")) as tags:
+        with tags.working_ahead(["Ask Orla.", "Ask Wade."], 1):
+            met.wait()
+        assert [*tags.tags("Ask Orla.")] == [4]
+        with pytest.raises(MemoryError):
+            tags.study(["Ask Orla.", "Ask Wade."], 1, lambda _: None)
+    assert tagged == ["Ask Orla."]

@@ -9,11 +9,12 @@ The hub is asked only for a model that is not yet on the box.
 import hashlib
 import re
 import sqlite3
+import threading
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -27,7 +28,7 @@ from tokenizers.implementations.bert_wordpiece import BertWordPieceTokenizer
 from splitlap.errors import UserError
 from splitlap.learning.hub import knock
 from splitlap.learning.kernels import encoder
-from splitlap.learning.threads import executor
+from splitlap.learning.threads import executor, use_cores
 
 NAME = "dslim/bert-base-NER-uncased"  # MIT. Uncased, because notes are often in lower case.
 REVISION = "301540b48433e31000058882c971ddd7bc726547"
@@ -112,6 +113,32 @@ class Detector:
             while running:
                 keep_oldest()
         self._kept.commit()
+
+    @contextmanager
+    def working_ahead(self, texts: Iterable[str], cores: int) -> Iterator[None]:
+        """Tags as much of these texts as other threads can, while this one does something else."""
+        every = (window for text in texts for _, window in windows(text))
+        waiting = deque(each for each in every if self._recall(each) is None)
+        done: list[tuple[str, list[Tag]]] = []
+
+        def work() -> None:
+            use_cores(1)
+            with suppress(Exception):  # none is left, or `study` will meet that fault itself
+                while threading.main_thread().is_alive():
+                    window = waiting.popleft()
+                    done.append((window, self._tagger(window)))
+
+        threads = [threading.Thread(target=work, name="detector") for _ in range(cores)]
+        try:
+            for thread in threads:
+                thread.start()
+            yield
+        finally:
+            waiting.clear()
+            for thread in filter(threading.Thread.is_alive, threads):
+                thread.join()
+        for window, tags in done:
+            self._keep(window, tags)
 
     def tags(self, text: str) -> dict[int, Tag]:
         """Of a text that has been studied, by the position of each word."""
