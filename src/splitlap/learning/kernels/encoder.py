@@ -133,7 +133,7 @@ class _Encoder:
 
     def __call__(self, ids: Tensor) -> Tensor:
         _, tokens, width = (embedded := self._embed(ids)).shape
-        states = embedded.new_empty(len(self._layers) + 1, tokens, width)
+        states: Tensor = embedded.new_empty(len(self._layers) + 1, tokens, width)
         states[:1] = embedded
         strip_bytes = -(-tokens // ROWS) * self._widest // DEEP * STRIP_BYTES
         strips = torch.empty(strip_bytes, dtype=torch.uint8)
