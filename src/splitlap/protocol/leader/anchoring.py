@@ -22,7 +22,7 @@ from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import ToShard
 from splitlap.protocol.leader.measures import Measures
 
-TRIPS_AN_ANCHOR = 6  # that the idle would have sent. Its pass costs a little more than one of those
+ANCHORS_A_TRIP = 1 / 6  # that the idle would have sent. Each pass costs a little more than a trip
 FEWEST = 3  # passes in a version, unless they weigh less than a trip
 LOOKING = 1 / 3  # of the passes, which have `t.EXPLORING` of the weight
 
@@ -32,6 +32,15 @@ class Part(NamedTuple):
 
     passes: int
     weight: float  # together, in trips
+
+
+def passes_a_version(pull: float, batch: int, servers: int) -> float:
+    """Returns the tier's budget for anchors that weigh `pull` trips together.
+
+    Servers that have no trip in the version can run one at no cost.
+    """
+    fewest = min(max(FEWEST, servers - batch), ceil(FEWEST * pull))
+    return max(fewest, ANCHORS_A_TRIP * min(pull, batch))
 
 
 class Anchoring:
@@ -100,7 +109,7 @@ class Anchoring:
         stakes = {server: sum(own.values()) for server, own in held.items() if close.trips}
         stakes = {server: stake for server, stake in stakes.items() if stake}
         pull = batch * sum(stakes.values())
-        budget = self._budget(pull, batch)
+        budget = passes_a_version(pull, batch, len(self.servers))
         odds = {
             server: stakes[server] * (tallies[server].drift + t.LEAST_DRIFT) for server in stakes
         }
@@ -112,11 +121,6 @@ class Anchoring:
             order = replace(close, held=own | homeless, withdrawn=self._to_drop(server))
             count, weight = look.passes + draw.passes, look.weight + draw.weight
             yield server, replace(order, anchors=count, looks=look.passes, pull=weight)
-
-    def _budget(self, pull: float, batch: int) -> float:
-        """Returns the tier's passes in a version. Servers that have no trip in it cost nothing."""
-        fewest = min(max(FEWEST, len(self.servers) - batch), ceil(FEWEST * pull))
-        return max(fewest, min(pull, batch) / TRIPS_AN_ANCHOR)
 
     def _deal(
         self, odds: Mapping[str, float], share: float, budget: float, pull: float, batch: int
