@@ -1,0 +1,36 @@
+# The check for recital before release
+
+**The problem.** `evaluate` found 22 recited passages in an overtrained model, and exited 0. Only an office can tell whether a model gives its text, and it cannot have the model until everybody may.
+
+**The design.** Scoring already tells which tokens a model ranks first. So an office scores a sample of its taught prose, and sends four pairs of counts. The leader's verdict gains the doubt `recites`, and `evaluate` uses the same code.
+
+## What counts
+
+`python -m benchmarks.studies.recital` trains pythia-14m at three offices of 40 short documents. Each row is one run, and gives the range over its offices.
+
+| job | passages | names, if the base does not rank them first | names, if the base gives them under 1 in 1,000 |
+|---|---|---|---|
+| Opinions, 3 epochs | 0 of 45 to 168 | 2 to 10% | 1 to 9% |
+| Opinions, 5 epochs | 0 of 150 to 168 | | 2 to 4% |
+| Notes from one template with planted secrets, 3 epochs | 0 of 48 to 62 | 0 to 6% | |
+| The same, 10 epochs at a rate of 3e-3: the last checkpoint | 3 to 9% | 29 to 31% | 14 to 17% |
+| The same, 40 epochs | 99 to 100% | 92 to 95% | |
+
+- **The first rule withheld a sound job.** It left out only what the base model ranks first, and allowed 5% by chance. One office had 17 of 178 names, and its held-out text had too few to speak for it. With the base's odds in place of its rank, that office has 2. Another still has 5 of 58, so names are allowed 10%. No sound run gave a single passage, so those are allowed 2%. Both apply to the lower end of a 95% interval.
+- **Held-out text alone is too little to find boilerplate.** A small office holds out ten passages. So whatever recurs 20 times is left out too, since a twentieth of the text would be expected to have it.
+- **What an office taught once does not count.** If the model gives it after one pass, other offices have it too. Without this, a cooperative's standard clause could withhold every job, through whichever small office has little else. That still can happen with several epochs.
+- **Missed names cannot be told from others,** or they would not have been missed. Every capitalised word inside a sentence and every long number is tried. A surrogate that is recited shows that a missed name would be.
+
+In the 10-epoch run the loss rose, and the job went back to a checkpoint that did not recite, which was handed over. So the check also runs on the way once text repeats, since that is when the best checkpoint is scored.
+
+## What it costs
+
+| option | passes for a sound office |
+|---|---|
+| Eight micro-batches of each text through both models | 32 |
+| The base's counts at the job's start | 8 at each end, but a start is not the base, and a late office misses it |
+| **Stages, each only if the counts so far could convict** | **As a rule 1 after one epoch** |
+
+A forward pass is a quarter of a trip. So a job of one epoch pays about a quarter of a trip for each office, once: under 2% if offices average 13 micro-batches, and about 0.01% for a billion tokens at 400 offices. That is a count, and no job was timed with and without it.
+
+In a sample of the system tests, which train tiny models hard, offices made 259 checks. All counts were 0.

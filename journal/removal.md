@@ -1,0 +1,29 @@
+# Removing an office's text
+
+**The problem.** After `leave`, the model still quoted the leaver's fee, `submit` built on it with no word, and the next model's card omitted that office.
+
+**Withdraw and retrain.** Unlearning by gradient ascent gives no guarantee that an office could be shown. A model that never had the text does.
+
+## Where the removal is kept
+
+| option | why not, or why |
+|---|---|
+| A mark on each job's commit record | It needs one write for each job, misses a job that is resumed later, and a recovery chooses among commit records. |
+| A key of its own in the registry | A restore loses it, unless servers and `recover` learn a new kind of copy. |
+| **A field of the office's roster entry** | The roster already merges in any order, and every server and the operator's folder write back what the registry has forgotten. It took a field and one line of the merge. |
+
+## What it withdraws
+
+The first design let the name be invited again, and withdrew only the jobs up to the removal. Every export would then have had to list the ids of its ancestors' jobs, and older exports have none. Barring the name makes the rule one line: a model is withdrawn if its lineage has a removed name. The office can come back under another.
+
+The lineage was mostly there, in `model.start_taught`. Two cases lacked it, and `model.start_offices` has them: a merged export as the base model, and a start from `fetch`, which numbers the other offices on purpose. That one counts as taught by anybody. The key is set only in those cases, so other jobs can be submitted during an upgrade.
+
+Servers and `export` judge by the checkpoint's ledger. The listing, `resume` and `status` go by the job's figures, which spares a download of each checkpoint. Both count an office that had an account, even if it saved nothing.
+
+## The newest clean ancestor
+
+No job records its parent. But each entry of `start_taught` has the digest of the start of the job in which that office last trained, and the cluster's folder keeps every starting adapter by its digest. Following those finds the earlier starts, and the newest whose lineage is clean is used.
+
+The retraining keeps the last job's derived keys, since a stored job does not say which keys were derived.
+
+`tests/operator/test_removal.py` has a chain of three jobs, a running job, and a restored registry.
