@@ -12,7 +12,7 @@ from wire_helpers import NOTE, Note, Proxy, on_both_loops, on_uvloop, pair, unti
 
 from splitlap.host.linux.network import TCP_NOTSENT_LOWAT
 from splitlap.wire import channel as channel_module
-from splitlap.wire.channel import FRAGMENT_BYTES, INBOX_BYTES, ChannelClosed
+from splitlap.wire.channel import FRAGMENT_BYTES, INBOX_BYTES, LARGEST_FRAGMENT_BYTES, ChannelClosed
 from splitlap.wire.meter import LinkMeter
 from splitlap.wire.sockets import UNSENT_BYTES, bbr_available
 from splitlap.wire.tls import READ_BYTES
@@ -34,6 +34,43 @@ async def test_messages_of_any_size_arrive_whole_and_in_order():
             assert flushed == list(range(len(notes)))
             assert sender.queued == 0
             assert sum(sizes) < receiver.bytes_received <= sender.bytes_sent
+
+
+@pytest.mark.parametrize(
+    ("rate", "peer_says", "largest"),
+    [
+        (1e3, True, FRAGMENT_BYTES),
+        (2e6, True, 100_000),
+        (1e9, True, LARGEST_FRAGMENT_BYTES),
+        (1e9, False, FRAGMENT_BYTES),  # as release 0.4.0, which would close at a larger one
+    ],
+)
+@on_uvloop
+async def test_fragments_follow_the_link_and_what_the_peer_takes(
+    rate, peer_says, largest, monkeypatch
+):
+    if not peer_says:
+        monkeypatch.setattr("splitlap.wire.connect.LARGEST_FRAGMENT_BYTES", FRAGMENT_BYTES)
+    monkeypatch.setattr(LinkMeter, "download_rate", rate)
+    note, sizes = Note(random.Random(0).randbytes(1_000_000)), []
+    async with pair(silence=2.5) as (near, far):
+        for sender, receiver in (near, far), (far, near):
+            await until(lambda sender=sender: sender.upload_rate)
+            real, receiver.limit = receiver._add_piece, 2**20
+            receiver._add_piece = lambda x, real=real: sizes.append(len(x.data)) or real(x)
+            sender.send(note)
+            assert await receiver.receive(NOTE) == note
+            assert max(sizes) == largest
+            sizes.clear()
+
+
+@on_uvloop
+async def test_a_message_of_very_many_fragments_arrives_whole():
+    note = Note(random.Random(0).randbytes(3000))
+    async with pair() as (near, far):
+        near._size_fragments, near._fragment = lambda: None, 1
+        near.send(note)
+        assert await far.receive(NOTE) == note
 
 
 @on_both_loops

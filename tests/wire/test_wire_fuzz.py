@@ -10,7 +10,7 @@ from websockets.frames import Frame, Opcode
 from wire_helpers import CLIENT, NOTE, ROOT, Note, listening, on_uvloop, pair, until
 
 from splitlap.errors import UserError
-from splitlap.wire.channel import INBOX_BYTES, ChannelClosed
+from splitlap.wire.channel import INBOX_BYTES, LARGEST_FRAGMENT_BYTES, ChannelClosed
 from splitlap.wire.connect import PROTOCOL_VERSION, dial
 from splitlap.wire.invite import Invite, encode_invite, read_invite
 from splitlap.wire.sockets import split_address
@@ -46,7 +46,7 @@ def damage(data, rng):
     ("raw", "reason"),
     [
         (b"\x82\xff" + (2**62).to_bytes(8), "malformed frame"),
-        (frame(bytes(40_000)), "malformed frame"),
+        (frame(bytes(LARGEST_FRAGMENT_BYTES + 1)), "malformed frame"),
         (Frame(Opcode.BINARY, GOOD).serialize(mask=False), "malformed frame"),
         (frame(GOOD, Opcode.CONT), "malformed frame"),
         (frame(b"words", Opcode.TEXT), "unexpected TEXT"),

@@ -3,6 +3,9 @@
 Each message is one binary WebSocket message, sent in fragments. Heartbeats are unsolicited pongs,
 which may pass between fragments and need no answer. What an office is sent in one turn of the event
 loop, such as results and credit, shares a TLS record and a system call.
+
+A fragment costs both ends the same work whatever its size, but no heartbeat can pass it. So it is
+as large as the link has lately carried in `_BURST_SECONDS`.
 """
 
 import asyncio
@@ -28,7 +31,7 @@ from splitlap.wire.tls import ChannelClosed, TlsStream
 
 __all__ = ["PIECE_BYTES", "Channel", "ChannelClosed", "Terms"]
 
-FRAGMENT_BYTES = 32 * 1024
+FRAGMENT_BYTES, LARGEST_FRAGMENT_BYTES = 32 * 1024, 256 * 1024
 # Anything as large as a model travels in pieces: msgpack holds under 4 GiB in one value, and a
 # message stops the event loop while it is encoded and keeps all later ones waiting.
 PIECE_BYTES = 2**20
@@ -37,7 +40,8 @@ INBOX_BYTES = 64 * 1024  # with this much unread, the socket is left alone
 MAX_QUEUED_MESSAGES = 50_000
 FINISH_SECONDS = 10.0  # without progress
 _FRAME_OVERHEAD = 256  # so that empty frames fill the inbox too
-_WRITES_A_TURN = 32  # then other connections get the loop
+_MOST_PIECES = 1024  # of a message, before they are joined
+_BYTES_A_TURN = 2**20  # then other connections get the loop
 _BURST_SECONDS = 0.05
 _LONGEST_TICK = 0.5
 _LONGEST_HEARTBEAT = 15.0  # well inside any firewall's idle timeout
@@ -58,6 +62,7 @@ class Terms:
     bytes_per_second: float = math.inf  # each end holds its own sending to this
     shares_link: bool = False  # with an office's other traffic
     release: str = ""  # of the peer, if that has dialled
+    largest_fragment: float = FRAGMENT_BYTES  # that the peer takes
 
 
 class Channel:
@@ -78,14 +83,16 @@ class Channel:
 
         self._outbox: deque[tuple[memoryview | Spliced, Callable[[], None] | None]] = deque()
         self._offset = 0  # into the first message of the outbox
-        self._fragment = int(max(256, min(FRAGMENT_BYTES, terms.bytes_per_second * _BURST_SECONDS)))
+        self._size_fragments()
         self._paid_until = 0.0  # when the bandwidth cap allows the next fragment
         self._next_pump: asyncio.Handle | None = None
         self._finishing = False
 
         self._inbox: deque[Frame] = deque()
         self._inbox_bytes = 0
-        self._message = bytearray()
+        self._pieces: list[bytes | bytearray | memoryview] = []  # of the message being received
+        self._piece_bytes = 0
+        self._is_awaited = False
         self._counted = stream.bytes_received
         self._reading = True
         self._mid_message, self._data_at = False, -math.inf
@@ -188,7 +195,11 @@ class Channel:
             if closed := self._stream.closed:
                 raise ChannelClosed(closed.reason, refused=closed.refused)
             self._arrival.clear()
-            await self._arrival.wait()
+            self._is_awaited = True
+            try:
+                await self._arrival.wait()
+            finally:
+                self._is_awaited = False
         try:
             return decoder.decode(data)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
@@ -223,9 +234,14 @@ class Channel:
         finally:
             self.close("finished")
 
+    def _size_fragments(self) -> None:
+        by_link = max(FRAGMENT_BYTES, self._meter.upload_rate * _BURST_SECONDS)
+        by_cap = self._terms.bytes_per_second * _BURST_SECONDS
+        self._fragment = int(max(256, min(by_link, by_cap, self._terms.largest_fragment)))
+
     def _pump(self) -> None:
         """Writes fragments while the socket and the bandwidth cap take them."""
-        for _ in range(_WRITES_A_TURN):
+        for _ in range(_BYTES_A_TURN // max(FRAGMENT_BYTES, self._fragment)):
             if self._next_pump or self.closed or not self._stream.writable:
                 return
             if not self._outbox:
@@ -290,10 +306,10 @@ class Channel:
     def _write(self) -> None:
         self._stream.write(b"".join(self._websocket.data_to_send()))
 
-    def _on_data(self, data: bytes) -> None:
+    def _on_data(self, data: bytes | memoryview) -> None:
         now = time.monotonic()
         self._quiet_seconds, self._heard_at = 0.0, now
-        self._websocket.receive_data(data)
+        self._websocket.receive_data(cast(bytes, data))  # which copies it
         frames = self._websocket.events_received()
         size, self._counted = self.bytes_received - self._counted, self.bytes_received
         inside = (size > 0 and not frames) or self._websocket.current_size is not None
@@ -314,13 +330,19 @@ class Channel:
             self.last_progress = self._data_at = now
             self._mid_message = not frame.fin
             self._meter.received += len(frame.data)
-            if not self._finishing:
+            fits = self._piece_bytes + len(frame.data) <= self.limit
+            if self._finishing:
+                pass
+            elif self._is_awaited and fits and not (frame.fin or self._inbox):
+                self._add_piece(frame)  # the reader has no cause to wake yet
+            else:
                 self._inbox.append(frame)
                 self._inbox_bytes += len(frame.data) + _FRAME_OVERHEAD
                 self._arrival.set()
         elif frame.opcode is Opcode.PONG:
             if self._meter.hear(bytes(frame.data), now):
                 self.last_progress = now
+            self._size_fragments()
             # One that comes right behind data has also waited in its sender's socket.
             if self._share and not self._mid_message and now > self._data_at:
                 self._share.hear(self._socket(), self._meter.one_way_delay)
@@ -336,21 +358,25 @@ class Channel:
         while self._inbox:
             frame = self._inbox.popleft()
             self._inbox_bytes -= len(frame.data) + _FRAME_OVERHEAD
-            if len(self._message) + len(frame.data) > self.limit:
+            if self._piece_bytes + len(frame.data) > self.limit:
                 raise self._reject(f"a message larger than the limit of {self.limit} bytes")
-            if frame.fin and not self._message:
-                return frame.data
-            self._message += frame.data
+            self._add_piece(frame)
             if frame.fin:
-                message, self._message = self._message, bytearray()
-                return message
+                pieces, self._pieces, self._piece_bytes = self._pieces, [], 0
+                return pieces[0] if len(pieces) == 1 else b"".join(pieces)
         self._resume_reading()
         return None
 
+    def _add_piece(self, frame: Frame) -> None:
+        if len(self._pieces) == _MOST_PIECES:
+            self._pieces = [b"".join(self._pieces)]
+        self._pieces.append(frame.data)
+        self._piece_bytes += len(frame.data)
+
     def _clear_inbox(self) -> None:
         self._inbox.clear()
-        self._inbox_bytes = 0
-        self._message = bytearray()
+        self._inbox_bytes = self._piece_bytes = 0
+        self._pieces = []
         self._resume_reading()
 
     def _resume_reading(self) -> None:

@@ -4,7 +4,7 @@ import hashlib
 import math
 import random
 from itertools import product
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import numpy as np
 import torch
@@ -176,7 +176,9 @@ class Codec:
         return math.ceil(self._sequences * length / 8) if kind == 1 else 0
 
     def _values(self, kind: int, payload: bytes) -> bytes:
-        return payload[: -self._tail(kind, self.length_of(kind, payload)) or None]
+        """Returns a view, since a server's event loop checks every payload."""
+        end = -self._tail(kind, self.length_of(kind, payload)) or None
+        return cast(bytes, memoryview(payload)[:end])
 
     def check(self, kind: int, payload: bytes) -> bool:
         """Whether `decode` would take this payload."""

@@ -21,7 +21,13 @@ from websockets.uri import WebSocketURI
 from splitlap.errors import RunError, UserError
 from splitlap.host import allow_most_open_files
 from splitlap.service.upgrader import REPORT, last_report
-from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
+from splitlap.wire.channel import (
+    FRAGMENT_BYTES,
+    LARGEST_FRAGMENT_BYTES,
+    Channel,
+    ChannelClosed,
+    Terms,
+)
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
 from splitlap.wire.sockets import host_to_bind, open_socket, split_address
@@ -35,9 +41,9 @@ MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
 MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
 
 _VERSION, _SILENCE, _RATE = "Splitlap-Version", "Splitlap-Silence", "Splitlap-Rate"
-_RELEASE, _TIMER = "Splitlap-Release", "Splitlap-Timer"
+_RELEASE, _TIMER, _FRAGMENT = "Splitlap-Release", "Splitlap-Timer", "Splitlap-Fragment"
 _OTHER_PROTOCOL = "the server speaks protocol"  # every release begins that refusal so
-_SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
+_SIZES = (None, LARGEST_FRAGMENT_BYTES)  # the channel limits whole messages itself
 
 
 class NoAddressYet(RunError):
@@ -111,6 +117,7 @@ async def _call(
         request = websocket.connect()
         request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
         request.headers.update({_RATE: str(rate), _RELEASE: RELEASE, _TIMER: last_report()})
+        request.headers[_FRAGMENT] = str(LARGEST_FRAGMENT_BYTES)
         websocket.send_request(request)
         opening.write()
         response = await opening.head(silence)
@@ -123,7 +130,8 @@ async def _call(
             raise ChannelClosed(reason, refused=response.status_code == HTTPStatus.FORBIDDEN)
         peer_silence = _number(response.headers, _SILENCE)
         is_office = credentials.identity.role == "client"
-        return opening, Terms(peer, path, silence, peer_silence, rate, is_office)
+        largest = _largest_fragment(response.headers)
+        return opening, Terms(peer, path, silence, peer_silence, rate, is_office, "", largest)
     except BaseException:
         stream.close(ChannelClosed("the handshake failed"))
         raise
@@ -254,12 +262,14 @@ class Listener:
         opening.require_open()
         silence = self._silence(peer)
         response.headers.update({_SILENCE: str(silence), _RELEASE: RELEASE})
+        response.headers[_FRAGMENT] = str(LARGEST_FRAGMENT_BYTES)
         websocket.send_response(response)
         opening.write()
         if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
             await opening.hang_up()
             raise ChannelClosed(bytes(response.body).decode())
-        terms = Terms(peer, request.path, silence, peer_silence, rate, release=release)
+        largest = _largest_fragment(request.headers)
+        terms = Terms(peer, request.path, silence, peer_silence, rate, False, release, largest)
         return opening.channel(terms)
 
 
@@ -316,7 +326,7 @@ class _Opening:
         self.require_open()
         return Pipe(self._stream, terms.peer, bytes(self._received))
 
-    def _on_data(self, data: bytes) -> None:
+    def _on_data(self, data: bytes | memoryview) -> None:
         self._received += data
         if self._received and self._stream.bytes_received > MAX_HANDSHAKE_BYTES:
             self._stream.transport.pause_reading()
@@ -355,6 +365,12 @@ def _needs_our_release(difference: str) -> ChannelClosed:
         refused=True,
         release=RELEASE,
     )
+
+
+def _largest_fragment(headers: Headers) -> float:
+    """Release 0.4.0 does not say."""
+    said = _number(headers, _FRAGMENT) if _FRAGMENT in headers else 0
+    return min(max(FRAGMENT_BYTES, said), LARGEST_FRAGMENT_BYTES)
 
 
 def _number(headers: Headers, name: str) -> float:

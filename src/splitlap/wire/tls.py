@@ -17,7 +17,8 @@ from cryptography import x509
 from splitlap.wire.credentials import Identity, identify, issuer_of
 from splitlap.wire.sockets import tune
 
-READ_BYTES = 64 * 1024
+READ_BYTES = 256 * 1024
+SLICE_BYTES = 64 * 1024  # at a time through OpenSSL, whose buffers never shrink
 RECORD_BYTES = 16 * 1024
 _HEADER_BYTES = 5
 _DATA_HEADERS = b"\x17\x03\x03", b"\x17\x03\x03\x41\x00"  # to the longest that TLS 1.3 allows
@@ -49,10 +50,11 @@ class ChannelClosed(Exception):
 
 
 class _Scratch(threading.local):
-    """One read buffer serves all of a loop's connections: each read is consumed at once."""
+    """Two buffers serve all of a loop's connections: each read is consumed at once."""
 
     def __init__(self) -> None:
         self.buffer = memoryview(bytearray(READ_BYTES))
+        self.plain = memoryview(bytearray(READ_BYTES + 2 * RECORD_BYTES))  # one was begun before
 
 
 _scratch = _Scratch()
@@ -96,14 +98,17 @@ class TlsStream(asyncio.BufferedProtocol):
         self.address = ""
         self.bytes_sent = 0
         self.bytes_received = 0
-        self.on_data: Callable[[bytes], None] = lambda data: None
+        self.on_data: Callable[[bytes | memoryview], None] = lambda data: None
         self.on_writable: Callable[[], None] = lambda: None
         self.on_closed: Callable[[ChannelClosed], None] = lambda closed: None
 
     def write(self, data: bytes) -> None:
         if data and self.closed is None:
-            self._tls.write(data)
-            self._flush()
+            sealed, whole = [], memoryview(data)
+            for at in range(0, len(data), SLICE_BYTES):
+                self._tls.write(whole[at : at + SLICE_BYTES])
+                sealed.append(self._outgoing.read())
+            self._send(sealed)
 
     def close(self, closed: ChannelClosed) -> None:
         if self.closed is None:
@@ -126,7 +131,7 @@ class TlsStream(asyncio.BufferedProtocol):
         sock = transport.get_extra_info("socket")
         self.address = (transport.get_extra_info("peername") or [""])[0]
         tune(sock)
-        self._advance()
+        self._advance(memoryview(b""))
 
     def get_buffer(self, sizehint: int) -> memoryview:
         return _scratch.buffer
@@ -134,10 +139,11 @@ class TlsStream(asyncio.BufferedProtocol):
     def buffer_updated(self, nbytes: int) -> None:
         if self.closed is None:
             self.bytes_received += nbytes
-            self._incoming.write(_scratch.buffer[:nbytes])
-            if self._records.is_worth_reading(_scratch.buffer[:nbytes]) or self.peer is None:
-                self._advance()
+            data = _scratch.buffer[:nbytes]
+            if self._records.is_worth_reading(data) or self.peer is None:
+                self._advance(data)
             else:
+                self._incoming.write(data)
                 self.on_data(b"")
 
     def pause_writing(self) -> None:
@@ -154,17 +160,12 @@ class TlsStream(asyncio.BufferedProtocol):
         if self.closed is None:
             self._report(ChannelClosed(f"the connection was lost ({exc})"))
 
-    def _advance(self) -> None:
-        records = []
+    def _advance(self, data: memoryview) -> None:
+        size = 0
         try:
-            if self.peer is None:
-                self._shake_hands()
-            while self._incoming.pending:
-                if not (record := self._tls.read(RECORD_BYTES)):
-                    raise ssl.SSLZeroReturnError("the peer ended the session")
-                records.append(record)
-        except ssl.SSLWantReadError:
-            pass
+            for at in range(0, len(data) or 1, SLICE_BYTES):
+                self._incoming.write(data[at : at + SLICE_BYTES])
+                size = self._decrypt(size)
         except (ssl.SSLError, ValueError) as error:
             self._fail(error)
             return
@@ -175,7 +176,22 @@ class TlsStream(asyncio.BufferedProtocol):
             self._spoke_at = time.monotonic()
             self._flush()
         if self.peer is not None:
-            self.on_data(b"".join(records))
+            self.on_data(_scratch.plain[:size])
+
+    def _decrypt(self, size: int) -> int:
+        """Adds all whole records to the `size` plain bytes so far, and returns the new size."""
+        plain = _scratch.plain
+        try:
+            if self.peer is None:
+                self._shake_hands()
+            while self._incoming.pending:
+                more = cast(int, self._tls.read(RECORD_BYTES, cast(bytearray, plain[size:])))
+                if not more:
+                    raise ssl.SSLZeroReturnError("the peer ended the session")
+                size += more
+        except ssl.SSLWantReadError:
+            pass
+        return size
 
     def _shake_hands(self) -> None:
         self._tls.do_handshake()
@@ -185,10 +201,13 @@ class TlsStream(asyncio.BufferedProtocol):
         self.peer_expires_at = certificate.not_valid_after_utc.timestamp()
 
     def _flush(self) -> None:
-        data = self._outgoing.read()
-        if data and not self.transport.is_closing():
-            self.bytes_sent += len(data)
-            self.transport.write(data)
+        if self._outgoing.pending:
+            self._send([self._outgoing.read()])
+
+    def _send(self, sealed: list[bytes]) -> None:
+        if not self.transport.is_closing():
+            self.bytes_sent += sum(map(len, sealed))
+            self.transport.write(b"".join(sealed))
 
     def _fail(self, error: Exception) -> None:
         closed = _explain(error, is_authentic=self.peer is not None)
