@@ -31,7 +31,11 @@ OFFICE_SECONDS = 0.17  # for a trip with one layer that learns, on four cores
 
 
 def describe(figures: Figures) -> str:
+    job, train = figures.job, figures.job.train
     return (
+        f"rank {job.model.rank}, batch {train.batch}, window {train.window}, K {train.bound}, "
+        f"lag {train.lag_bound}, a merge every {train.merge_every}, bits {job.wire.bits}, "
+        f"{len(job.wire.predicted or ())} offices predict\n"
         f"{figures.loop_ms:.1f} ms a trip in the loop and {figures.process_ms:.1f} in all, "
         f"passes of {figures.pass_sizes}, lanes {figures.lanes_busy:.0%} busy, "
         f"{figures.peak_held_share:.0%} of the budget, {figures.rss_mib:.0f} MiB resident, "

@@ -22,6 +22,7 @@ from splitlap.lab.notes import write_case_notes
 from splitlap.learning.model_files import fingerprint
 from splitlap.operator.cluster import init_cluster
 from splitlap.server.allocator import allocator_environment
+from splitlap.storage.commit import read_job
 from splitlap.storage.events import read_events
 from splitlap.storage.registry import RegistrySettings
 
@@ -52,6 +53,7 @@ class Figures:
     peak_held_share: float  # of the budget
     rss_mib: float
     mishaps: dict[str, int]
+    job: Job  # as it was derived
 
     @property
     def hours(self) -> float:
@@ -92,7 +94,7 @@ class _Rig:
         links = draw_links(job, [f"office-{number:03}" for number in range(local.clients or 1)])
         network = cleanup.enter_context(open_network(job, self._names, links, cores=others))
         registry = RegistrySettings(path=str(home / "cluster" / "registry.sqlite"))
-        cluster = init_cluster(home / "cluster", job, registry, fingerprint(model))
+        cluster = self._cluster = init_cluster(home / "cluster", job, registry, fingerprint(model))
         for name in self._names:
             with socket.create_server((network.host(name), 0)) as probe:
                 address = "{}:{}".format(*probe.getsockname())
@@ -128,7 +130,8 @@ class _Rig:
     def _start(self, name: str, module: str, cores: list[int], *words: object) -> psutil.Popen:
         log = self._cleanup.enter_context((self._home / f"{name}.log").open("a"))
         command = [sys.executable, "-m", f"benchmarks.quick_servers.{module}", self._home, *words]
-        environment = os.environ | allocator_environment() | {"OMP_NUM_THREADS": "1"}
+        environment = {"SPLITLAP_LANE_PROCESS": "1", **os.environ, **allocator_environment()}
+        environment["OMP_NUM_THREADS"] = "1"
         if module == "offices":
             environment["CUDA_VISIBLE_DEVICES"] = ""
         pinned = ["taskset", "-c", ",".join(map(str, cores)), *map(str, command)]
@@ -187,6 +190,7 @@ class _Rig:
             held / budget,
             max(memory) / 2**20,
             dict(Counter(x["event"] for x in timed if x["event"] in bad)),
+            read_job(self._cluster.registry),
         )
 
     def _uplink_busy(self, began: float, ended: float) -> float:

@@ -12,7 +12,8 @@ import psutil
 from splitlap.cli.node import add_node_arguments, node_cores, node_folder, run_node
 from splitlap.learning.threads import share_one_heap
 from splitlap.protocol.generation import LEASE_SECONDS, LEAVE_SECONDS
-from splitlap.server.lanes import Lanes, PassHung
+from splitlap.server.lane_process import LaneLost
+from splitlap.server.lanes import Lanes, wants_lane_process
 from splitlap.server.node import ServerOptions, run_server
 from splitlap.server.witness import JobChanged
 
@@ -30,7 +31,7 @@ def run(arguments: argparse.Namespace) -> int:
         node_folder(arguments),
         arguments.listen,
         arguments.model,
-        Lanes(arguments.device, node_cores(arguments)),
+        Lanes(arguments.device, node_cores(arguments), wants_lane_process()),
         arguments.device,
         node_cores(arguments),
         drains=True,
@@ -39,7 +40,7 @@ def run(arguments: argparse.Namespace) -> int:
         run_node(run_server(options), stop_seconds=LEAVE_SECONDS + 2 * LEASE_SECONDS)
     except JobChanged:
         _start_again(arguments.words, "The cluster has moved to another job, or taken one back.")
-    except PassHung as error:
+    except LaneLost as error:
         _start_again(arguments.words, f"Starting again, since {error}. Check this machine.")
     return 0
 

@@ -2,34 +2,28 @@
 
 Threads that share a pass wait for each other at every operation, so the fewer the better. But lanes
 that have no work leave their cores to the others. A narrow model's lanes would queue for the
-interpreter, so it gets a process on each core.
+interpreter, so it gets a process on each core. A GPU's would queue for it with the event loop, so
+it can have one process, in which one pass runs while the next waits.
 """
 
 import asyncio
-import atexit
 import concurrent.futures
-import io
 import math
-import multiprocessing
 import os
-import resource
-import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from multiprocessing.connection import Connection
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from queue import LifoQueue
-from typing import Any, NoReturn, cast
+from typing import NoReturn
 
-import msgspec
 import psutil
-import torch
 from torch import Tensor
 
 from splitlap.errors import RunError
-from splitlap.host.linux.files import memory_file
 from splitlap.job import Job, Model
 from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.known_answer import KnownAnswer
@@ -38,7 +32,9 @@ from splitlap.learning.model_files import Unwritten, weight_files
 from splitlap.learning.sharing import CoreShares
 from splitlap.learning.threads import HeapTrimmer, executor, keep_freed_memory, use_cores
 from splitlap.protocol.leader.placement import SLOW_FACTOR
+from splitlap.protocol.shard.admission import Costs
 from splitlap.server.gpu import GpuWorker
+from splitlap.server.lane_process import Held, HeldGradient, LaneLost, LaneProcess, peak_kib
 from splitlap.server.worker import Done, Sizes, Task, Worker
 
 NARROW_VALUES = 2**17  # tokens times width, in one micro-batch
@@ -58,11 +54,21 @@ HUNG_FACTOR = 20  # times the longest that such a pass has lately taken
 LONGEST_FADE = 0.9  # with each pass, or one that spanned a pause would excuse every later hang
 LEAST_HUNG_SECONDS, FIRST_HUNG_SECONDS = 20.0, 900.0
 LOOK_SECONDS = 1.0
-LOAD = "loading"  # as a kind of pass
+LOAD, FETCH = "loading", "summing"  # as kinds of pass
+QUEUED_PASSES, QUEUED_PASS_SIZE = 2, 4  # in a lane's own process, the second times the usual
 
 
-class PassHung(RunError):
+class PassHung(LaneLost):
     """A pass has hung, and only the end of its process can end it."""
+
+
+def wants_lane_process() -> bool:
+    """It gains a GPU's server several times the trips, since the event loop has the GIL to itself.
+
+    It is off because it has run only on a mock of CUDA. Turn it on once `benchmarks.gpu` has passed
+    with it: journal/quick-servers.md.
+    """
+    return os.environ.get("SPLITLAP_LANE_PROCESS") == "1"
 
 
 def count_lanes(folder: Path, values: int, cores: int) -> int:
@@ -105,10 +111,15 @@ class Lane:
     def __init__(self, loaded: Loaded) -> None:
         self._loaded = loaded
 
+    @property
+    def peak_kib(self) -> int:
+        return peak_kib()
+
     def unload(self) -> None:
         self._block = self._worker = None
 
     def load(self, folder: Path, job: Job) -> None:
+        self.unload()
         self._block, device = self._loaded.block(folder, job), self._loaded.device
         kind = Worker if device == "cpu" else GpuWorker
         self._worker = kind(self._block, job, device)
@@ -122,115 +133,86 @@ class Lane:
         return done
 
 
-class _Load(msgspec.Struct, tag=True):
-    folder: str
-    job: Job
-
-
-class _Run(msgspec.Struct, tag=True):
-    task: Task
-    weights: Any  # None if they are those of the last task
-
-
-class _Line:
-    """One end of a lane's pipe. A message's tensors go round it, through a file in memory."""
-
-    def __init__(self, pipe: Connection, file: io.FileIO, kind: Any) -> None:
-        self._pipe, self._file, self._at = pipe, file, 0
-        self._decoder = msgspec.msgpack.Decoder(kind, ext_hook=self._take)
-
-    def send(self, message: msgspec.Struct) -> None:
-        self._at = 0
-        self._pipe.send_bytes(msgspec.msgpack.encode(message, enc_hook=self._put))
-
-    def receive(self) -> Any:
-        self._at = 0
-        return self._decoder.decode(self._pipe.recv_bytes())
-
-    def close(self) -> None:
-        self._pipe.close()
-        self._file.close()
-
-    def _put(self, tensor: Tensor) -> msgspec.msgpack.Ext:
-        written = os.pwrite(self._file.fileno(), tensor.contiguous().numpy().data, self._at)
-        if written != tensor.nbytes:
-            raise MemoryError
-        self._at += written
-        return msgspec.msgpack.Ext(0, len(tensor).to_bytes(8))
-
-    def _take(self, _code: int, length: memoryview) -> Tensor:
-        tensor = torch.empty(int.from_bytes(length))
-        self._at += os.preadv(self._file.fileno(), [tensor.numpy().data], self._at)
-        return tensor
-
-
 class ForkedLane(Lane):
-    """One model, in a child process that ends when this one does."""
+    """One line to a process that has the model."""
 
-    def __init__(self, siblings: "list[ForkedLane]") -> None:
-        (near, far), file = multiprocessing.Pipe(), io.FileIO(memory_file("lane"), "r+")
-        self.line, theirs = _Line(near, file, Done), _Line(far, file, _Load | _Run)
-        ours = [near, *(lane.line for lane in siblings)]
-        context = multiprocessing.get_context("fork")
-        self.process = context.Process(target=_serve, args=(theirs, ours), daemon=True)
-        self.process.start()
-        atexit.register(self.process.kill)  # before multiprocessing awaits its own SIGTERM
-        far.close()
-        self._weights: Tensor | None = None
+    def __init__(self, process: LaneProcess, line: int = 0) -> None:
+        self.process, self._line = process, line
+        self.held_size = 0  # of a gradient's end, which is summed there
+
+    @property
+    def peak_kib(self) -> int:
+        return self.process.peak_kib
 
     def load(self, folder: Path, job: Job) -> None:
-        self._call(_Load(str(folder), job))
+        if not self._line:
+            self.process.load(self._line, folder, job)
 
     def run(self, task: Task, weights: Tensor) -> Done:
-        changed, self._weights = weights is not self._weights, weights
-        return self._call(_Run(task, weights if changed else None))
-
-    def _call(self, request: _Load | _Run) -> Done:
-        try:
-            self.line.send(request)
-            return cast(Done, self.line.receive())
-        except (EOFError, OSError) as error:
-            raise RuntimeError("a process that computes for this server has died") from error
+        return self.process.run(self._line, task, weights, self.held_size)
 
 
-def _serve(line: _Line, inherited: list[Connection | _Line]) -> None:
-    for other in inherited:
-        other.close()
-    for stop in signal.SIGINT, signal.SIGTERM:  # the server needs its lanes until it has saved
-        signal.signal(stop, signal.SIG_IGN)
-    use_cores(1)
-    lane, weights = Lane(Loaded()), torch.empty(0)
-    with suppress(EOFError, ConnectionError):
-        while True:
-            request = line.receive()
-            if isinstance(request, _Load):
-                lane.load(Path(request.folder), request.job)
-                done = Done([])
-            else:
-                weights = weights if request.weights is None else request.weights
-                done = lane.run(request.task, weights)
-            line.send(done)
+class OpenSum:
+    """Takes the gradients that join the open version. Use `add` and `take` from one thread.
+
+    What they return is for the replica. A sum that a lane's process holds crosses once, at the step.
+    """
+
+    def __init__(self, lanes: "Lanes", size: int) -> None:
+        self._lanes, self._size = lanes, size
+        self._held: Held | None = None
+
+    def below(self, done: Done) -> Tensor:
+        """Returns the shared block's part of a pass's gradient."""
+        gradient: Tensor | HeldGradient = done.gradient
+        return gradient.below if isinstance(gradient, HeldGradient) else gradient[: -self._size]
+
+    def add(self, done: Done, weight: float = 1) -> Tensor | None:
+        gradient: Tensor | HeldGradient = done.gradient
+        if not isinstance(gradient, HeldGradient):
+            return gradient[-self._size :] if weight == 1 else weight * gradient[-self._size :]
+        process = self._lanes.apart
+        assert process is not None
+        self._held = self._held or process.new_sum()
+        process.add(self._held, gradient, weight)
+        return None
+
+    def take(self) -> Tensor | None:
+        held, self._held = self._held, None
+        return self._lanes.fetch(held) if held else None
+
+
+def _lane_with(device: str, cores: int) -> Lane:
+    use_cores(cores)
+    return Lane(Loaded(device))
 
 
 class Lanes:
     known_answer: KnownAnswer  # once they are loaded
 
-    def __init__(self, device: str, cores: int) -> None:
-        """Forks, so make it before any thread starts."""
+    def __init__(self, device: str, cores: int, is_apart: bool = False) -> None:
+        """Forks, so make it before any thread starts. `is_apart`: all passes run in one child."""
         self._device, self._cores = device, cores
         self._shares_core = device == "cpu" and len(os.sched_getaffinity(0)) == 1  # with the loop
-        self._forked: list[ForkedLane] = []
-        for _ in range(cores if device == "cpu" and cores > 1 else 0):
-            self._forked.append(ForkedLane(self._forked))
+        self._processes: list[LaneProcess] = []
+        self.apart: LaneProcess | None = None
+        if is_apart:
+            lane = partial(_lane_with, device, cores if device == "cpu" else 1)
+            self.apart = LaneProcess(lane, device, QUEUED_PASSES + 1, [])
+            self._processes, self._shares_core = [self.apart], False
+        elif device == "cpu" and cores > 1:
+            for _ in range(cores):
+                lane = partial(_lane_with, device, 1)
+                self._processes.append(LaneProcess(lane, device, 1, self._processes))
         self._all: list[Lane] = []
         self._free: LifoQueue[Lane] = LifoQueue()  # the lane that last ran has the newest weights
         self._job: Job | None = None
         self._base: Unwritten | None = None
         self._loading, self._counting = threading.Lock(), threading.Lock()
-        self._running_since: dict[Lane, float] = {}
-        self._kinds: dict[Lane, tuple[str, float]] = {}  # of each lane's last pass, with its size
+        self._running_since: dict[object, float] = {}
+        self._kinds: dict[object, tuple[str, float]] = {}  # of each lane's last pass, with its size
         self._longest: dict[str, float] = {}  # seconds for a micro-batch, by the kind of pass
-        self._entering = threading.Lock()
+        self._entering, self._fetching = threading.Lock(), threading.Lock()
         self._in_micro_batches: Callable[[bytes], float] = lambda activation: 1
         self._recent_seconds = self._recent_trips = 0.0
         self.seconds_per_micro_batch = 0.0
@@ -247,7 +229,8 @@ class Lanes:
     def own_memory(self) -> int:
         """Bytes that the child processes use besides what they share with this one."""
         with suppress(psutil.Error):
-            return sum(psutil.Process(x.process.pid).memory_full_info().uss for x in self._forked)
+            children = (psutil.Process(each.process.pid) for each in self._processes)
+            return sum(each.memory_full_info().uss for each in children)
         return 0
 
     async def load(self, folder: Path, job: Job, sizes: Sizes) -> None:
@@ -259,13 +242,31 @@ class Lanes:
         if job != self._job:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
+    def fitted(self, costs: Costs) -> Costs:
+        """A pass that waits for its turn may as well fill."""
+        if not self.apart:
+            return costs
+        return replace(costs, pass_size=QUEUED_PASS_SIZE * costs.pass_size, is_queued=True)
+
+    def open_sum(self, size: int, job: Job) -> OpenSum:
+        """Begins a generation. A correction other than the refresh needs each pass's gradient."""
+        for lane in self._all:
+            if self.apart and isinstance(lane, ForkedLane):
+                lane.held_size = size if job.train.refreshes else 0
+        return OpenSum(self, size)
+
+    def fetch(self, total: Held) -> Tensor:
+        assert self.apart is not None
+        with self._fetching, self._watched(FETCH, FETCH):
+            return self.apart.take(QUEUED_PASSES, total)
+
     async def watch_for_hangs(self) -> NoReturn:
         """Raises `PassHung` once a pass has taken far longer than usual.
 
         Such a server still sends heartbeats, and would keep its offices for ever. This counts polls
         and not the clock, so that a pause of the whole process is no hang.
         """
-        looks: dict[tuple[Lane, float], int] = {}
+        looks: dict[tuple[object, float], int] = {}
         while True:
             await asyncio.sleep(LOOK_SECONDS)
             with self._counting:
@@ -303,13 +304,17 @@ class Lanes:
         return await asyncio.wrap_future(running)
 
     def _choose(self, folder: Path, sizes: Sizes) -> None:
-        count = count_lanes(folder, sizes.values, self._cores) if self._forked else 1
-        if count == 1 or sizes.values > NARROW_VALUES:  # a graph cannot leave its process
-            while self._forked:
-                self._forked.pop().line.close()
         loaded = self._loaded = Loaded(self._device)
-        self._all = [*self._forked] or [Lane(loaded) for _ in range(count)]
-        self._shares = CoreShares(self._cores, one_each=bool(self._forked))
+        if self.apart:
+            self._all = [ForkedLane(self.apart, line) for line in range(QUEUED_PASSES)]
+            keep_freed_memory()  # for the payloads
+        else:
+            count = count_lanes(folder, sizes.values, self._cores) if self._processes else 1
+            if count == 1 or sizes.values > NARROW_VALUES:  # so that they share their graphs
+                while self._processes:
+                    self._processes.pop().close()
+            self._all = [*map(ForkedLane, self._processes)] or [Lane(loaded) for _ in range(count)]
+        self._shares = CoreShares(1 if self.apart else self._cores, one_each=bool(self._processes))
         self._room = threading.Semaphore(self.count)
         self._threads = executor("compute", 1, self.count)
         for lane in self._all:
@@ -320,29 +325,40 @@ class Lanes:
             _yield_to_other_threads()
         with self._loading:
             lanes = [self._free.get() for _ in self._all]
-            with self._counting:  # it is watched like a pass, since the whole tier waits for it
-                self._running_since[lanes[0]], self._kinds[lanes[0]] = time.monotonic(), (LOAD, 1)
             try:
-                for lane in lanes:
-                    lane.unload()
-                at_once = len(self._forked) or 1
-                with executor("loading", self._cores // at_once, at_once) as threads:
-                    list(threads.map(lambda lane: lane.load(folder, job), lanes))
-                # Not beside them: two teams of threads on the same cores take many times as long.
-                self.known_answer = KnownAnswer(folder, job)
+                with self._watched(lanes[0], LOAD):  # since the whole tier waits for it
+                    for lane in lanes:
+                        lane.unload()
+                    at_once = len(self._processes) or 1
+                    with executor("loading", self._cores // at_once, at_once) as threads:
+                        list(threads.map(lambda lane: lane.load(folder, job), lanes))
+                    # Not beside them: two teams of threads on one core take many times as long.
+                    self.known_answer = KnownAnswer(folder, job)
                 was, self._job = self._job, job
                 if was and (was.model, was.wire) != (job.model, job.wire):  # passes may take longer
                     self._longest = {LOAD: self._longest[LOAD]}
+            except LaneLost as error:  # as it would again, most likely for lack of memory
+                raise RunError(f"{error} while it loaded the model. Free some memory.") from None
             finally:
-                with self._counting:
-                    took = time.monotonic() - self._running_since.pop(lanes[0])
-                    self._longest[LOAD] = max(took, self._longest.get(LOAD, 0))
                 for lane in lanes:
                     self._free.put(lane)
 
+    @contextmanager
+    def _watched(self, where: object, kind: str) -> Iterator[None]:
+        """Lets `watch_for_hangs` see work that is no pass."""
+        with self._counting:
+            self._running_since[where], self._kinds[where] = time.monotonic(), (kind, 1)
+        try:
+            yield
+        finally:
+            with self._counting:
+                took = time.monotonic() - self._running_since.pop(where)
+                self._longest[kind] = max(took, self._longest.get(kind, 0))
+
     def _run(self, task: Task, weights: Tensor) -> Done:
         with self._room_for(task), self._shares.for_pass(self._loaded.in_integers) as used:
-            lane, peak, size = self._free.get(), _peak_kib(), sum(x.cost for x in task.items)
+            lane, size = self._free.get(), sum(x.cost for x in task.items)
+            peak = lane.peak_kib
             with self._counting:
                 self._running_since[lane] = time.monotonic()
                 self._kinds[lane] = task.kind, max(size, len(task.items))
@@ -359,10 +375,11 @@ class Lanes:
         if self._base:
             self._base.require()
         # New memory faults in once, and can make a healthy server's first passes four times slower.
-        if _peak_kib() - peak < WARM_UP_KIB:
+        if lane.peak_kib - peak < WARM_UP_KIB:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
-            self._note_pace(done.seconds * min(1, used.seconds / (ran or 1)), size * share)
+            of_server = 1 if self.apart else min(1, used.seconds / (ran or 1))
+            self._note_pace(done.seconds * of_server, size * share)
         return done
 
     @contextmanager
@@ -388,10 +405,6 @@ class Lanes:
             self._recent_trips = fade * self._recent_trips + trips
             if trips:
                 self.seconds_per_micro_batch = self._recent_seconds / self._recent_trips
-
-
-def _peak_kib() -> int:
-    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
 
 
 def _yield_to_other_threads() -> None:

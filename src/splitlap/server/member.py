@@ -93,7 +93,8 @@ class Member:
         self._learnt = Learnt(start.layouts[0], begin.job)
         self._learnt_size, self._cut_of = self._learnt.layout.size, cache(begin.job.cut_of)
         saved = len(start.client) + len(start.server)
-        self.costs = sizes.costs(self._learnt_size, lanes.count, saved)
+        self.costs = lanes.fitted(sizes.costs(self._learnt_size, lanes.count, saved))
+        self._sum = lanes.open_sum(len(start.server), begin.job)
         self.log, self.to_leader, self._earlier, self._room = log, to_leader, earlier, room
         block = self._whole_block(start)
         self.shard = Shard(
@@ -422,8 +423,7 @@ class Member:
                     self.poller.spawn(channel.finish())
 
     def _accumulate(self, done: Done, joined: s.Accumulate) -> None:
-        own = done.gradient[len(done.gradient) - len(self.replica.weights) :]
-        lags = joined.count * joined.lag
+        own, lags = self._sum.add(done), joined.count * joined.lag
         self.replica.accumulate(own, joined.tokens, joined.count, lags, padding=joined.padding)
 
     def _start_anchor(self, work: s.TargetPass | s.AnchorPass) -> None:
@@ -446,13 +446,12 @@ class Member:
         done, self._done = self._done, None
         assert done is not None
         self._version_terms.append(Term(joined.weight * done.checksum, anchors=1))
-        above = len(self.replica.weights)
 
         def add_above() -> None:
-            self.replica.accumulate(joined.weight * done.gradient[-above:], 0, 0)
+            self.replica.accumulate(self._sum.add(done, joined.weight), 0, 0)
 
         def add_below(merge: PartialMerge, terms: list[Term]) -> None:
-            self._fold_served(merge, terms, joined.weight * done.gradient[:-above], [])
+            self._fold_served(merge, terms, joined.weight * self._sum.below(done), [])
 
         self._run(self._tier, None, add_above)
         if self._has_shared_part(done):
@@ -460,7 +459,7 @@ class Member:
             self._run(self._folder, None, add_below, self._merge, self._merge_terms)
 
     def _has_shared_part(self, done: Done) -> bool:
-        return len(done.gradient) > len(self.replica.weights) or done.rehearsed is not None
+        return len(self._sum.below(done)) > 0 or done.rehearsed is not None
 
     def _settle(
         self, ours: dict[str, Settlement], merge: PartialMerge, terms: list[Term]
@@ -519,6 +518,7 @@ class Member:
     def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
         before = self.replica.weights
+        self.replica.accumulate(self._sum.take(), 0, 0)
         exchange_as_they_do(close, self.replica.sum_over_tier)
         self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
@@ -674,7 +674,7 @@ class Member:
     ) -> None:
         """For the layers of the shared block that this server ran."""
         trips = [(self._learning_at(client), tokens) for client, tokens in joined.trips]
-        self._fold_served(merge, terms, done.gradient[: -len(self.replica.weights)], trips)
+        self._fold_served(merge, terms, self._sum.below(done), trips)
         if done.rehearsed is not None:
             merge.rehearsed += self._learnt.evened(done.rehearsed)
 

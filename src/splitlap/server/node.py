@@ -41,7 +41,8 @@ from splitlap.server.enrol import NO_REGISTRY, ServerIdentity, open_server, serv
 from splitlap.server.gathering import Gathering
 from splitlap.server.gpu import require_gpu
 from splitlap.server.health import Health
-from splitlap.server.lanes import Lanes, PassHung
+from splitlap.server.lane_process import LaneLost
+from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LOANS_PATH
 from splitlap.server.member import FROM_CLIENT
 from splitlap.server.model_check import require_checked
@@ -126,7 +127,7 @@ async def run_server(options: ServerOptions) -> None:
         try:
             with closing(BackgroundLog(watch.folder / LOG_NAME)) as log:
                 await _serve_job(options, watch, log)
-        except (UserError, NoAddressYet, PassHung, asyncio.CancelledError) as error:
+        except (UserError, NoAddressYet, LaneLost, asyncio.CancelledError) as error:
             reason = str(error) or "it was told to stop"
             identity.sightings.note(identity.name, event="left", reason=reason)
             await _write_sightings(watch)

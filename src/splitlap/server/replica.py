@@ -166,7 +166,7 @@ class Replica:
 
     def accumulate(
         self,
-        gradient_sum: Tensor,
+        gradient_sum: Tensor | None,
         tokens: int,
         count: int,
         age_sum: float = 0,
@@ -180,7 +180,8 @@ class Replica:
         `padding` is how many micro-batches' worth of them is not text.
         `age_sum` sums their lags, or for a merge their ages. Only a merge heeds the rest.
         """
-        self._gradient += gradient_sum.to(self._gradient.device)
+        if gradient_sum is not None:  # or it comes later, from a lane's process
+            self._gradient += gradient_sum.to(self._gradient.device)
         self._counts += tokens, count, age_sum, padding, prose_padding
         self._rehearsed += rehearsed
         self._layers += torch.tensor([tokens, count]) if layers is None else layers

@@ -28,6 +28,7 @@ class Costs:
     input_bytes: int = 0  # of tensor 1
     most_scale: int = 1  # of any session
     weights_bytes: int = 0  # of one version, at most
+    is_queued: bool = False  # the lanes are places in the queue of one device
 
     @property
     def largest_message(self) -> int:

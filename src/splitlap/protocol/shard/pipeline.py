@@ -4,6 +4,9 @@ A trip's *age* counts versions from its first forward pass, and K bounds it. Its
 the weights that its gradient is computed on: those of its kept graph, or of its refresh. With a
 `max_lag` of 0 every gradient is exact, and no backward pass runs beside a step. With more, passes
 go on while versions close and are stepped, and a gradient joins whichever is open when it is done.
+
+A GPU's pass costs its host the same whatever its size. So where passes queue for one, a pass that
+is not full waits for the last of its kind to end, and fills meanwhile.
 """
 
 from bisect import bisect_left, insort
@@ -259,7 +262,13 @@ class Pipeline:
     def _share(self, available: int, free_lanes: int) -> int:
         """Divides trips evenly among passes: a last pass of one would cost twice as much for it."""
         most = min(self.costs.pass_size, self.ration or self.costs.pass_size)
-        return ceil(available / max(free_lanes, ceil(available / most)))
+        passes = max(1 if self.costs.is_queued else free_lanes, ceil(available / most))
+        return ceil(available / passes)
+
+    def _waits_to_fill(self, kind: str, available: int, running: Sequence[object]) -> bool:
+        if not self.costs.is_queued or available >= self.costs.pass_size:
+            return False
+        return any(isinstance(each, Pass) and each.kind == kind for each in running)
 
     def _backward(
         self, running: Sequence[object], may_run: Callable[[Trip], bool] | None
@@ -267,7 +276,7 @@ class Pipeline:
         if self.version - self.weights_version > self.max_lag:
             return None
         ready = [trip for trip in filter(may_run, self._ready) if not trip.in_pass]
-        if not ready:
+        if not ready or self._waits_to_fill("backward", len(ready), running):
             return None
         first = ready[0]
         if first.graph is not None:
@@ -301,6 +310,8 @@ class Pipeline:
         # Little's law: what is forwarded beyond K versions' worth of slots would come back stale.
         live = len(self.forwarded) - len(self._expired()) - self._parked
         room = min(most_forwarded - live, len(self.arrived)) if self.bound else len(self.arrived)
+        if self._waits_to_fill("forward", room, running):
+            return None
         trips = _take_most_deserving(self.arrived, self._share(max(0, room), free_lanes), now)
         return self._forward(trips, 0 if lag > self.max_lag else spare) if trips else None
 

@@ -14,6 +14,9 @@ from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.shard.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
+COUNT_SECONDS = (
+    0.0001  # for each session at work, which is some twenty times what counting it takes
+)
 PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
 
 
@@ -32,7 +35,7 @@ class Tallying:
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
         self._changed: dict[str, Account] | None = None  # and a merge's
         self._told: dict[Session, tuple[Account, Ranges, Ranges]] = {}
-        self._counted_at = float("-inf")
+        self._sent_at = self._counted_at = float("-inf")
 
     def note_merge(self, sessions: Collection[Session]) -> None:
         """Makes the answer to this Close carry the ledgers that changed since the last merge."""
@@ -46,12 +49,13 @@ class Tallying:
         last = self.last
         if self.closed is not None or self.trips.done != last.done or expiring > last.expiring:
             return float("-inf")
-        return self._counted_at + GAP_SECONDS * self.servers * (2 if busy else 1)
+        for_leader = self._sent_at + GAP_SECONDS * self.servers * (2 if busy else 1)
+        return max(for_leader, self._counted_at + COUNT_SECONDS * len(self.idle.awake))
 
     def send(
         self, slots_wanted: int, expiring: int, waiting: int, now: float, drift: float = 0
     ) -> None:
-        trips, pipeline = self.trips, self.trips.pipeline
+        trips, pipeline, self._counted_at = self.trips, self.trips.pipeline, now
         all_open = open_trips = 0
         unheard = []
         active, most_work, most_left = self.idle.sums()
@@ -120,7 +124,7 @@ class Tallying:
             self.core.emit(Send(tally))
         else:
             return
-        self.last, self._counted_at, self.closed = replace(tally, work={}), now, None
+        self.last, self._sent_at, self.closed = replace(tally, work={}), now, None
 
     def _most_scheduled(self) -> int:
         """Returns how many slots last until more come.
