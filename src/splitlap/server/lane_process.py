@@ -5,7 +5,7 @@
 2. Payloads and tensors cross through a file in memory, and the kernel copies them without the GIL.
 3. A graph stays in the process, and so may a gradient, which is then summed there. The server has
    a `Held` for it, and the process frees it once that has gone.
-4. Nothing that it holds counts until a step has fetched it. So its death costs what a server's does.
+4. Nothing that it holds counts until a step has fetched it, so its death costs only time.
 """
 
 import atexit

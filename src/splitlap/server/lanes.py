@@ -155,7 +155,7 @@ class ForkedLane(Lane):
 class OpenSum:
     """Takes the gradients that join the open version. Use `add` and `take` from one thread.
 
-    What they return is for the replica. A sum that a lane's process holds crosses once, at the step.
+    What they return is for the replica. A sum that a process holds crosses once, at the step.
     """
 
     def __init__(self, lanes: "Lanes", size: int) -> None:

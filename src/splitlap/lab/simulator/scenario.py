@@ -38,6 +38,7 @@ class OfficeSpec:
     chats: int = 0  # micro-batches in a round
     answers: Answers = "slow"
     most_rounds: int = MOST_ROUNDS
+    has_feedback: bool = False
 
 
 @dataclass(frozen=True)
@@ -155,7 +156,8 @@ def draw(seed: int, clients: int | None = None) -> Scenario:
             gradient_bytes=TRIP_BYTES // 4,
             contribution_bytes=pick([1, 8]) * TRIP_BYTES // 4,
             pass_size=pick([1, 4, 16]),
-            lanes=[1, 1, 4][seed % 3],
+            lanes=[1, 2 if seed % 2 else 1, 4][seed % 3],
+            is_queued=seed % 6 == 1,
         ),
         drafts=train.correction == "refresh" and pick([False, True]),
         server_compute=pick([0.001, 0.005, 0.04]),

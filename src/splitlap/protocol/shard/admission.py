@@ -29,6 +29,7 @@ class Costs:
     most_scale: int = 1  # of any session
     weights_bytes: int = 0  # of one version, at most
     is_queued: bool = False  # the lanes are places in the queue of one device
+    feedback_scale: int = 2  # times the bytes of a plain trip or score, that one of feedback takes
 
     @property
     def largest_message(self) -> int:
