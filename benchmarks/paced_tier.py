@@ -10,7 +10,7 @@ import random
 import threading
 import time
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 from msgspec.structs import replace
 from torch import Tensor
@@ -83,7 +83,8 @@ def node(arguments: list[str]) -> int:
         return step(*given)
 
     def paced_choose(self: lanes.Lanes, *given: Any) -> None:
-        self._cores, self._forked = LANES, [lanes.ForkedLane([])]
+        self._cores = LANES
+        self._forked = self._processes = [Mock()]  # the first is release 0.4.0's name
         with patch.multiple(lanes, count_lanes=lambda *_: LANES, NARROW_VALUES=0):
             choose(self, *given)
         self._shares = CoreShares(1)  # any pass keeps the whole server busy

@@ -10,6 +10,7 @@ from splitlap.job import Job, Model, Train
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.protocol.outcomes import Accumulate
+from splitlap.server.lanes import OpenSum
 from splitlap.server.member import Member
 from splitlap.server.replica import Replica
 
@@ -24,8 +25,8 @@ def step_length(lags, optimizer="soap"):
     def work(collective):
         replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None)
         joined = Accumulate(1, 1, [], 0, lag=lags[collective.rank])
-        member, done = SimpleNamespace(replica=replica), SimpleNamespace(gradient=GRADIENT)
-        Member._accumulate(member, done, joined)
+        member = SimpleNamespace(replica=replica, _sum=OpenSum(None, LAYOUT.size))
+        Member._accumulate(member, SimpleNamespace(gradient=GRADIENT), joined)
         return float(replica.step(len(lags), 0).norm())
 
     (length,) = set(on_tier(len(lags), work))

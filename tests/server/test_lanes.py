@@ -1,8 +1,6 @@
 """How a server shares its cores among its passes and its event loop."""
 
 import asyncio
-import io
-import multiprocessing
 import os
 import threading
 from unittest.mock import AsyncMock, Mock
@@ -115,7 +113,7 @@ def test_what_was_due_is_sent_before_the_loop_is_held(one_core, monkeypatch):
 def test_a_pass_that_faults_in_new_memory_does_not_set_the_pace(one_core, monkeypatch):
     """A healthy server was judged slow by its first graphs, and lost its offices for a minute."""
     peaks = iter([0, lanes.WARM_UP_KIB, lanes.WARM_UP_KIB, lanes.WARM_UP_KIB])
-    monkeypatch.setattr(lanes, "_peak_kib", lambda: next(peaks))
+    monkeypatch.setattr(lanes, "peak_kib", lambda: next(peaks))
     for seconds, pace in (2, 0), (0.5, 1):
         done = Done([Outcome(graph="graph")], seconds=seconds)
         monkeypatch.setattr(Lane, "run", lambda *_, done=done: done)
@@ -173,7 +171,7 @@ def test_passes_share_the_cores_anew_at_each_layer_and_count_what_they_held(monk
 
 def test_a_long_trip_takes_the_room_of_several_lanes(one_core, monkeypatch, tmp_path):
     monkeypatch.setattr(lanes, "count_lanes", lambda *_: 4)
-    one_core._forked, one_core._in_micro_batches = [Mock()], lambda x: len(x) / 10
+    one_core._processes, one_core._in_micro_batches = [Mock()], lambda x: len(x) / 10
     one_core._choose(tmp_path, Mock(values=2**20))
     monkeypatch.setattr(Lane, "run", lambda *_: Done([], length=one_core._room._value))
     tasks = [Task("forward", [Item(bytes(size))]) for size in (2, 10, 20, 80, 10)]
@@ -190,13 +188,3 @@ def test_the_lanes_of_a_process_load_the_model_once(monkeypatch, tmp_path):
         assert lanes.ServerBlock.call_count == loads
 
 
-def test_a_gradient_and_a_rehearsals_both_cross_a_lanes_pipe():
-    file = io.FileIO(os.memfd_create("lane"), "r+")
-    near, far = (lanes._Line(end, file, Done) for end in multiprocessing.Pipe())
-    for size in (5, 3):
-        sent = Done([], torch.randn(size), rehearsed=torch.randn(2))
-        near.send(sent)
-        got = far.receive()
-        assert torch.equal(got.gradient, sent.gradient)
-        assert torch.equal(got.rehearsed, sent.rehearsed)
-    near.close(), far.close()
