@@ -22,6 +22,7 @@ ONE = (
     *("local.servers=1", "local.clients=100", "local.skew=0", "local.shaper=none"),
     *("local.rtt_ms=190", "train.batch=128", "train.window=6", "train.merge_every=1"),
     *("wire.bits=[4,2,4,2]", "wire.predicted=[]", "checkpoint.every_seconds=15"),
+    "model.lora_rank=16",
 )
 TIER = (
     *("local.servers=4", "local.clients=400", "local.skew=0.7", "local.server_cores=4"),
@@ -43,8 +44,8 @@ def describe(figures: Figures) -> str:
     )
 
 
-def one(folder: Path, settings: list[str], seconds: float, arithmetic: str = "calls") -> None:
-    figures = measure(folder, "one", Plan([*ALWAYS, *ONE, *settings], arithmetic, 0, 12, seconds))
+def one(folder: Path, settings: list[str], seconds: float) -> None:
+    figures = measure(folder, "one", Plan([*ALWAYS, *ONE, *settings], "calls", 0, 12, seconds))
     print(describe(figures))
     print(f"{figures.trips_a_second:.1f} trips/s")
 

@@ -31,27 +31,34 @@ def _job(folder: Path) -> Job:
     return Job(model=model, train=Train(sequence_length=TOKENS, batch=128, optimizer="soap"))
 
 
+def honest_trip(worker: Worker, folder: Path, weights: Tensor) -> Item:
+    """Of random tokens, with all that its backward pass needs."""
+    job, codec = worker.job, worker.codec
+    office, own = ClientBlock(folder, job), initial_weights(folder, job)[0]
+    ids = torch.randint(office.vocabulary, (1, job.train.length + 1), generator=torch.Generator())
+    (activation,) = codec.encode(1, office.run(own, ids[:, :-1]))
+    item = Item(activation, mask=b"\xff" * codec.mask_bytes)
+    output = _run(worker, Task("forward", [item]), weights).outcomes[0].payload
+    answer = office.answer(codec.decode(output_kind(True), [output]), ids[:, 1:], True)
+    return replace(item, output=output, gradient=codec.encode(3, answer)[0])
+
+
 class Passes:
     def __init__(self, folder: Path) -> None:
         job = _job(folder)
         narrow.suits = causal.suits = lambda *_: False
         with patch.object(quantiser, "compiled", lambda *_: None):
             self._worker = Worker(ServerBlock(folder, job), job, "cpu")
-        office, codec = ClientBlock(folder, job), self._worker.codec
-        own, self._weights = initial_weights(folder, job)
+        self._weights = initial_weights(folder, job)[1]
         self._version: Tensor | None = None
-        ids = torch.randint(office.vocabulary, (1, TOKENS + 1), generator=torch.Generator())
-        item = Item(codec.encode(1, office.run(own, ids[:, :-1]))[0], mask=b"\xff")
-        output = _run(self._worker, Task("forward", [item]), self._weights).outcomes[0].payload
-        answer = office.answer(codec.decode(output_kind(True), [output]), ids[:, 1:], True)
-        self._item = replace(item, output=output, gradient=codec.encode(3, answer)[0])
+        self._item = honest_trip(self._worker, folder, self._weights)
 
-    def run(self, task: Task, version: Tensor) -> None:
-        """Makes the calls of a pass with as many trips."""
+    def run(self, kind: str, task: Task, version: Tensor) -> None:
+        """Makes the calls of a forward or a backward pass with as many trips."""
         if version is not self._version:
             self._version, self._weights = version, self._weights.clone()
         items = [replace(self._item, examine=each.examine) for each in task.items]
-        done = _run(self._worker, Task(task.kind, items, draft=True), self._weights)
+        done = _run(self._worker, Task(kind, items, draft=True), self._weights)
         assert not any(each.refusal for each in done.outcomes), "it would take another path"
 
 

@@ -1,9 +1,9 @@
 """A real server, whose passes and steps do no arithmetic unless it has a GPU.
 
-python -m benchmarks.quick_servers.server DIR calls|paced|real server INVITE ...
+python -m benchmarks.quick_servers.server DIR calls|paced|real|batched server INVITE ...
 
-With `calls` they make a GPU's calls to torch, and with `paced` they sleep. Screening's verdicts are
-ignored, since the offices replay one trip.
+With `calls` they make a GPU's calls to torch, and with `paced` they sleep. `batched` is real, with
+`batched_step.py`. Screening's verdicts are ignored, since the offices replay one trip.
 """
 
 import sys
@@ -16,7 +16,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from benchmarks.quick_servers import hollow
+from benchmarks.quick_servers import batched_step, hollow
 from splitlap.cli.main import main
 from splitlap.learning.optimizer import BlockOptimizer
 from splitlap.learning.screening import ContributionScreen
@@ -27,6 +27,7 @@ from splitlap.server.worker import Done, Task, Worker
 from splitlap.wire.codec import output_kind
 
 TRIP_SECONDS = {"forward": 0.002, "backward": 0.004}
+LEARNING = "backward", "anchor"
 STEP_SECONDS = 0.05  # a guess: no GPU has timed one
 
 
@@ -35,6 +36,8 @@ def _canned(lane: Worker) -> tuple[dict[str, memoryview], Tensor, Tensor]:
     noise, gradient = torch.randn(lane.shape), torch.randn(lane.block.layout.size) * 1e-3
     kinds = {"forward": output_kind(True), "backward": 4}
     payloads = {name: memoryview(lane.codec.encode(kind, noise)[0]) for name, kind in kinds.items()}
+    payloads["target"] = payloads["held out"] = memoryview(lane.held_out_codec.encode(2, noise)[0])
+    payloads["anchor"] = memoryview(b"")
     return payloads, gradient, checksum(gradient)
 
 
@@ -44,18 +47,18 @@ def do_no_arithmetic(folder: Path, makes_calls: bool) -> None:
     def run(lane: Worker, task: Task, weights: Tensor) -> Done:
         payloads, gradient, summed = _canned(lane)
         hollow_passes = passes(folder) if makes_calls else None
-        began = time.monotonic()
+        began, kind = time.monotonic(), "backward" if task.kind in LEARNING else "forward"
         for part in zip(*((x.activation, x.output, x.gradient) for x in task.items), strict=True):
             bytearray().join(part)  # as on their way to a GPU
         if hollow_passes:
-            hollow_passes.run(task, weights)
+            hollow_passes.run(kind, task, weights)
         else:
-            time.sleep(TRIP_SECONDS[task.kind] * len(task.items))
+            time.sleep(TRIP_SECONDS[kind] * len(task.items))
         outcomes = [
             Outcome(bytes(payloads[task.kind]), draft=True, is_prose=True) for _ in task.items
         ]
         seconds = time.monotonic() - began
-        if task.kind == "forward":
+        if kind == "forward":
             return Done(outcomes, seconds=seconds)
         return Done(outcomes, gradient.clone(), seconds, 1.0, checksum=summed)
 
@@ -72,7 +75,6 @@ def do_no_arithmetic(folder: Path, makes_calls: bool) -> None:
         limits["cpu"] = limits["cuda"]
     lanes.count_lanes = lambda *_: 1
     lanes.Lanes.__init__ = _on_one_core(lanes.Lanes.__init__)
-    gathering.has_choice = gathering._needs_fine_bits = lambda *_: False
 
 
 def _on_one_core(real: Callable[..., None]) -> Callable[..., None]:
@@ -105,7 +107,10 @@ def note_passes(path: Path) -> None:
 
 if __name__ == "__main__":
     home, arithmetic, *words = sys.argv[1:]
-    if arithmetic != "real":
+    gathering.has_choice = gathering._needs_fine_bits = lambda *_: False  # which take minutes
+    if arithmetic == "batched":
+        batched_step.install()
+    elif arithmetic != "real":
         do_no_arithmetic(Path(home, "hollow"), arithmetic == "calls")
     ignore_verdicts()
     note_passes(Path(home, "passes.txt"))

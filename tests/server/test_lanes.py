@@ -186,5 +186,3 @@ def test_the_lanes_of_a_process_load_the_model_once(monkeypatch, tmp_path):
         for _ in range(3):
             Lane(loaded).load(tmp_path, job)
         assert lanes.ServerBlock.call_count == loads
-
-

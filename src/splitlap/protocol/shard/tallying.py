@@ -14,9 +14,7 @@ from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.shard.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
-COUNT_SECONDS = (
-    0.0001  # for each session at work: some twenty times what counting it takes
-)
+COUNT_SECONDS = 0.0001  # for each session at work: some twenty times what counting it takes
 PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
 
 
