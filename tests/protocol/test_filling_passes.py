@@ -3,8 +3,20 @@
 from dataclasses import replace
 from statistics import fmean
 
+import pytest
+from test_simulator_seeds import check
+
 from splitlap.job import Train
-from splitlap.lab.simulator.scenario import TOKENS, TRIP_BYTES, OfficeSpec, Scenario, make_job
+from splitlap.lab.simulator.scenario import (
+    TOKENS,
+    TRIP_BYTES,
+    OfficeSpec,
+    Scenario,
+    draw,
+    draw_with_lag,
+    draw_with_loans,
+    make_job,
+)
 from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.core import Shard
@@ -38,3 +50,11 @@ def test_a_pass_fills_while_one_of_its_kind_runs(monkeypatch):
     assert all(size > COSTS.pass_size / 2 for size, is_second in queued if is_second)
     assert any(size == 1 for size, is_second in side_by_side if is_second)
     assert fmean(size for size, _ in queued) > fmean(size for size, _ in side_by_side)
+
+
+@pytest.mark.parametrize("drawn", [draw, draw_with_lag, draw_with_loans])
+def test_every_promise_holds_where_passes_queue(drawn):
+    for scenario in map(drawn, range(12)):
+        check(
+            replace(scenario, costs=replace(scenario.costs, pass_size=4, lanes=2, is_queued=True))
+        )

@@ -14,7 +14,7 @@ from splitlap.protocol.shard.session import LEAST_STALL_SECONDS, Session
 from splitlap.protocol.shard.trips import Trips
 
 GAP_SECONDS = 0.001  # for each server, so that the leader's load does not grow with the tier
-COUNT_SECONDS = 0.0001  # for each session at work: some twenty times what counting it takes
+SESSIONS, COUNT_SECONDS = 40, 0.005  # for each so many at work: twenty times what a count takes
 PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
 
 
@@ -48,7 +48,9 @@ class Tallying:
         if self.closed is not None or self.trips.done != last.done or expiring > last.expiring:
             return float("-inf")
         for_leader = self._sent_at + GAP_SECONDS * self.servers * (2 if busy else 1)
-        return max(for_leader, self._counted_at + COUNT_SECONDS * len(self.idle.awake))
+        return max(
+            for_leader, self._counted_at + COUNT_SECONDS * (len(self.idle.awake) // SESSIONS)
+        )
 
     def send(
         self, slots_wanted: int, expiring: int, waiting: int, now: float, drift: float = 0
