@@ -176,7 +176,7 @@ def main() -> int:
     add = parser.add_argument
     add("--out", type=lambda x: Path(x).resolve(), required=True, metavar="DIR")
     add("--device", choices=["cpu", "cuda"], default="cuda", help="default: cuda")
-    add("--small", action="store_true", help="a model of 3 narrow layers, to try the command")
+    add("--small", action="store_true", help="a model of 32 channels, to try the command")
     add("--only", nargs="+", choices=LIMITS, default=LIMITS)
     add("--work", type=Path, help=argparse.SUPPRESS)
     add("--part", help=argparse.SUPPRESS)
@@ -194,7 +194,7 @@ def main() -> int:
     given.out.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as work:
         given.work, has_all = Path(work), True
-        rig.write_models(given.work, "random-small" if given.small else "random")
+        rig.write_models(given.work, "random-hollow" if given.small else "random")
         for name in given.only:
             has_all &= run_apart(name, max(0, min(LIMITS[name], until - time.monotonic())), given)
     print((given.out / "results.jsonl").read_text(), end="")
