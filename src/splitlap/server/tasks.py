@@ -9,6 +9,7 @@ from torch import Tensor
 
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
+from splitlap.protocol.tier_messages import Retired
 
 
 class Item(Struct, array_like=True):
@@ -24,6 +25,7 @@ class Item(Struct, array_like=True):
     cost: float = 1
     weight: float = 1  # of its gradient, and so of tensor 4 and the office's half too
     stops: tuple[int, ...] = ()  # the tokens that end its office's answers
+    is_late: Retired = False  # a loan crosses to and from servers of release 0.4.0
     reference: bytes = b""  # forward or held out: as in an Activation
     weights: tuple[float | None, ...] = ()  # backward: as in a Gradient
 
