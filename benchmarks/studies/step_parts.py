@@ -8,6 +8,7 @@ The others are taken to send what it sends. Wire times are for 1 Gbit/s.
 import sys
 import time
 from collections.abc import Callable, Sequence
+from statistics import fmean
 
 import torch
 from torch import Tensor
@@ -43,26 +44,28 @@ def processor_seconds(work: Callable[[], object], times: int = 1) -> float:
     return round((time.process_time() - began) / times, 3)
 
 
-def measure(rank: int) -> dict[str, float]:
+def measure(rank: int, upgraded: bool) -> dict[str, float]:
     shapes = {}
     for at, (outputs, inputs) in enumerate(MATRICES * LAYERS):
         shapes |= {f"{at}.lora_A.weight": (rank, inputs), f"{at}.lora_B.weight": (outputs, rank)}
     layout, tier = Layout(tuple(shapes), tuple(shapes.values())), Echo()
     job = Job(Model("", lora_rank=rank), train=Train(optimizer="soap", learning_rate=1e-3))
     gradient = torch.randn(layout.size)
-    replica = Replica(layout, job, tier, gradient, None)
+    replica = Replica(layout, job, tier, gradient, None, upgraded=upgraded)
 
-    def step() -> float:
+    def step() -> tuple[float, float]:
         replica.accumulate(gradient.roll(tier.sent % 997), 512, 1)
-        return processor_seconds(lambda: replica.step(SERVERS, 0))
+        began = time.monotonic()
+        return processor_seconds(lambda: replica.step(SERVERS, 0)), time.monotonic() - began
 
-    seconds = [step() for _ in range(YOUNG_STEPS + TIMED_STEPS)][YOUNG_STEPS:]
+    timings = [step() for _ in range(YOUNG_STEPS + TIMED_STEPS)][YOUNG_STEPS:]
+    working, lasting = (round(fmean(each), 3) for each in zip(*timings, strict=True))
     optimizer = replica._optimizer
     return {
         "weights": layout.size,
         "wire": round(8 * tier.sent / (YOUNG_STEPS + TIMED_STEPS) / 1e9, 2),
-        "step": round(sum(seconds) / TIMED_STEPS, 3),
-        **replica.stopwatch.fields("step"),
+        "step": working,
+        "step by the clock": lasting,
         "accumulate": processor_seconds(lambda: replica.accumulate(gradient, 512, 1), 5),
         "pack own state": processor_seconds(optimizer.state),
         "all state's bytes": SERVERS * sum(x.nbytes for x in optimizer.state().values()),
@@ -73,4 +76,5 @@ if __name__ == "__main__":
     torch.set_num_threads(1)
     keep_freed_memory()
     for given in sys.argv[1:] or ["16", "64"]:
-        print(given, measure(int(given)), flush=True)
+        for upgraded in False, True:
+            print(given, f"{upgraded=}", measure(int(given), upgraded), flush=True)

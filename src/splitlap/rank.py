@@ -15,7 +15,7 @@ from splitlap.profiles import Facts, Speed
 NARROW_WIDTH = 512  # below this, a trip's time is in its links and its calls, not its arithmetic
 TOKENS_A_WEIGHT = 8  # at which half of a job's text is wasted
 RANKS = (16, 32, 64)  # a higher one would not reach the main job's quality sooner
-PRICE, NARROW_PRICE = 8, 0.11  # times rank over width: the share that an adapter adds to a trip
+PRICE, NARROW_PRICE = 4, 0.11  # times rank over width: the share that an adapter adds to a trip
 
 
 def ranks(job: Job, facts: Facts) -> list[int]:

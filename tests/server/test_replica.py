@@ -83,7 +83,7 @@ def test_an_overflow_in_one_servers_part_stops_them_all_and_spoils_none():
 def test_a_large_block_steps_in_16_bits_on_identical_replicas(size, scale, monkeypatch):
     job, versions = make_job(), GRADIENTS * scale
     exact = train(size, job, versions)[0][0] - 1
-    monkeypatch.setattr("splitlap.server.replica.ROUNDED_FROM", LAYOUT.size)
+    monkeypatch.setattr("splitlap.server.crossing.ROUNDED_FROM", LAYOUT.size)
     results = [weights for weights, _ in train(size, job, versions)]
     assert 0 < (results[0] - 1 - exact).norm() < 0.01 * exact.norm()
     assert all(torch.equal(weights, results[0]) for weights in results)
@@ -92,7 +92,7 @@ def test_a_large_block_steps_in_16_bits_on_identical_replicas(size, scale, monke
 
 
 def test_counts_of_tokens_are_not_rounded_with_the_gradients(monkeypatch):
-    monkeypatch.setattr("splitlap.server.replica.ROUNDED_FROM", LAYOUT.size)
+    monkeypatch.setattr("splitlap.server.crossing.ROUNDED_FROM", LAYOUT.size)
 
     def work(collective):
         start = torch.zeros(LAYOUT.size)

@@ -49,6 +49,12 @@ def checksum(gradient: Tensor, offset: int = 0) -> Tensor:
     return torch.cat([sums.roll(offset) if offset else sums, torch.linalg.vector_norm(sums)[None]])
 
 
+def joined(pieces: Sequence[Tensor]) -> Tensor:
+    """Derives a gradient's checksum from those of its pieces."""
+    sums = torch.stack(list(pieces))[:, :-1].sum(0)
+    return torch.cat([sums, torch.linalg.vector_norm(sums)[None]])
+
+
 def change(before: Tensor, after: Tensor) -> Tensor:
     """Derives the checksum of an intended change from the gradient's before and after it."""
     return torch.cat([after[:-1] - before[:-1], after[-1:] + before[-1:]])

@@ -133,9 +133,8 @@ class Engine:
             self.lanes.forget_pace()  # it was paused or slow then, and may not be now
         self._took_part_in = begin.generation
         self.remains.free()
-        replica = await asyncio.to_thread(
-            Replica, self.shape.server, job, collective, start.server, start.optimizer
-        )
+        block = self.shape.server, job, collective, start.server, start.optimizer
+        replica = await asyncio.to_thread(Replica, *block, upgraded=begin.upgraded)
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors

@@ -5,6 +5,7 @@ that addition is done twice, so replicas stay bit-identical even on different pr
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple, cast
 
 import numpy as np
@@ -19,6 +20,7 @@ from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
 from splitlap.server import checksums
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
+from splitlap.server.crossing import crossing_for
 from splitlap.server.stopwatch import Stopwatch
 from splitlap.storage.contents import read_sealed, to_file
 from splitlap.storage.room import Room
@@ -27,26 +29,13 @@ WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
 STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
 STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
-ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
-SUMMED_COLUMNS = 2**17
 LAST_COVERS = 2  # that are kept for the last merge, since what is to come is only an estimate
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
-
-
-def exchanged_dtype(job: Job, layout: Layout, servers: int) -> torch.dtype:
-    """Picks the type in which gradients and changes cross. Sums and weights are always fp32."""
-    rounds = job.wire.codec != "fp32" and layout.size >= ROUNDED_FROM and servers > 1
-    return torch.bfloat16 if rounds else torch.float32
 
 
 def no_layer_counts(job: Job) -> Tensor:
     """Makes zero counts of tokens and micro-batches: a row a layer, or one with one cut."""
     return torch.zeros(job.model.learning_layers if job.model.cuts else 1, 2)
-
-
-def _summed(rows: Tensor) -> Tensor:
-    """Adds the servers' rows in fp32. A few columns at a time are widened, in the cache."""
-    return torch.cat([x.sum(0, dtype=torch.float32) for x in rows.split(SUMMED_COLUMNS, 1)])
 
 
 class Total(NamedTuple):
@@ -98,7 +87,7 @@ class Replica:
     Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
     With `shared_width` it is the shared client block of a model that wide, and a step is a merge.
     Every office is sent that step, so gradients too few to hide each other's words wait, in the
-    optimizer's state, for more.
+    optimizer's state, for more. In an `upgraded` tier a large block may cross in bytes.
     """
 
     summed: Summed  # by the last step
@@ -114,12 +103,13 @@ class Replica:
         optimizer_state: dict[str, Tensor] | None,
         *,
         shared_width: int | None = None,
+        upgraded: bool = False,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
         self.stopwatch = Stopwatch()
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
-        self._dtype = exchanged_dtype(job, layout, collective.size)
+        self._crossing = crossing_for(job, self._sizes, upgraded)
         own, device = owned[collective.rank], collective.device
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
@@ -209,9 +199,9 @@ class Replica:
         return int(self._gather(self._gradient.new_tensor([own]), [1] * len(self._sizes)).max())
 
     def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
-        sent, terms = self._gradient.to(self._dtype), []
-        if sent is not self._gradient:  # so that rounding needs no wider tolerance
-            terms.append(Term(checksums.change(checksum(self._gradient), checksum(sent))))
+        (sent, rounded), terms = self._crossing.pieces(self._gradient), []
+        if rounded is not None:  # so that rounding needs no wider tolerance
+            terms.append(Term(checksums.change(checksum(self._gradient), rounded)))
         with self.stopwatch.timing("reduce"):
             total = self._reduce(sent)
         if self._waiting:
@@ -257,9 +247,10 @@ class Replica:
         own = self.weights.split(self._sizes)[self._collective.rank]
         with self.stopwatch.timing("optimizer"):
             change = self._optimizer.change(gradient, step, norm, own)
-        change = hardshrink(change, SMALLEST_CHANGE).to(self._dtype)
+        change = self._crossing.coded(hardshrink(change, SMALLEST_CHANGE))
         with self.stopwatch.timing("gather"):
-            self.weights = self._gather(change, self._sizes).float().add_(self.weights)
+            changes = self._gather(change, self._crossing.lengths)
+            self.weights = self._crossing.changed(self.weights, changes)
         return self.weights
 
     @property
@@ -335,10 +326,9 @@ class Replica:
         scales = scales.repeat_interleave(len(self.weights) // len(each))
         return total.gradient * scales.split(self._sizes)[self._collective.rank], fewest
 
-    def _reduce(self, sent: Tensor) -> Total:
+    def _reduce(self, pieces: Sequence[Tensor]) -> Total:
         counts = self._note(*self._counts, *self._layers.flatten().tolist())
-        pieces = sent.split(self._sizes)
-        sizes = [size + len(counts) for size in self._sizes]
+        sizes = [length + len(counts) for length in self._crossing.lengths]
         outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
         length = sizes[self._collective.rank]
         parts = self._collective.exchange(outgoing, [length] * len(sizes)).view(-1, length)
@@ -349,7 +339,7 @@ class Replica:
         totals = notes.flatten().clone().view(torch.float32).view(len(sizes), -1).sum(0).tolist()
         whole = len(self._counts)
         layers = torch.tensor(totals[whole:]).view_as(self._layers)
-        return Total(_summed(sums), layers, *totals[:whole])
+        return Total(self._summed(sums), layers, *totals[:whole])
 
     def _reduce_rehearsed(self) -> Tensor:
         """Sums the tier's rehearsed gradients.
@@ -357,10 +347,13 @@ class Replica:
         They stay apart from the rest, since only the whole merge's tokens tell their weight.
         """
         own, self._rehearsed = torch.zeros(len(self.weights)) + self._rehearsed, 0
-        pieces = own.to(self.weights.device, self._dtype).split(self._sizes)
-        length, servers = self._sizes[self._collective.rank], len(self._sizes)
+        pieces, _ = self._crossing.pieces(own.to(self.weights.device))
+        length, servers = len(pieces[self._collective.rank]), len(pieces)
         parts = self._collective.exchange(pieces, [length] * servers)
-        return _summed(parts.view(servers, length))
+        return self._summed(parts.view(servers, length))
+
+    def _summed(self, rows: Tensor) -> Tensor:
+        return self._crossing.summed(rows, self._sizes[self._collective.rank])
 
     def sum_over_tier(self, own: list[float]) -> list[float]:
         """All servers must call it together."""
@@ -372,4 +365,4 @@ class Replica:
 
     def _note(self, *numbers: float) -> Tensor:
         """Packs fp32 numbers, to travel unrounded at the end of a message."""
-        return self._gradient.new_tensor(numbers).view(self._dtype)
+        return self._gradient.new_tensor(numbers).view(self._crossing.dtype)

@@ -32,9 +32,10 @@ from splitlap.learning.threads import trim_heap, use_cores
 from splitlap.profiles import Speed
 from splitlap.recipe import trip_tokens
 from splitlap.server.collective import Collective
+from splitlap.server.crossing import crossing_for
 from splitlap.server.gathering import server_speed
 from splitlap.server.lanes import NARROW_VALUES, Lanes, count_lanes
-from splitlap.server.replica import Replica, exchanged_dtype
+from splitlap.server.replica import Replica
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.wire.codec import office_codec, output_kind
 
@@ -241,8 +242,8 @@ class Bench:
 
 def _exchange_bytes(job: Job, layout: Layout) -> int:
     servers = job.local.servers
-    block_bytes = layout.size * exchanged_dtype(job, layout, servers).itemsize
-    return round(2 * block_bytes * (1 - 1 / servers))
+    crossing = crossing_for(job, [layout.size // servers + 1] * servers, may_use_bytes=True)
+    return 2 * sum(crossing.lengths[1:]) * crossing.dtype.itemsize
 
 
 def _handling(sizes: Sizes) -> list[float]:
