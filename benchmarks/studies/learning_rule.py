@@ -37,6 +37,7 @@ from splitlap.learning.optimizer import BlockOptimizer, server_step, shared_step
 from splitlap.learning.precision import layer_dtype
 from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.threads import keep_freed_memory
+from splitlap.server.crossing import InBytes
 from splitlap.wire.codec import Codec, output_kind
 
 ROWS, PASS_TOKENS, CPU = 8192, 1024, torch.device("cpu")
@@ -53,6 +54,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("--lags", type=int, nargs="+", default=(0,), help="of the servers' passes, taken in turn")
     add("--cuts", type=int, nargs="*", default=(), help="of the largest offices, if they are lower")
     add("--a-every", type=int, help="versions between steps of the offices' A, in a scale model")
+    add("--in-bytes", action="store_true", help="round the servers' steps as a large tier does")
     add("--pooled", action="store_true", help="the servers' rule for every tensor")
     add("--stop", type=float, nargs="*", default=(), help="also score at these shares of the job")
     add("--held-out", type=int, default=32768, help="tokens")
@@ -157,6 +159,12 @@ class Study:
             return tensor.detach()
         return self.codec.decode(kind, self.codec.encode(kind, tensor)).view_as(tensor)
 
+    def crossed(self, flat: Tensor) -> Tensor:
+        if not self.options.in_bytes:
+            return flat
+        crossing = InBytes([len(flat)])
+        return crossing.changed(torch.zeros_like(flat), crossing.coded(flat))
+
     def gradients(self, client: Tensor, server: Tensor, rows: Tensor) -> tuple[Tensor, Tensor]:
         """Summed over the tokens. With `wire.bits` the tensors are coded, drafted and refreshed."""
         labels = self.row_of[rows[:, 1:]].flatten()
@@ -224,7 +232,7 @@ class Study:
                 inbox[due].ages.append(due - held)
                 inbox[next_merge].add(own, cut, layers)
             step = server_step(job, progress, self.batch * length, 1, fmean(options.lags))
-            change = upper.change(total, step)
+            change = self.crossed(upper.change(self.crossed(total), step))
             if (merge := inbox.pop(version, None)) and (count := len(merge.ages)):
                 sizes = count * length, count / self.batch, fmean(merge.ages)
                 step = shared_step(job, progress, *sizes, self.base.width)
