@@ -63,7 +63,7 @@ class Case:
     epoch: int = 0  # trips of a whole job in miniature, to run in place of a slice
     seed: int = 0
     run: str = ""  # a real run's folder, whose logged timings the cuts are then chosen from
-    keys: str = "train.batch=128"  # of the job, between commas
+    keys: str = "train.batch=128,model.lora_rank=16"  # of the job, between commas
 
 
 def measure(case: Case) -> str:
