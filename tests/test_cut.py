@@ -116,6 +116,11 @@ def test_a_deadline_gets_the_rank_that_suits_the_tokens_before_it():
     assert [derived(job, facts_of()).model.rank for job in jobs] == [16, 32, 64]
 
 
+def test_a_rank_is_no_higher_than_a_servers_memory_holds():
+    rooms = (replace(facts_of(), server_room=gib * 2**30) for gib in (-1, 5, 9))
+    assert [derived(Job(Model("any")), facts).model.rank for facts in rooms] == [16, 32, 64]
+
+
 @pytest.mark.parametrize("share", [0.001, 0.01, 0.03, 0.1, 0.3])
 def test_a_job_that_begins_without_most_of_its_text_ends_with_the_same_rank_and_cut(share):
     asked, whole = Job(Model("any")), facts_of(offices=20)

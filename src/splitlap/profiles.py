@@ -86,3 +86,4 @@ class Facts(Struct, frozen=True):
     in_shifts: bool = False  # the offices' hours do not overlap
     weight_size: float = 0  # the root mean square of its layers' matrices. 0: not known
     upgraded: bool = True  # every node knows the newest job keys. See `Rollout.is_upgraded`
+    server_room: float | None = None  # bytes of a server's memory beside its model and its budget

@@ -7,6 +7,8 @@ wastes less of a long text, but slows each pass, and a deadline then leaves it f
 journal/rank.md has the runs behind the constants.
 """
 
+from math import inf
+
 from msgspec.structs import replace
 
 from splitlap.job import Job
@@ -16,14 +18,20 @@ NARROW_WIDTH = 512  # below this, a trip's time is in its links and its calls, n
 TOKENS_A_WEIGHT = 8  # at which half of a job's text is wasted
 RANKS = (16, 32, 64)  # a higher one would not reach the main job's quality sooner
 PRICE, NARROW_PRICE = 4, 0.11  # times rank over width: the share that an adapter adds to a trip
+BYTES_A_WEIGHT = 160  # of a server's room: copies, checkpoints and sums, and the passes beside them
+LEAST_ROOM = (
+    2**28
+)  # bytes that any server is taken to have, since a small job never fills its budget
 
 
 def ranks(job: Job, facts: Facts) -> list[int]:
-    """Returns those that the job may have, the lowest first."""
+    """Returns those that the job may have, the lowest first. Each fits a server's memory."""
     if job.model.lora_rank or job.model.adapter != "lora":
         return [job.model.rank]
-    most = max(RANKS[0], facts.width // 2)
-    return sorted({max(min(rank, most), job.model.rank) for rank in RANKS})
+    most, room = facts.width // 2, inf if facts.server_room is None else facts.server_room
+    higher = {min(rank, most) for rank in RANKS}
+    fitting = (x for x in higher if BYTES_A_WEIGHT * _weights(x, facts) <= max(LEAST_ROOM, room))
+    return [job.model.rank, *sorted(rank for rank in fitting if rank > job.model.rank)]
 
 
 def slowness(rank: int, job: Job, facts: Facts) -> float:
@@ -46,5 +54,9 @@ def at_rank(rank: int, job: Job, facts: Facts) -> Facts:
 
 def useful_share(tokens: float, rank: int, facts: Facts) -> float:
     """Returns the share of so many tokens that an adapter of that rank has room to learn from."""
-    weights = 2 * facts.learnt_a_rank * rank * facts.layers  # A is about as large as B
-    return 1 / (1 + tokens / (TOKENS_A_WEIGHT * max(1, weights)))
+    return 1 / (1 + tokens / (TOKENS_A_WEIGHT * _weights(rank, facts)))
+
+
+def _weights(rank: int, facts: Facts) -> int:
+    """A is about as large as B."""
+    return max(1, 2 * facts.learnt_a_rank * rank * facts.layers)

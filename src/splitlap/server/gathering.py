@@ -6,6 +6,7 @@ once a step is saved. So no server loads its layers until they are filled in. Se
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Callable, Container, Set
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,8 @@ from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.layout import Learnt
+from splitlap.learning.memory import total_bytes
+from splitlap.learning.model_files import weight_files
 from splitlap.learning.positions import longest_input
 from splitlap.learning.precision import Interrupt, is_delicate
 from splitlap.learning.speed import measure_server
@@ -262,6 +265,13 @@ def _needs_fine_bits(base: Base, job: Job, interrupt: Interrupt = None) -> bool:
     return job.wire.codec == "compact" and is_delicate(base.folder, job, interrupt)
 
 
+def _room(base: Base, job: Job, speeds: list[Speed]) -> float:
+    """Takes the others to be like this machine. Servers that were timed on one box share it."""
+    sharing = max(Counter(each.box.name for each in speeds if each.box).values(), default=1)
+    model = sum(file.stat().st_size for file in weight_files(base.folder))
+    return total_bytes() / sharing - model - job.server.memory_mib * 2**20
+
+
 def gathered_facts(
     base: Base,
     job: Job,
@@ -289,5 +299,6 @@ def gathered_facts(
         delicate=_needs_fine_bits(base, job) if delicate is None else delicate,
         longest_input=longest_input(base.folder),
         weight_size=weight_size(base),
+        server_room=_room(base, job, speeds),
     )
     return as_expected(job, facts)
