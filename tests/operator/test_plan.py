@@ -222,6 +222,17 @@ def test_the_named_bottleneck_is_one_whose_cure_helps(settings, step, stage, cur
     assert after.seconds < 0.85 * before.seconds
 
 
+def test_many_offices_that_may_send_long_chats_leave_room_for_graphs():
+    machines = replace(LARGE, costs=replace(LARGE.costs, trip_bytes=2**21))
+    keys = "local.servers=2", "train.batch=32", "train.max_lag=2", "train.prose_length=512"
+    short, long = (
+        expect(*keys, f"train.sequence_length={x}", machines=machines, work=(10,) * 60)
+        for x in (512, 4096)
+    )
+    assert long.seconds == pytest.approx(short.seconds, rel=0.03)
+    assert long.bottleneck == "servers"
+
+
 def test_a_step_that_full_lanes_slow_down_can_be_the_bottleneck():
     keys, work = ("local.servers=4", "train.batch=32", "train.max_lag=2"), (25,) * 24
     idle, crowded = (

@@ -17,6 +17,7 @@ from splitlap.lab.simulator.scenario import (
 )
 from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.shard.admission import Costs
+from splitlap.protocol.shard.core import FEWEST_PROVIDED_FOR
 from splitlap.protocol.shard.pipeline import Pipeline
 
 COSTS = Costs(TRIP_BYTES, TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES // 4, pass_size=1)
@@ -39,7 +40,7 @@ def backward_passes(monkeypatch):
 
 def scenario(rtt, faults=()):
     """One server, with room for three graphs and a second's work in each trip."""
-    room = OFFICES * 7 + 3 * GRAPH_TRIPS + 1
+    room = FEWEST_PROVIDED_FOR + 3 * GRAPH_TRIPS + 1
     job = make_job(Train(sequence_length=TOKENS), room)
     offices = tuple(OfficeSpec(f"client-{n}", 20, 0, rtt) for n in range(OFFICES))
     return Scenario(job, offices, 1, faults, COSTS, drafts=True, server_compute=0.5)

@@ -56,7 +56,7 @@ SLOW_LINK_BYTES_A_SECOND = 100_000
 SLOWEST_LINK_BYTES_A_SECOND = 4_000
 SWEEP_SECONDS = 0.1
 RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
-FEWEST_PROVIDED_FOR = 32  # offices, whose windows no graph may take the room of
+FEWEST_PROVIDED_FOR = 32  # trips, whose room no graph may take
 RESERVED_SHARE = 1 / 3  # of its slots, at one time
 
 AnyPass = Pass | HeldOutPass | GuestPass | AnchorPass | TargetPass
@@ -558,9 +558,9 @@ class Shard(Core):
 
     def _spare_bytes(self) -> int:
         """Returns the bytes of the budget that more graphs may take."""
-        # No more offices than the server has trips open for can hold a window at once.
-        offices = min(len(self.sessions), max(FEWEST_PROVIDED_FOR, self.desk.workload.most_open))
-        for_trips = offices * (self._window + 1) * self.desk.largest_trip
+        # Credit stops at `most_open` trips, and as many again may be at offices that have stalled.
+        credited = max(FEWEST_PROVIDED_FOR, 2 * self.desk.workload.most_open)
+        for_trips = min(len(self.sessions) * (self._window + 1), credited) * self.desk.largest_trip
         spoken_for = for_trips + self.trips.graphs.held_bytes + self.lending.held_bytes
         return self.budget.total - max(spoken_for, self.budget.held)
 
