@@ -174,7 +174,7 @@ class Plan(Message, frozen=True):
     draining: bool = False  # training has stopped, so scoring may have the whole budget
     waiting: frozenset[str] = frozenset()  # clients that get no credit for now: see `Crew`
     is_at_limit: bool = False  # so only an office that has tried in vain gets a trip
-    is_round: bool = False  # so no gradient may lag
+    is_exact: bool = False  # no gradient may lag, as in a short round
     calmest: float = inf  # of any server's `Report`
 
 
@@ -250,6 +250,7 @@ class Close(Message, frozen=True):
     pull: float = 0  # the weight of this server's anchors together, in trips
     pupils: frozenset[str] = frozenset()  # of a round, so anchors hold only their prose
     versions_to_come: int = 0  # in the job, as far as the leader can tell
+    looks: int = 0  # of `anchors`, those that go to each office in turn
 
 
 class Merged(Message, frozen=True):

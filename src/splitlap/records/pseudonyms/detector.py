@@ -9,11 +9,12 @@ The hub is asked only for a model that is not yet on the box.
 import hashlib
 import re
 import sqlite3
+import threading
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -27,7 +28,7 @@ from tokenizers.implementations.bert_wordpiece import BertWordPieceTokenizer
 from splitlap.errors import UserError
 from splitlap.learning.hub import knock
 from splitlap.learning.kernels import encoder
-from splitlap.learning.threads import executor
+from splitlap.learning.threads import executor, use_cores
 
 NAME = "dslim/bert-base-NER-uncased"  # MIT. Uncased, because notes are often in lower case.
 REVISION = "301540b48433e31000058882c971ddd7bc726547"
@@ -113,6 +114,32 @@ class Detector:
                 keep_oldest()
         self._kept.commit()
 
+    @contextmanager
+    def working_ahead(self, texts: Iterable[str], cores: int) -> Iterator[None]:
+        """Tags as much of these texts as other threads can, while this one does something else."""
+        every = (window for text in texts for _, window in windows(text))
+        waiting = deque(each for each in every if self._recall(each) is None)
+        done: list[tuple[str, list[Tag]]] = []
+
+        def work() -> None:
+            use_cores(1)
+            with suppress(Exception):  # none is left, or `study` will meet that fault itself
+                while threading.main_thread().is_alive():
+                    window = waiting.popleft()
+                    done.append((window, self._tagger(window)))
+
+        threads = [threading.Thread(target=work, name="detector") for _ in range(cores)]
+        try:
+            for thread in threads:
+                thread.start()
+            yield
+        finally:
+            waiting.clear()
+            for thread in filter(threading.Thread.is_alive, threads):
+                thread.join()
+        for window, tags in done:
+            self._keep(window, tags)
+
     def tags(self, text: str) -> dict[int, Tag]:
         """Of a text that has been studied, by the position of each word."""
         found: dict[int, Tag] = {}
@@ -177,12 +204,11 @@ def load_reader(folder: Path | None) -> Reader:
     model = _load_model(folder)
 
     def run(ids: list[int], opens: list[bool]) -> tuple[torch.Tensor, torch.Tensor]:
-        output = model(torch.tensor([[first, *ids, last]]), output_hidden_states=True)
+        logits, states = model(torch.tensor([[first, *ids, last]]))
         rows = torch.tensor([False, *opens]).nonzero()[:, 0]
         # The labels are: none, then a first and a later word of each of Tag's four kinds.
-        by_kind = output.logits[0, rows].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
-        probed = output.hidden_states[PROBED_LAYERS]
-        return by_kind, torch.cat([each[0].index_select(0, rows) for each in probed], -1)
+        by_kind = logits[rows].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
+        return by_kind, states[PROBED_LAYERS].transpose(0, 1).index_select(0, rows).flatten(1)
 
     @torch.no_grad()
     def read(window: str) -> Reading:
@@ -247,7 +273,8 @@ def _from_hub() -> Path:
     )
 
 
-def _load_model(folder: Path) -> Any:
+def _load_model(folder: Path) -> Callable[[torch.Tensor], tuple[torch.Tensor, torch.Tensor]]:
+    """Returns what gives each piece's logits, and its states in every layer."""
     from safetensors.torch import load_file
     from transformers import BertConfig, BertForTokenClassification
 
@@ -257,9 +284,14 @@ def _load_model(folder: Path) -> Any:
     ).eval()
     weights = load_file(folder / "model.safetensors")
     model.load_state_dict({name: weights[name] for name in model.state_dict()}, assign=True)
-    encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
-    model.classifier.double()
-    return model
+    encode = encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
+    classify = model.classifier.double()
+
+    def run(ids: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+        states = encode(ids)
+        return classify(states[-1]), states
+
+    return run
 
 
 def _is_sound(file: Path) -> bool:
