@@ -39,7 +39,7 @@ SETTLING_SECONDS, LONGEST_WAIT_SECONDS = 5, 90
 OFFICES_A_PROCESS = 200
 SLOWDOWN, SLICE_SECONDS = 10, 0.01
 FAULTS = [":".join(x) for x in product(["kill", "pause", "slow"], ["follower", "leader"])]
-ETCD_HOST = "127.0.0.46"  # apart from the tests' etcd
+ETCD_HOST = "127.46.{}.{}".format(*divmod(os.getpid() % 2**16, 256))  # apart from any other run's
 
 
 class Seen(NamedTuple):

@@ -59,7 +59,6 @@ from splitlap.protocol.status import Ending
 PLAN_GAP_SECONDS = 0.01  # for each server
 LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
-SHORT_VERSION_SECONDS = 5
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
@@ -136,7 +135,6 @@ class Leader(Core):
         self._work_at_cut = self._folded_at_cut = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
-        self._version_seconds = 0.0
         self._plan_at = self._swept_at = self._began_at = now
         self._all_saved_at = now  # when a cut would last have had no whole step to save
 
@@ -167,7 +165,7 @@ class Leader(Core):
     @property
     def laggards(self) -> list[str]:
         """The slow servers to leave out of the next generation, since every step waits for them."""
-        if self._version_seconds > SHORT_VERSION_SECONDS or not self.plan.admitting:
+        if not self.plan.admitting:
             return []
         placement, owners, me = self.placement, self.directory.owners, self.servers[0]
         # A slow leader holds up everyone, and leading leaves it little time for its own trips.
@@ -635,7 +633,6 @@ class Leader(Core):
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
-        self._version_seconds = self.now - self.cadence.closed_at
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
         is_last = cut and self._is_last_merge()
