@@ -66,12 +66,14 @@ NEWEST_KEYS = (
     "train.expected_tokens",
     "train.weight_scale",
     "train.rounds",
+    "train.feedback_beta",
     "model.cover",
 )
 MOST_TESTED = 2**21  # tokens, with padding: more than the largest test folder can fill
 FIRST_JOB = "1"
 SHORT_DIGEST = 12  # characters
 MOST_ROUNDS = 7  # of answers, for one office
+FEEDBACK_BETA = 0.1
 MOST_KEPT = 2000  # checkpoints: the commit record lists them, and etcd limits its size
 
 JobId = Annotated[str, Meta(pattern=r"\A(1|[0-9]{1,9}-[0-9a-f]{6})\Z")]  # it names a folder
@@ -191,6 +193,7 @@ class Train(Section, frozen=True):
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
     replay: Annotated[float, Meta(ge=0, le=100)] | msgspec.UnsetType = msgspec.UNSET
+    feedback_beta: Positive | msgspec.UnsetType = msgspec.UNSET  # see learning/preference.py
     expected_tokens: Count | msgspec.UnsetType = msgspec.UNSET  # an epoch's, once all have come
     max_tokens: Count | None = None
     max_seconds: Positive | None = None
@@ -239,6 +242,10 @@ class Train(Section, frozen=True):
         if not self.has_anchors:
             return 0
         return MOST_ROUNDS if self.rounds is msgspec.UNSET else self.rounds
+
+    @property
+    def beta(self) -> float:
+        return FEEDBACK_BETA if self.feedback_beta is msgspec.UNSET else self.feedback_beta
 
     @property
     def bound(self) -> int:
@@ -441,6 +448,7 @@ def with_settings(job: Job, settings: Iterable[str]) -> Job:
 def continued(saved: Job, new: Job) -> Job:
     """`new`, for a job that began as `saved`: a derived key that it leaves out keeps its value."""
     require_resumable(saved, new)
+    new = _without_lower_cover(saved, new)
     kept = {key: attrgetter(key)(saved) for key in DERIVED}
     if new.train.mode != saved.train.mode:  # a window that was derived for overlap ends lockstep
         # A window of more than a batch may be too long for a short job: see `recipe._window`.
@@ -497,6 +505,7 @@ def require_resumable(saved: Job, new: Job) -> None:
     fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
     fixed += ["train.chat_epochs", "train.optimizer", "train.correction", "model.cover"]
     fixed += ["train.text", "train.replay"]
+    new = _without_lower_cover(saved, new)
     for key in fixed:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not _is_unset(new, key) and after not in (before, msgspec.UNSET):
@@ -505,6 +514,14 @@ def require_resumable(saved: Job, new: Job) -> None:
                 f"{key} was {was} when this job began and cannot become {after!r}. "
                 "Change it back, or start a new job."
             )
+
+
+def _without_lower_cover(saved: Job, new: Job) -> Job:
+    """A cover that is too low has no effect at a job's start, and so none later."""
+    had, asked = saved.model.cover, new.model.cover
+    if had is msgspec.UNSET or asked is msgspec.UNSET or asked >= had:
+        return new
+    return replace(new, model=replace(new.model, cover=had))
 
 
 def _is_unset(job: Job, key: str) -> bool:

@@ -192,6 +192,11 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         if not knows_split and keeps_facts(choice_in(snapshot.digest)):
             knows_split = is_known(snapshot := read(choice=""))  # as 0.4.0 drew it
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
+        if all(each.held_out for each in sequences):
+            raise UserError(
+                f"{request.data} has only feedback, whose scores are in the job's `status`. Give a "
+                "folder that also has notes or chats."
+            )
         names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
 
     asked = (
@@ -286,7 +291,7 @@ def _sample(
     return [
         recall.Sequence(row, is_held, tokenizer)
         for batches, is_held in ((unseen, knows_split), (seen, False))
-        for batch, opens, owners in batches
+        for batch, opens, owners, _ in batches
         for row in recall.each_chat(batch, owners, opens)
     ]
 
