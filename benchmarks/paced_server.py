@@ -35,7 +35,7 @@ def serve(paces: Path, words: list[str]) -> int:
     largest = 1 if float(paces.read_text().split()[0]) else worker.LARGEST_PASS["cpu"]
     with (
         patch.dict(worker.LARGEST_PASS, cpu=largest),  # as with a large model
-        patch.object(tier, "SLOWEST_STEP_BYTES_A_SECOND", 1),
+        patch.object(tier, "SLOWEST_STEP_BYTES_A_SECOND", 500),  # a tiny model's steps sleep
         patch.object(worker.Worker, "run", paced_run),
         patch.object(Member, "_step_server", paced_step),
     ):

@@ -105,6 +105,7 @@ def begin() -> argparse.Namespace:
     parser.add_argument("model")
     parser.add_argument("corpus", type=Path)
     parser.add_argument("--cut", type=int, default=1)
+    parser.add_argument("--rank", type=int)
     parser.add_argument("--lanes", type=int, help="instead of the server's own count")
     parser.add_argument("--away", type=int, default=2, help="trips beyond one for each lane")
     for name, default in {"neighbour": 0, "turnaround": 0.5, "warm-up": 8, "seconds": 15}.items():
@@ -127,7 +128,7 @@ def prepare(given: argparse.Namespace) -> tuple[Lanes, Path, Job]:
         folder = Path(tempfile.gettempdir(), "random-phi")
         given.model = str(made(folder, lambda out: write_random_model("random", given.corpus, out)))
     train = Train(sequence_length=TOKENS, batch=32, optimizer="soap", schedule="linear")
-    job = Job(model=Model(name=given.model, client_layers=given.cut), train=train)
+    job = Job(model=Model(name=given.model, client_layers=given.cut, lora_rank=given.rank), train=train)
     return lanes, resolve_model(given.model), job
 
 
