@@ -192,6 +192,20 @@ def test_a_slow_server_stays_out_while_slow_and_has_its_share_soon_after(rank):
     assert list(owners.values()).count(slow) >= 2
 
 
+@pytest.mark.parametrize("max_lag", [0, 2])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_server_whose_steps_are_slow_too_costs_only_its_share_of_long_versions(rank, max_lag):
+    train = Train(sequence_length=TOKENS, window=2, batch=32, max_lag=max_lag)
+    offices = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.2) for n in range(12))
+    scenario = Scenario(make_job(train), offices, 3, server_compute=0.3, step_compute=1)
+    world = run(World(scenario), 220)
+    world.tier.slow_down(members(world)[rank], 10)
+    applied = times(run(world, 520), "apply")
+    before, after = (sum(at < x <= at + 200 for x in applied) for at in (20, 320))
+    assert len(members(world)) == 2 and not world.tier.rollbacks
+    assert after > 0.95 * 2 / 3 * before
+
+
 def test_servers_that_stand_down_in_turn_meet_once_the_network_heals():
     """Each rested after standing down, so the next found itself alone and stood down too."""
     cuts = [Fault("partition", 10, 20, number) for number in range(3)]

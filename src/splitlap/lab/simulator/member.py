@@ -112,6 +112,7 @@ class Replicas:
         scenario, others = self.referee.scenario, 1 - 1 / len(self.servers)
         sent = scenario.block_bytes * others * (3 if gathers else 1)
         began = max(self._done_at, process.clock.now + cut) + sent / scenario.tier_rate
+        began += scenario.step_compute * max(each.slowdown for each in self.members.values())
         for each, action in self._arrived.pop(version):
             done_at = began + scenario.tier_delay * self.network.rng.uniform(2, 10)
             self._done_at = max(self._done_at, done_at)

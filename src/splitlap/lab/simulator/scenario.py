@@ -58,6 +58,7 @@ class Scenario:
     costs: Costs = Costs(TRIP_BYTES, 2 * TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES, 4)  # noqa: RUF009
     drafts: bool = False
     server_compute: float = 0.005  # seconds for one micro-batch in one pass
+    step_compute: float = 0  # seconds for a server's part of a step
     tier_delay: float = 0.001
     tier_rate: float = 125e6  # bytes a second, from each server
     block_bytes: int = 2**16  # of the server block, in fp32

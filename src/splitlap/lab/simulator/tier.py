@@ -23,6 +23,7 @@ LONGEST_SAVE_SECONDS = 10  # from its cut
 LONGEST_TRIP_SECONDS = 20  # from its acceptance
 LONGEST_DRAIN_SECONDS = 25  # from the last credit to the end of the generation
 PASSES_AWAITED = 40  # by either of those besides, at the slowest pace since it began
+STEPS_AWAITED = 3
 CHECKPOINTS_MOVED = 8  # whose time on the network each may take besides
 
 STOP_SECONDS = 90  # systemd's
@@ -258,5 +259,7 @@ class Tier:
 
     def _require_within(self, seconds: float, what: str, began_at: float) -> None:
         moving = CHECKPOINTS_MOVED * self.scenario.checkpoint_bytes / self.scenario.tier_rate
-        waited = self.clock.now - max(began_at, self._calm_since) - moving
+        slowdown = max(machine.slowdown for machine in self.machines.values())
+        stepping = STEPS_AWAITED * self.scenario.step_compute * slowdown
+        waited = self.clock.now - max(began_at, self._calm_since) - moving - stepping
         require(waited < seconds, "progress", "{} took {:.0f} s", what, waited)
