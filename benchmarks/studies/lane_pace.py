@@ -128,7 +128,9 @@ def prepare(given: argparse.Namespace) -> tuple[Lanes, Path, Job]:
         folder = Path(tempfile.gettempdir(), "random-phi")
         given.model = str(made(folder, lambda out: write_random_model("random", given.corpus, out)))
     train = Train(sequence_length=TOKENS, batch=32, optimizer="soap", schedule="linear")
-    job = Job(model=Model(name=given.model, client_layers=given.cut, lora_rank=given.rank), train=train)
+    job = Job(
+        model=Model(name=given.model, client_layers=given.cut, lora_rank=given.rank), train=train
+    )
     return lanes, resolve_model(given.model), job
 
 
