@@ -112,7 +112,9 @@ def test_a_long_job_gets_a_high_rank_or_if_it_sets_a_low_one_deep_cuts(assistant
 
 
 def test_a_deadline_gets_the_rank_that_suits_the_tokens_before_it():
-    jobs = (with_settings(Job(Model("any")), [f"train.max_seconds={x * 3600}"]) for x in (0.5, 2, 12))
+    jobs = (
+        with_settings(Job(Model("any")), [f"train.max_seconds={x * 3600}"]) for x in (0.5, 2, 12)
+    )
     assert [derived(job, facts_of()).model.rank for job in jobs] == [16, 32, 64]
 
 
