@@ -113,7 +113,9 @@ def test_listed_questions_keep_what_they_are_about(name):
 
 
 def test_listed_questions_are_not_learnt_if_they_are_bad_or_are_one_chats_turns():
-    assert read("a.jsonl", json.dumps({"label": False, "data": [PAIR]})) == [BAD_ANSWER]
+    [chat] = read("a.jsonl", json.dumps({"label": False, "data": [PAIR]}))
+    assert chat.messages[-1].label is False and not any(each.learnt for each in chat.messages)
+    assert read("a.jsonl", json.dumps({"flagged": True, "data": [PAIR]})) == [BAD_ANSWER]
     [why] = read("a.jsonl", json.dumps({"turns": [PAIR, PAIR]}))
     assert "or name them" in why
 
