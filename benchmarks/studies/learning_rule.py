@@ -34,7 +34,7 @@ from splitlap.learning.layout import Layout, Learnt
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import BlockOptimizer, server_step, shared_step
-from splitlap.learning.precision import layer_dtype
+from splitlap.learning.precision import layer_precision
 from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.threads import keep_freed_memory
 from splitlap.wire.codec import Codec, output_kind
@@ -125,7 +125,8 @@ class Study:
         self.head = Head(base.stored(base.head, "weight")[common], bias, CPU, True)
         self.draft, self.stem, self.layouts = self.head.draft(), Stem(base), base.layouts()
         cut, depth = job.model.cut, len(base.layers)
-        dtype = layer_dtype(base, self.stem, depth, CPU)
+        dtype, loud = layer_precision(base, self.stem, depth, CPU)
+        dtype = torch.int16 if loud else dtype
         self.lower = Stack(base, self.stem, range(cut), self.layouts[0], dtype, CPU)
         self.upper = Stack(base, self.stem, range(cut, depth), self.layouts[1], dtype, CPU, True)
         self.start, self.codec = initial_weights(folder, job), Codec(job, base.width, job.seed)

@@ -22,7 +22,7 @@ from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning import blocks
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.precision import layer_dtype
+from splitlap.learning.precision import Precision, layer_precision
 from splitlap.wire.codec import Codec, output_kind
 
 WARM_STEPS, DOCUMENTS = 4, 300
@@ -30,7 +30,8 @@ WARM_STEPS, DOCUMENTS = 4, 300
 
 def without_int8(*given):
     """Its rounding would be taken for the codec's."""
-    return torch.int16 if (dtype := layer_dtype(*given)) == torch.int8 else dtype
+    found = layer_precision(*given)
+    return Precision(torch.int16) if found.dtype == torch.int8 else found
 
 
 def sequences(corpus, folder, length):
@@ -45,7 +46,7 @@ def sequences(corpus, folder, length):
 
 class Split:
     def __init__(self, folder, job):
-        with patch.object(blocks, "layer_dtype", without_int8):
+        with patch.object(blocks, "layer_precision", without_int8):
             self.client = blocks.ClientBlock(folder, job)
             self.server = blocks.ServerBlock(folder, job)
         self.lower, self.weights = initial_weights(folder, job)

@@ -266,7 +266,7 @@ def test_the_integer_layers_agree_too(tmp_path, cut, family, dtype, tolerance, m
 def test_a_kept_graph_of_integer_layers_is_smaller_and_as_good(tmp_path, family, monkeypatch):
     if wide.library(torch.int16) is None:
         pytest.skip("needs a C compiler and AVX2")
-    monkeypatch.setattr("splitlap.learning.blocks.layer_dtype", lambda *_: torch.int16)
+    monkeypatch.setattr("splitlap.learning.blocks.layer_precision", lambda *_: (torch.int16, ()))
     monkeypatch.setattr("splitlap.learning.stack.LEAST_HALVED_BYTES", 37 * 64 * 4)
     write_model(tmp_path, family, hidden_size=64, intermediate_size=256)
     job = job_for(tmp_path, length=37)

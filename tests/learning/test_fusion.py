@@ -112,7 +112,7 @@ def test_fused_layers_of_any_family_agree_with_its_own_in_fp32(family, tmp_path,
     settings |= {key: 32 for key in settings if key.startswith("linear_num")}
     job = job_for(write_model(tmp_path, family, hidden_size=64, **settings))
     exact, weights = ServerBlock(tmp_path, job), moved_weights(tmp_path, job)[1]
-    monkeypatch.setattr("splitlap.learning.blocks.layer_dtype", lambda *_: torch.int16)
+    monkeypatch.setattr("splitlap.learning.blocks.layer_precision", lambda *_: (torch.int16, ()))
     inputs, gradient = torch.randn(2, 2, 11, 64)
     graphs = [block.trace(weights, inputs) for block in (ServerBlock(tmp_path, job).twin(), exact)]
     got, true = ((graph.outputs.detach(), *graph.backward(gradient, True)) for graph in graphs)

@@ -191,7 +191,7 @@ def test_integer_layers_run_chats_in_one_row_only_where_that_changes_nothing(
 ):
     if wide.library(torch.int16) is None:
         pytest.skip("needs a C compiler and AVX2")
-    monkeypatch.setattr("splitlap.learning.blocks.layer_dtype", lambda *_: torch.int16)
+    monkeypatch.setattr("splitlap.learning.blocks.layer_precision", lambda *_: (torch.int16, ()))
     sizes = GROUPED | RELATIVES.get(family, {}) if family not in FAMILIES else {}
     sizes |= {"hidden_size": 64, "intermediate_size": 96, "ffn_dim": 96, "head_dim": 16}
     if family == "gemma":  # made to stand for a hybrid, whose convolution mixes tokens too

@@ -17,7 +17,7 @@ from splitlap.learning.head import Head, allows_16_bits
 from splitlap.learning.known_answer import Answerer
 from splitlap.learning.layout import Learnt
 from splitlap.learning.model_files import Unwritten
-from splitlap.learning.precision import layer_dtype
+from splitlap.learning.precision import layer_precision
 from splitlap.learning.stack import Graph, Stack, Stem
 
 NO_LOSS = -100
@@ -28,9 +28,9 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
     span = range(cut, len(base.layers)) if server else range(cut)
     stem = Stem(base)
     base.forget_read_pages()  # the stem keeps its mapping, which must stay untouched
-    dtype = layer_dtype(base, stem, span.stop, device)
+    dtype, in_int16 = layer_precision(base, stem, span.stop, device)
     layout, learns_a = base.layouts()[server], server or bool(base.job.model.learns_a)
-    stack = Stack(base, stem, span, layout, dtype, device, final_norm=server, learns_a=learns_a)
+    stack = Stack(base, stem, span, layout, dtype, device, server, learns_a, in_int16)
     bias = None if base.head.bias is None else base.stored(base.head, "bias")
     weight, rounded = base.stored(base.head, "weight"), allows_16_bits(base.job, device)
     cap = base.logit_cap
@@ -139,6 +139,7 @@ class ServerBlock:
                 self.dtype,
                 self._device,
                 learns_a=bool(job.model.learns_a),
+                in_int16=self._stack.in_int16,
             )
         layers = range(self._cut if job.model.serves_shared_block else 0)
         self._sizes = [*(base.layer_layout(index).size for index in layers), self.layout.size]

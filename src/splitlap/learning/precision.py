@@ -1,10 +1,11 @@
 """What `model.precision` comes to for one block of one model on one device."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import cached_property
 from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
@@ -23,11 +24,20 @@ LARGEST_LAYER_ERROR = 0.03
 # In nats. int8 shifts predictions by 0.001 in models that it suits, and by 0.02 or more in SmolLM2,
 # which it costs 3% of its gain. No single layer's error tells the two kinds apart.
 LARGEST_DIVERGENCE = 0.003
+# In most models that fail, a few layers make or cancel one token's huge values, and nearly all the
+# harm is theirs. A server keeps those in int16. See journal/an-assistants-passes.md.
+LOUD = 2  # a layer's largest change to a token, over the length of a typical token
+MIXED_ALLOWANCE = 3  # times the divergence: about a point of gain, for a third off each trip
 PROBE_TOKENS, COMMON_TOKENS = 32, 2000
 
 Interrupt = Callable[[], None] | None  # is called before each layer of a probe, and may raise
 
 _log = logging.getLogger(__name__)
+
+
+class Precision(NamedTuple):
+    dtype: torch.dtype
+    in_int16: frozenset[int] = frozenset()  # layers, among those in int8
 
 
 def allows_bf16(job: Job, device: torch.device) -> bool:
@@ -54,11 +64,11 @@ def _has_kernel(base: Base, dtype: torch.dtype) -> bool:
     return wide.suits(shapes, dtype)
 
 
-def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> torch.dtype:
+def layer_precision(base: Base, stem: Stem, depth: int, device: torch.device) -> Precision:
     """For the block whose last layer is number `depth`, counted from 1."""
     asks_bf16 = base.job.model.precision == "bf16"
     if base.width < NARROWEST_FOR_16_BITS and not asks_bf16:
-        return torch.float32
+        return Precision(torch.float32)
 
     lowest_cut = base.job.model.lowest_served
     probe = _Probe(base, stem, range(lowest_cut if depth == len(base.layers) else 0, depth), device)
@@ -67,17 +77,20 @@ def layer_dtype(base: Base, stem: Stem, depth: int, device: torch.device) -> tor
     if not (int16 or bf16) or not probe.spares_layers(torch.bfloat16):
         if asks_bf16:
             _log.warning("bf16 would ruin this model's gradients, so its layers stay in fp32.")
-        return torch.float32
+        return Precision(torch.float32)
     # With one layer that learns, an office would not win back the time to run all the others.
     int8 = depth > 1 + base.job.model.frozen_layers and allows_integers(base, device, torch.int8)
     # Without VNNI, an office's known answer would be near the error at which it is refused.
     int8 = int8 and (depth == len(base.layers) or wide.has_vnni())
     told = kept_catalogue(base.folder, depth)  # if it lacks the layers above its own
     if int8 and (told.int8 if told else probe.spares_predictions(torch.int8)):
-        return torch.int8
-    if int16 and probe.spares_layers(torch.int16):
-        return torch.int16
-    return torch.bfloat16 if bf16 else torch.float32
+        return Precision(torch.int8)
+    if not (int16 and probe.spares_layers(torch.int16)):
+        return Precision(torch.bfloat16 if bf16 else torch.float32)
+    loud = probe.loud_layers() if int8 and depth == len(base.layers) else frozenset()
+    if loud and probe.spares_predictions(torch.int8, in_int16=loud):
+        return Precision(torch.int8, loud)
+    return Precision(torch.int16)
 
 
 def int8_spares_office(
@@ -130,21 +143,32 @@ class _Probe:
                 return False
         return True
 
-    def spares_predictions(self, dtype: torch.dtype, fewest: int | None = None) -> bool:
+    def loud_layers(self) -> frozenset[int]:
+        def is_loud(inputs: Tensor, outputs: Tensor) -> bool:
+            return bool(
+                (outputs - inputs).norm(dim=-1).max() > LOUD * outputs.norm(dim=-1).median()
+            )
+
+        return frozenset(x for x in self._span if is_loud(*self._exact[x : x + 2]))
+
+    def spares_predictions(
+        self, dtype: torch.dtype, fewest: int | None = None, in_int16: Collection[int] = ()
+    ) -> bool:
         """Rounds the span's layers, and with `fewest` also each start of it that has so many.
 
         The two blocks share the allowance, by their layers.
         """
         layers, start = len(self._base.layers), self._span.start
         counts = range(fewest or len(self._span), len(self._span) + 1)
-        states = self._states(self._span, dtype, self._exact[start])
+        states = self._states(self._span, dtype, self._exact[start], in_int16)
         hidden = self._exact[start + counts[0]]
         for count, stop in pairwise([*counts, layers - start]):
             above = range(start + count, start + stop)
             hidden = self._states(above, torch.float32, torch.cat([hidden, states[count]]))[-1]
         exact, rounded = self._predict(hidden).tensor_split([1])
         divergences = (exact.exp() * (exact - rounded)).sum(-1).mean(1).cpu()
-        return bool((divergences <= LARGEST_DIVERGENCE * torch.tensor(counts) / layers).all())
+        allowed = LARGEST_DIVERGENCE * (MIXED_ALLOWANCE if in_int16 else 1)
+        return bool((divergences <= allowed * torch.tensor(counts) / layers).all())
 
     def _predict(self, hidden: Tensor) -> Tensor:
         """Log-probabilities among the common tokens."""
@@ -154,10 +178,13 @@ class _Probe:
             logits += base.stored(base.head, "bias")[:COMMON_TOKENS]
         return logits.log_softmax(-1)
 
-    def _states(self, span: range, dtype: torch.dtype, hidden: Tensor) -> list[Tensor]:
+    def _states(
+        self, span: range, dtype: torch.dtype, hidden: Tensor, in_int16: Collection[int] = ()
+    ) -> list[Tensor]:
         states = [hidden]
         for index in span:
-            states.append(self._run(range(index, index + 1), dtype, states[-1]))
+            own = torch.int16 if index in in_int16 else dtype
+            states.append(self._run(range(index, index + 1), own, states[-1]))
         return states
 
     def _run(

@@ -1,7 +1,7 @@
 """A run of the model's own layers, as a function of one flat vector of trainable weights."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import nullcontext, suppress
 from copy import copy, deepcopy
 from dataclasses import dataclass
@@ -124,9 +124,13 @@ class Stack:
         device: torch.device,
         final_norm: bool = False,
         learns_a: bool = True,
+        in_int16: Container[int] = (),
     ) -> None:
-        """Without `learns_a`, integer layers keep no inputs, and A's gradient is left at 0."""
-        self.dtype, self._device = dtype, device
+        """Without `learns_a`, integer layers keep no inputs, and A's gradient is left at 0.
+
+        The layers `in_int16` are exceptions among those in int8.
+        """
+        self.dtype, self.in_int16, self._device = dtype, in_int16, device
         self._skipped = "" if learns_a or dtype.is_floating_point else "down"
         self._stem, self._span, self._layout = stem, span, layout
         self._frozen = frozen_names(layout, base.job)
@@ -140,8 +144,9 @@ class Stack:
         self._layers: list[nn.Module] = []
         for index in span:
             advance("layers", len(self._layers), len(span))
-            self._layers.append(self._load(base, base.layers[index]))
-        self._norm = self._load(base, base.norm) if final_norm else nn.Identity()
+            own = torch.int16 if index in in_int16 else dtype
+            self._layers.append(self._load(base, base.layers[index], own))
+        self._norm = self._load(base, base.norm, dtype) if final_norm else nn.Identity()
         self._slots = {key: self._slots[key] for key in layout.names}
         # Scaled here, h gives the model's logits with a plain head, and the refresh stays exact.
         self._scale = base.logit_scale if final_norm else 1
@@ -268,7 +273,7 @@ class Stack:
         in_bf16 = isinstance(module, Projection) and self.dtype == torch.bfloat16
         return torch.bfloat16 if in_bf16 else torch.float32
 
-    def _load(self, base: Base, weightless: nn.Module) -> nn.Module:
+    def _load(self, base: Base, weightless: nn.Module, dtype: torch.dtype) -> nn.Module:
         """A copy of the module with its frozen weights, and slots for the trainable ones."""
         root = deepcopy(weightless, memo={id(base.text_config): self._config})
         adapted, trains = projections(root), bool(self._layout.names)
@@ -296,7 +301,7 @@ class Stack:
                 module._buffers[name] = buffer.to(self._device)
             if isinstance(module, Projection):
                 if in_integers:
-                    module.use_wide_kernel(self.dtype)
+                    module.use_wide_kernel(dtype)
                 elif not trains:
                     module.leave_mapped(self.dtype)
                 elif self._narrow and base.job.model.adapter == "lora":
