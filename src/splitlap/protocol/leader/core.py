@@ -42,6 +42,7 @@ from splitlap.protocol.leader.evaluator import (
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
+from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.leader.rounds import Next, Rounds
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
@@ -59,7 +60,6 @@ from splitlap.protocol.status import Ending
 PLAN_GAP_SECONDS = 0.01  # for each server
 LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
-SHORT_VERSION_SECONDS = 5
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
@@ -100,7 +100,8 @@ class Leader(Core):
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
         self.directory = Directory(self, generation, record.accounts, model, job.train.epochs, book)
-        self.batching = Batching(servers, 0 if book.pupils else job.train.lag_bound)
+        max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
+        self.batching = Batching(servers, max_lag)
         self.placement = Placement(servers)
         self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
         if was_over:  # those that had finished were told of an ending, and may have exited
@@ -136,7 +137,6 @@ class Leader(Core):
         self._work_at_cut = self._folded_at_cut = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
-        self._version_seconds = 0.0
         self._plan_at = self._swept_at = self._began_at = now
         self._all_saved_at = now  # when a cut would last have had no whole step to save
 
@@ -167,7 +167,7 @@ class Leader(Core):
     @property
     def laggards(self) -> list[str]:
         """The slow servers to leave out of the next generation, since every step waits for them."""
-        if self._version_seconds > SHORT_VERSION_SECONDS or not self.plan.admitting:
+        if not self.plan.admitting:
             return []
         placement, owners, me = self.placement, self.directory.owners, self.servers[0]
         # A slow leader holds up everyone, and leading leaves it little time for its own trips.
@@ -500,7 +500,7 @@ class Leader(Core):
         if collecting and batching.total("uncollected") and not gives_way:
             return
         is_unsure = self.directory.suspects or self.history.may_have_diverged
-        has_ended_turn = idle and not ending and self.measures.crew.takes_turns
+        has_ended_turn = idle and not ending and self._is_a_turn()
         if idle and can_cut and not has_work and (is_unsure or has_ended_turn):
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
             # And only a score from the end of an office's turn can show what it later loses.
@@ -521,6 +521,12 @@ class Leader(Core):
             self._offer_lanes([server for server in grants if server in self.broker.reach], grants)
             for server, count in grants.items():
                 self.emit(ToShard(server, t.Slots(count)))
+
+    def _is_a_turn(self) -> bool:
+        """Tells whether others are yet to train on weights that have no score."""
+        measures = self.measures
+        is_unscored = max(0, self.history.latest_checkpoint) < measures.record.weights_from
+        return measures.crew.takes_turns or (is_unscored and bool(measures.attendance.awaited))
 
     def _for_rounds(self) -> Literal["regroup"] | None:
         return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None
@@ -587,7 +593,7 @@ class Leader(Core):
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
             is_at_limit=self._is_at_limit(),
-            is_round=is_round,
+            is_exact=is_round and not self.batching.max_lag,
             calmest=self.placement.calmest,
         )
         self._plan_at = now
@@ -635,7 +641,6 @@ class Leader(Core):
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
-        self._version_seconds = self.now - self.cadence.closed_at
         self.cadence.closed_at = self.now
         number = self._next_checkpoint if cut else None
         is_last = cut and self._is_last_merge()

@@ -68,7 +68,7 @@ class Measures:
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
-        self.attendance = Attendance(job.clients.grace_seconds, record, job.train.has_anchors)
+        self.attendance = Attendance(job, record)
         self.rounds = record.history.rounds  # `Rounds` keeps this and the next two current
         self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
@@ -249,8 +249,10 @@ class Measures:
         turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
         checked, has_no_anchors = history.counted(scored), not self.job.train.has_anchors
         for office in history.row(scored).scores.keys() & turns.keys() if is_complete else ():
-            # One that never taught again may have no score from its best to compare with.
-            if turns[office].has_taught_since_unheld(steps.get(office, 0)) or has_no_anchors:
+            # It needs a score to compare with, from after its last step and before any harm.
+            has_own = history.scored_at.get(office) == steps.get(office)
+            has_taught = turns[office].has_taught_since_unheld(steps.get(office, 0))
+            if has_own or has_taught or has_no_anchors:
                 checked.add(office)
         turns = turns | {office: Turns(turns[office].alone) for office in checked & turns.keys()}
         doubted = in_doubt(turns, steps, sizes, reach, forgotten, self.crew.overtaken)

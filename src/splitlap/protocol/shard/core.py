@@ -56,7 +56,7 @@ SLOW_LINK_BYTES_A_SECOND = 100_000
 SLOWEST_LINK_BYTES_A_SECOND = 4_000
 SWEEP_SECONDS = 0.1
 RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
-FEWEST_PROVIDED_FOR = 32  # offices, whose windows no graph may take the room of
+FEWEST_PROVIDED_FOR = 32  # trips, whose room no graph may take
 RESERVED_SHARE = 1 / 3  # of its slots, at one time
 
 AnyPass = Pass | HeldOutPass | GuestPass | AnchorPass | TargetPass
@@ -209,7 +209,7 @@ class Shard(Core):
             case t.Plan():
                 self.desk.follow(message)
                 self.pipeline.is_slow = message.most_credit == 0
-                if message.is_round:
+                if message.is_exact:
                     self.pipeline.max_lag = 0
             case t.Borrow():
                 self.borrowing.follow(message)
@@ -274,7 +274,7 @@ class Shard(Core):
             ),
             admit.lead,
             admit.round,
-            hello.offer.chats,
+            hello.chats,
             starting=bool(self.pipeline.bound),
             scale=bulk * scale,
             bulk=bulk,
@@ -525,9 +525,9 @@ class Shard(Core):
         if guest := self.lending.next_pass():
             return guest
         stand_ins, is_training = self.stand_ins, self.desk.plan.admitting
-        if self._has_just_held:
-            return self._next_for_offices(relies_on_graphs) or stand_ins.next_pass(is_training)
-        return stand_ins.next_pass(is_training) or self._next_for_offices(relies_on_graphs)
+        task: AnyPass | None = None if self._has_just_held else stand_ins.next_pass(is_training)
+        task = task or self._next_for_offices(relies_on_graphs)
+        return task or stand_ins.next_pass(is_training, has_time=not self.running)
 
     def _note_turn(self, task: AnyPass) -> None:
         """The offices' turn lasts until it has finished some work, which no forward pass does."""
@@ -558,9 +558,9 @@ class Shard(Core):
 
     def _spare_bytes(self) -> int:
         """Returns the bytes of the budget that more graphs may take."""
-        # No more offices than the server has trips open for can hold a window at once.
-        offices = min(len(self.sessions), max(FEWEST_PROVIDED_FOR, self.desk.workload.most_open))
-        for_trips = offices * (self._window + 1) * self.desk.largest_trip
+        # Credit stops at `most_open` trips, and as many again may be at offices that have stalled.
+        credited = max(FEWEST_PROVIDED_FOR, 2 * self.desk.workload.most_open)
+        for_trips = min(len(self.sessions) * (self._window + 1), credited) * self.desk.largest_trip
         spoken_for = for_trips + self.trips.graphs.held_bytes + self.lending.held_bytes
         return self.budget.total - max(spoken_for, self.budget.held)
 
