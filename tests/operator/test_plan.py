@@ -68,7 +68,7 @@ def test_busy_servers_share_the_work_over_their_lanes():
 def test_absences_cost_busy_servers_their_anchors_and_a_slow_office_its_hours():
     busy = {"machines": replace(INSTANT, backward=PassTime(0, 0.4)), "work": (50,) * 16}
     slow = {"machines": replace(INSTANT, client=(1, 0, 0)), "work": (100, 10)}
-    for inputs, longer in (busy, 1 + ANCHORS_A_TRIP), (slow, 2):
+    for inputs, longer in (busy, 1 + forecasts.ANCHOR_COST * ANCHORS_A_TRIP), (slow, 2):
         present, absent = (expect("train.batch=32", **inputs, away=x) for x in (0, 0.5))
         assert absent.seconds / present.seconds == pytest.approx(longer, rel=0.05)
         assert absent.bottleneck == present.bottleneck

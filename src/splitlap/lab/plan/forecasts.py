@@ -31,15 +31,17 @@ from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
 from splitlap.learning.start_text import taught_folder
 from splitlap.profiles import Facts, OfficeProfile, Speed
-from splitlap.protocol.leader.anchoring import ANCHORS_A_TRIP
-from splitlap.protocol.leader.anchoring import FEWEST as FEWEST_ANCHORS
+from splitlap.protocol.leader.anchoring import passes_a_version
 from splitlap.protocol.leader.checkpointing import interval
+from splitlap.protocol.leader.crew import MOST_ANCHORED
 from splitlap.protocol.leader.evaluator import (
     GAP_FOR_EACH_SECOND_TAKEN,
     LEAST_EVALUATION_GAP_SECONDS,
     LEAST_GAP_FOR_EACH_SECOND_TAKEN,
     POINTS_A_JOB,
 )
+from splitlap.protocol.leader.round_crew import lag_of_round
+from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
 from splitlap.recipe import resolve, trip_tokens
@@ -59,6 +61,7 @@ MODELLED_TRIPS_AN_OFFICE = 25
 COMMIT_SECONDS = 0.05  # the syncs and the registry
 DEADLINES = (1 / 2, 1 / 4, 1 / 10)  # of the whole job's time
 NEARLY_ALL = 0.9  # of its text: a limit paces the small offices, which then just miss their end
+ANCHOR_COST = 1.3  # of a trip's passes
 BISECTIONS = 30
 NAMES_TOKENS_A_CORE_SECOND = 850  # with AVX2 on shared cores; see journal/detector-kernels.md
 
@@ -158,19 +161,23 @@ def _round_seconds(
     pupils = {name: Holding(x.chats, x.chats, 0) for name, x in holdings.items() if x.chats}
     if not (pupils and job.train.most_rounds):
         return 0
-    whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=0)
-    alone = replace(facts, offices=(OfficeProfile(sum(x.chats for x in holdings.values())),))
+    sizes = {name: each.micro_batches for name, each in pupils.items()}
+    lag, trips = lag_of_round(job, RoundBook(sizes=sizes, pupils=tuple(sizes))), sum(sizes.values())
+    whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=lag)
+    alone = replace(facts, offices=(OfficeProfile(trips),))
     suited = resolve(replace(job, train=replace(whole, batch=None)), alone).train.batch or 1
     batch = min(job.train.batch or 1, max(len(pupils), suited))
-    anchors = max(ANCHORS_A_TRIP, FEWEST_ANCHORS * job.local.servers / batch)
+    idle = sum(each.micro_batches for each in holdings.values()) / trips - 1
     small = replace(job, train=replace(whole, batch=batch))
-    model, scale = _run_model(small, _with_anchors(job, timing, anchors), pupils, links, depths)
+    model, scale = _run_model(small, _with_anchors(small, timing, idle), pupils, links, depths)
     return model.seconds + (scale - 1) * model.clock.now
 
 
-def _with_anchors(job: Job, timing: Timing, a_trip: float) -> Timing:
-    """Charges each trip's passes for so many anchors' passes."""
-    slowness = (1 + a_trip,) * job.local.servers
+def _with_anchors(job: Job, timing: Timing, idle: float) -> Timing:
+    """Charges the trips' passes for the anchors of `idle` times as much text as is being taught."""
+    batch, servers = job.train.batch or 1, job.local.servers
+    anchors = passes_a_version(batch * min(MOST_ANCHORED, idle), batch, servers)
+    slowness = (1 + ANCHOR_COST * anchors / batch,) * servers
     return dataclasses.replace(
         timing, machines=dataclasses.replace(timing.machines, slowness=slowness)
     )
@@ -185,7 +192,7 @@ def forecast(
     away: float = 0,
 ) -> Forecast:
     if away and job.train.has_anchors:
-        timing = _with_anchors(job, timing, ANCHORS_A_TRIP)
+        timing = _with_anchors(job, timing, away / (1 - away))
     model, scale = _run_model(job, timing, holdings, links, depths or {})
     machines, offices = timing.machines, dict(zip(holdings, model.offices, strict=True))
     slowest = max(offices, key=lambda n: offices[n].done * max(_stages(model, offices[n]).values()))
