@@ -16,6 +16,7 @@ from splitlap.protocol.answers import CHECKED_BATCHES, Standing
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.recital import RECITED_BATCHES
 from splitlap.protocol.rounds import MOST_EDGES, Offer
 from splitlap.protocol.status import Activity, ClientLoad, Ending, Seconds, TooLong
 from splitlap.protocol.terms import Objection
@@ -26,6 +27,7 @@ Loss = Annotated[float, Meta(ge=0, le=1e15)]
 Answer = Annotated[bytes, Meta(max_length=2**14)]  # see learning/known_answer.py
 TroubleKind = Literal["files", "model", "detector", "disk", "memory", "other"]
 NOT_READY = "this server is not ready to train"  # why it hangs up on a Hello
+REMOVAL_NOTED = "this office has left, and its text is to be removed."  # answers such a Leave
 PROBE_BYTES = 16 * 1024
 BLOCKS_KEPT = 2  # by a client: the committed checkpoint's, and that of one being written
 
@@ -65,6 +67,7 @@ class Texts(Struct, frozen=True, array_like=True):
     taught_digest: Digest = ""  # of a micro-batch that it scores for want of held-out text
     chat_batches: Annotated[int, Meta(ge=0, le=CHECKED_BATCHES)] = 0  # taught ones, that it checks
     feedback_batches: Number = 0  # held out
+    checks_recital: bool = False
 
 
 class Hello(Message, frozen=True):
@@ -101,13 +104,16 @@ class Hello(Message, frozen=True):
 
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
+        checked = self.texts.chat_batches + (
+            4 * RECITED_BATCHES if self.texts.checks_recital else 0
+        )
         if not train.scored_batches:
-            return bool(self.texts.taught_digest) + self.texts.chat_batches
+            return bool(self.texts.taught_digest) + checked
         tested = min(self.texts.test_batches, train.tested_batches)
         held_out = (
             min(x, train.scored_batches) for x in (self.held_out, self.texts.feedback_batches)
         )
-        return sum(held_out) + tested + self.texts.chat_batches
+        return sum(held_out) + tested + checked
 
 
 class Want(Message, frozen=True):
@@ -146,6 +152,7 @@ class HeldOutActivation(Message, frozen=True):
     payload: bytes
     number: Number = 0  # of its Evaluate
     reference: bytes = b""  # as in an Activation
+    of_base: bool = False  # this one is for the base model
 
 
 class Recalled(Message, frozen=True):
@@ -185,7 +192,7 @@ class Fetch(Message, frozen=True):
 
 
 class Leave(Message, frozen=True):
-    pass
+    removes_text: bool = False  # it asks that no model which it has taught be used
 
 
 class Trouble(Message, frozen=True):
@@ -213,6 +220,7 @@ class Settings(Message, frozen=True):
     ending: Ending | None = None
     is_current: bool = True  # not from a server that is cut off, and may have missed a new job
     is_included: bool = True  # or else `clients.only` leaves this office out
+    is_withdrawn: bool = False  # its model, by a removal
 
 
 class TellAccount(Message, frozen=True):
@@ -327,6 +335,7 @@ class Evaluate(Message, frozen=True):
     of_base: bool = False  # both sides leave out the starting adapter
     with_test: bool = False  # the office's test text too
     with_answers: bool = False  # and its sample of taught chats
+    passes: int = 0  # that the model has had over its prose, if it is to measure recital
 
 
 class HeldOutOutput(Message, frozen=True):
@@ -360,6 +369,7 @@ class Weights(Message, frozen=True):
     steps: dict[str, int] = {}  # with the last piece. Other offices are numbered, not named
     older_split: bool = False  # as in `Record`
     unlearnt: dict[str, Standing] = {}  # for the model's card, and named as in `steps`
+    earlier: tuple[str, ...] = ()  # likewise: those who taught the job's starting model
 
 
 FromClient = (

@@ -58,6 +58,7 @@ class Session:
     scale: int = 1  # trips of prose whose bytes each of its own reserves
     bulk: int = 1  # the factor in `scale` that is for feedback's tensors, and not for length
     reference: bytes = b""  # that came with the held-out micro-batch which is in the queue
+    asks_base: bool = False  # with that micro-batch
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
     may_be_known: bool = False  # its text to the starting model, so it scores the base model first
@@ -304,6 +305,7 @@ class Trip:
     mask: bytes = b""
     reference: bytes = b""  # this and the next are for feedback, as its office sent them
     weights: tuple[float | None, ...] = ()
+    starting_output: bytes = b""  # for that reference
     tokens: int = 0
     expiring_since: float | None = None
     in_pass: bool = False
