@@ -107,20 +107,21 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
 def test_a_long_job_gets_a_high_rank_or_if_it_sets_a_low_one_deep_cuts(assistant):
     facts = replace(facts_of(), assistant=assistant)
     free, low = (derived(Job(Model("any", lora_rank=rank)), facts).model for rank in (None, 16))
-    assert (free.rank, free.cut, free.cuts) == (64, 2, None)
+    assert (free.rank, free.cut, free.cuts) == (128, 2, None)
     assert low == derived(AUTO, facts).model and low.cut > 6
 
 
 def test_a_deadline_gets_the_rank_that_suits_the_tokens_before_it():
     jobs = (
-        with_settings(Job(Model("any")), [f"train.max_seconds={x * 3600}"]) for x in (0.5, 2, 12)
+        with_settings(Job(Model("any")), [f"train.max_seconds={x * 3600}"])
+        for x in (0.25, 1, 3, 12)
     )
-    assert [derived(job, facts_of()).model.rank for job in jobs] == [16, 32, 64]
+    assert [derived(job, facts_of()).model.rank for job in jobs] == [16, 32, 64, 128]
 
 
 def test_a_rank_is_no_higher_than_a_servers_memory_holds():
-    rooms = (replace(facts_of(), server_room=gib * 2**30) for gib in (-1, 5, 9))
-    assert [derived(Job(Model("any")), facts).model.rank for facts in rooms] == [16, 32, 64]
+    rooms = (replace(facts_of(), server_room=gib * 2**30) for gib in (-1, 5, 9, 25))
+    assert [derived(Job(Model("any")), facts).model.rank for facts in rooms] == [16, 32, 64, 128]
 
 
 @pytest.mark.parametrize("share", [0.001, 0.01, 0.03, 0.1, 0.3])

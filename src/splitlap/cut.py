@@ -30,6 +30,7 @@ from splitlap.recipe import (
     BATCH_TOKENS,
     EFFICIENCY,
     RAREST_MERGES,
+    SERVER_DUTY,
     SLOW_LINK_BITS,
     job_trips,
     largest_window,
@@ -45,7 +46,6 @@ TOKENS_FOR_ALL_LAYERS = {False: 0.5, True: 0.25}  # more if offices had all, by 
 LOST_TURNS = 5  # trips' lengths that a job loses to its start, its end and late gradients
 TIMING_ERROR = 2  # by which an office may seem too slow, since all are timed at once
 LEAST_GAIN = 1.1  # the timings are rough
-SERVER_DUTY = 0.85  # of its time that a server is counted on to compute
 SHARE_OF_FREE = 0.75  # of a box's free memory. The rest stays with its owner
 MEMORY_HEADROOM = 1.4  # for the holes that graphs and copies leave in the heap
 COPIES_HELD = 22  # by an office, of B's bytes: blocks, gradients and its own steps

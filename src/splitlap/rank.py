@@ -16,7 +16,7 @@ from splitlap.profiles import Facts, Speed
 
 NARROW_WIDTH = 512  # below this, a trip's time is in its links and its calls, not its arithmetic
 TOKENS_A_WEIGHT = 8  # at which half of a job's text is wasted
-RANKS = (16, 32, 64)  # a higher one would not reach the main job's quality sooner
+RANKS = (16, 32, 64, 128)  # none higher has been scored, or fitted to a server
 PRICE, NARROW_PRICE = 4, 0.11  # times rank over width: the share that an adapter adds to a trip
 BYTES_A_WEIGHT = 160  # of a server's room: copies, checkpoints and sums, and the passes beside them
 LEAST_ROOM = (

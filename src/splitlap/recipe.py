@@ -35,6 +35,7 @@ FINE_BITS = 6  # of tensor 2, from which an office's own sweep of the head needs
 LONE_PASS_VALUES = 2**18  # in a trip that a processor runs alone, and whose graph it keeps
 DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning
 EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers allow
+SERVER_DUTY = 0.85  # of its time that a server is counted on to compute, when overlapped
 WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
 LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
 WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
@@ -377,7 +378,8 @@ def _trips_a_second(job: Job, facts: Facts) -> float:
     largest = _largest(facts)
     by_window = job.train.most_in_flight / _trip_seconds(job, facts, largest)
     by_offices = min(_offices_rate(job, facts), by_window * _active_offices(job, facts))
-    return EFFICIENCY * min(_tier_rate(job, facts), by_offices)
+    duty = SERVER_DUTY if job.train.bound else EFFICIENCY
+    return min(duty * _tier_rate(job, facts), EFFICIENCY * by_offices)
 
 
 def _offices_rate(job: Job, facts: Facts) -> float:

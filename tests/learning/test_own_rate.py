@@ -18,7 +18,9 @@ UNSET = Job(model=Model(name="any"), train=Train(sequence_length=LENGTH))
 
 def resolved(batch, *settings):
     facts = Facts(2048, 24, 18432, (OfficeProfile(VERSIONS * batch),), (Speed(),))
-    return resolve(with_settings(UNSET, [f"train.batch={batch}", *settings]), facts)
+    return resolve(
+        with_settings(UNSET, ["model.lora_rank=16", f"train.batch={batch}", *settings]), facts
+    )
 
 
 def test_a_random_model_keeps_nine_tenths_of_what_plain_adam_gains(tmp_path):
