@@ -48,12 +48,26 @@ def test_offices_with_time_to_spare_sweep_the_head_for_busy_servers():
     assert resolved("train.sequence_length=64", server=BUSY).wire.bits is None  # keeps no graph
 
 
+def test_an_office_that_the_whole_head_would_make_the_limit_keeps_its_drafts():
+    speed = Speed(layer_seconds=0.06, fixed_seconds=0.8)
+    sizes = {"large": 100_000} | {f"small-{n}": 10_000 for n in range(99)}
+    offices = tuple(OfficeProfile(size, speed, name=name) for name, size in sizes.items())
+    facts = Facts(*PHI, offices, (BUSY,) * 16)
+    job = resolve(make_job(), facts)
+    assert (job.wire.bits, job.wire.drafted) == ((4, 6, 4, 2), ("large",))
+    assert [job.for_client(x).wire.drafted for x in ("large", "small-0")] == [("large",), ()]
+    assert continued(job, make_job()).wire == job.wire
+    for unable in make_job("wire.bits=[4,4,4,2]"), make_job("train.correction=none"):
+        assert resolve(unable, facts).wire.drafted is msgspec.UNSET
+    assert resolve(make_job(), msgspec.structs.replace(facts, upgraded=False)).wire.bits is None
+
+
 def test_hundreds_of_offices_score_less_each_so_that_a_stop_is_quick():
     assert [resolved(offices=n).train.held_out_batches for n in (40, 400, 4000)] == [8, 2, 1]
 
 
 def test_bits_stay_where_links_are_not_the_limit_or_the_model_is_narrow():
-    assert resolved(server=BUSY, mbps=7).wire.bits is None
+    assert resolved(server=BUSY, upgraded=False).wire.bits is None
     assert resolved(shape=PYTHIA, mbps=0.5).wire.bits == (5, 2, 4, 2)
 
 

@@ -10,7 +10,7 @@ Choices = dict[str, bool | int | float | str | tuple[int, ...]]  # by key of the
 FEWEST_LAYERS = "fewest_client_layers"  # only where each office has its own cut
 PREDICTING = "predicting_offices"
 
-_BY_OFFICE = "model.cuts", "wire.predicted"
+_BY_OFFICE = "model.cuts", "wire.predicted", "wire.drafted"
 _LABELS = {
     "model.client_layers": "client layers",
     "model.lora_rank": "rank",

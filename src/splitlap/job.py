@@ -58,9 +58,11 @@ DERIVED = (
     "train.answer_tokens",
     "wire.bits",
     "wire.predicted",
+    "wire.drafted",
 )
 # Release 0.4.0 refuses these.
 NEWEST_KEYS = (
+    "wire.drafted",
     "model.freezes_first",
     "model.start_text",
     "model.start_offices",
@@ -292,6 +294,7 @@ class Wire(Section, frozen=True):
     codec: Literal["compact", "bf16", "fp32"] = "compact"
     bits: tuple[Bits, Bits, Bits, Bits] | None = None
     predicted: tuple[str, ...] | None = None  # the offices whose uploads take the smaller code
+    drafted: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # offices that always get drafts
 
 
 class Server(Section, frozen=True):
@@ -383,6 +386,9 @@ class Job(Section, frozen=True):
         if self.wire.predicted:
             own_name = (client,) * (client in self.wire.predicted)
             job = replace(job, wire=replace(self.wire, predicted=own_name))
+        if self.wire.drafted:
+            drafted = tuple(each for each in self.wire.drafted if each == client)
+            job = replace(job, wire=replace(job.wire, drafted=drafted))
         if self.model.start_taught:
             taught = tuple(each for each in self.model.start_taught if each.client == client)
             job = replace(job, model=replace(job.model, start_taught=taught))

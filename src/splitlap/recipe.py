@@ -20,6 +20,8 @@ from functools import lru_cache
 from math import ceil, fsum, inf, sqrt
 from statistics import fmean
 
+from msgspec import UNSET
+
 from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.lengths import GRAPH_BYTES, with_lengths
 from splitlap.profiles import Facts, OfficeProfile
@@ -79,6 +81,7 @@ def resolve(job: Job, facts: Facts) -> Job:
     choices = {
         "model.rehearsal": _rehearsal,
         "train.optimizer": _optimizer,
+        "wire.drafted": _drafted,
         "wire.bits": _bits,
         "wire.predicted": _predicted,
         "train.window": _window,
@@ -137,7 +140,7 @@ def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
     is_limit = is_slow and _offices_rate(job, facts) <= _tier_rate(job, facts)
     is_coarse = is_limit and job.train.refreshes
     first, second, third, fourth = SLOW_LINK_BITS if is_coarse else USUAL_BITS
-    if _offices_sweep_the_head(job, facts):
+    if job.wire.drafted is not UNSET:
         second = FINE_BITS
     if facts.delicate or facts.width < NARROW_WIDTH:
         first = DELICATE_BITS if facts.delicate else NARROW_BITS
@@ -145,17 +148,22 @@ def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
     return None if chosen == USUAL_BITS else chosen
 
 
-def _offices_sweep_the_head(job: Job, facts: Facts) -> bool:
-    """Tells whether the tier is the limit by so much that offices should spare it the head.
+def _drafted(job: Job, facts: Facts) -> tuple[str, ...] | None:
+    """Where the tier is the limit, offices spare it the head. Returns those that have no time to.
 
     Their timings have the whole head in them. See journal/an-assistants-passes.md.
     """
-    if trip_tokens(job) * facts.width < LONE_PASS_VALUES or job.wire.codec != "compact":
-        return False
-    trips = [1 if job.train.has_limit else office.per_epoch for office in facts.offices]
-    busiest = max(n * _pace(job, facts, x) for n, x in zip(trips, facts.offices, strict=True))
+    is_open = job.wire.bits is None and job.wire.codec == "compact" and job.train.refreshes
+    keeps_graphs = trip_tokens(job) * facts.width >= LONE_PASS_VALUES
     tier = _tier_rate(job, facts)
-    return tier > 0 and busiest <= EFFICIENCY * sum(trips) / tier
+    if not (is_open and facts.upgraded and keeps_graphs and 0 < tier < inf):
+        return None
+    trips = [1 if job.train.has_limit else office.per_epoch for office in facts.offices]
+    spare, both = EFFICIENCY * sum(trips) / tier, zip(facts.offices, trips, strict=True)
+    busy = [(office, count) for office, count in both if count * _pace(job, facts, office) > spare]
+    if 2 * sum(count for _, count in busy) > sum(trips):
+        return None
+    return tuple(office.name for office, _ in busy if office.name)
 
 
 def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:

@@ -1,6 +1,7 @@
 """Payloads through a server's passes, with the office's answers between them."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -202,3 +203,26 @@ def test_a_large_micro_batch_goes_back_in_pieces_with_the_same_result(tmp_path, 
     assert (
         relative_error(*(codec.decode(4, [x.outcomes[0].payload]) for x in (done, expected))) < 1e-4
     )
+
+
+@pytest.mark.parametrize("wants_draft", [False, True])
+def test_a_kept_graph_needs_the_servers_head_only_for_an_office_that_wants_drafts(
+    tmp_path, wants_draft, monkeypatch
+):
+    wire = "wire.bits=[8,6,8,8]", 'wire.drafted=["large"]'
+    job = with_settings(job_for(write_model(tmp_path, "llama")), wire)
+    client, worker = ClientBlock(tmp_path, job), Worker(ServerBlock(tmp_path, job), job, "cpu")
+    (below, above), (ids, labels) = moved_weights(tmp_path, job), random_batch(0, 1)
+    codec, worker.pass_size, estimate = worker.codec, 1, Mock(wraps=worker.block.head.estimate)
+    monkeypatch.setattr(worker.block.head, "estimate", estimate)
+    item = Item(*codec.encode(1, client.run(below, ids)), wants_draft=wants_draft)
+    (output,) = worker.run(Task("forward", [item], 2**30), above).outcomes
+    assert output.draft == wants_draft == (len(output.payload) < codec.size(2))
+
+    received = codec.decode(output_kind(output.draft), [output.payload])
+    (item.gradient,) = codec.encode(3, client.answer(received, labels, output.draft))
+    item.output, item.graph = output.payload, output.graph
+    item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()
+    done = worker.run(Task("backward", [item], draft=output.draft), above)
+    true = Unsplit(tmp_path, job).loss_and_gradients(below, above, ids, labels)[2]
+    assert relative_error(done.gradient, true) < 0.05 and estimate.called == wants_draft

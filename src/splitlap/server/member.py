@@ -617,6 +617,7 @@ class Member:
         if work.kind == "forward":
             for item, trip in zip(items, trips, strict=True):
                 item.reference = trip.reference
+                item.wants_draft = trip.session.client in (self.job.wire.drafted or ())
             return Task("forward", items, work.spare_bytes)
         for item, trip in zip(items, trips, strict=True):
             item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask

@@ -29,6 +29,7 @@ class Item(Struct, array_like=True):
     reference: bytes = b""  # forward or held out: as in an Activation
     weights: tuple[float | None, ...] = ()  # backward: as in a Gradient
     starting_output: bytes = b""  # backward: what its forward pass made of the reference
+    wants_draft: bool = False  # forward: its office has no time for the whole head
 
 
 class Task(Struct, array_like=True):

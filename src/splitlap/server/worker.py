@@ -234,7 +234,7 @@ class Worker(Sizes):
         outputs, graph = self.block.forward(
             weights, activations, self.keeps_graphs and has_room, cut, batch.opens
         )
-        draft = self.sends_drafts(has_room)
+        draft = self.sends_drafts(has_room) or any(item.wants_draft for item in task.items)
         kind = output_kind(draft)
         payloads = self.codec.encode(kind, outputs)
         outcomes = [

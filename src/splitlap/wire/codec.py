@@ -9,6 +9,7 @@ from typing import TypeVar, cast
 import numpy as np
 import torch
 from msgspec.structs import replace
+from msgspec import UNSET
 from torch import Tensor
 
 from splitlap.job import Job, Wire
@@ -58,7 +59,8 @@ class Codec:
         is_drawn = job.model.adapter == "lora" and job.model.start_from is None
         self._sampled = _SAMPLED_A_LAYER * job.model.cut if is_drawn else None
         self._job_seed = job.seed
-        self._bits = *bits, bits[1] if job.wire.bits else _DRAFT_BITS
+        is_one_size = job.wire.bits and job.wire.drafted is UNSET
+        self._bits = *bits, bits[1] if is_one_size else _DRAFT_BITS
         self._quantisers: dict[tuple[int, int], Quantiser | LongRowQuantiser] = {}
         self._sized = {
             (kind, self.size(kind, length)): length
