@@ -8,8 +8,8 @@ from typing import TypeVar, cast
 
 import numpy as np
 import torch
-from msgspec.structs import replace
 from msgspec import UNSET
+from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.job import Job, Wire
