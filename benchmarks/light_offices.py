@@ -134,6 +134,7 @@ async def run(home: Path, names: list[str], note: Callable[[str, object], None])
     tick, period = asyncio.Future[None](), 0.0
     with (
         patch.object(node, "prepare", prepare_once),
+        patch.object(gc, "collect", lambda: 0),  # each office's would walk all the others
         patch("splitlap.client.session.outdated", lambda *_: ""),
         patch.object(node, "_objection", lambda *_: None),
         patch.multiple(Channel, send=send_late, receive=receive_noted),
