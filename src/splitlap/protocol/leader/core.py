@@ -501,7 +501,7 @@ class Leader(Core):
             return
         is_unsure = self.directory.suspects or self.history.may_have_diverged
         has_ended_turn = idle and not ending and self._is_a_turn()
-        if idle and can_cut and not has_work and (is_unsure or has_ended_turn):
+        if started and idle and can_cut and not has_work and (is_unsure or has_ended_turn):
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
             # And only a score from the end of an office's turn can show what it later loses.
             self.evaluator.score(self.measures.record, now)
