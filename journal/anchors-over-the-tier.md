@@ -12,6 +12,19 @@
 
 A server with high odds gets heavier passes and not more, since a version without a lag waits for the one with most.
 
+## On the paced tier
+
+16 servers that differ by 2x, 100 offices, a batch of 128 and 1.4 s a trip, so a capacity of 12.7 trips a second. One audited run each, on four busy cores.
+
+| | step | all present | lanes busy | as a quarter leave | the longest with no trip |
+|---|---|---|---|---|---|
+| Release 0.4.0's defaults | 0.6 s | 8.98 | 76% | 91% | 15.0 s |
+| Lockstep, now | 2.4 s | 8.27 | 74% | 88% | 7.1 s |
+| A lag of 2, before this change | 0.6 s | 12.88 | 100% | 87% | 0.7 s |
+| **A lag of 2, now** | 2.4 s | **12.69** | 100% | **99%** | 0.5 s |
+
+That is 1.54x lockstep, against a target of 1.6x. The tier is at its capacity, so only a slower lockstep could meet it. So early in a job the absent have taught little, and their anchors weigh little.
+
 ## The reserve
 
 It was first deleted for every job with a frozen layer. In the simulator, with anchors that hold nothing, **5 of 12 jobs of two shifts then handed over a model that had forgotten one.**
@@ -25,5 +38,7 @@ So it stays where half of the text or more is awaited, and where anchors cannot 
 
 **Cost.** If every server restarts between the two groups, and a finished office neither holds text out nor has answers to count, the model is in doubt. The reserve would have let it teach again.
 A forgotten group can also end the job as diverged, where it used to end in doubt.
+
+**Rounds in the wait.** An office kept over half of its rounds for the end, so one stood idle with none of its eight answers right, and then left. It now keeps two, or one if most are wrong.
 
 **A slip on the way.** The score at rest first also fired before any training, while one office waited for the rest. The base model was then scored by that one alone.

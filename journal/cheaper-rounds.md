@@ -35,6 +35,15 @@ Keeping every pupil works too, but each would send all of its chats in every rou
 **Rounds of three steps.** Their rate fell by the trips already made, so the last step had none. By the trips made before each step, two offices with three lone answers each needed 5 rounds and not 6, and with no notes 3 and not 4.
 Three times the rate needed 4, but cost prose twice as much, and eight times needed 5.
 
+## On real nodes
+
+`absences.py branches` is that job, with two servers on 8 idle cores. Commits 17523c16 and a622571d ran alternately, at seeds 1 to 3. Each run was cut off after 125 s, with its scoring.
+
+| | seconds | rounds | anchors | the worst office, in stock `transformers` |
+|---|---|---|---|---|
+| Before | All three were cut off | 6 or more; 6 or more; 4 | 1,952; 2,006; 1,415 by then | not reached |
+| Now | 123; 87; 101 | 5; 2; 3 | 795; 347; 493 | 100%, all three |
+
 ## At the real size
 
 This is arithmetic: 16 servers at 1.4 s a trip, and 2.4 s a step at rank 64. None of it was run.

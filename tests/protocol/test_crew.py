@@ -67,6 +67,20 @@ def absences_seen_at_once(monkeypatch):
     monkeypatch.setattr(Connection.sever, "__defaults__", (0,))
 
 
+@pytest.fixture
+def may_diverge(monkeypatch):
+    """Where anchors hold nothing, a group that has finished is ruined, and the job may end so."""
+    ends = Referee.ends
+    monkeypatch.setattr(
+        Referee, "ends", lambda own, status: status.ending == "diverged" or ends(own, status)
+    )
+
+
+def assert_doubted_only_if(has_forgotten, status):
+    endings = ("complete", "diverged") if has_forgotten else ("complete",)
+    assert status.ending in endings and status.is_doubted == has_forgotten
+
+
 class Bowls:
     """Each office's loss is how far its two axes are from 1, and a step moves toward that.
 
@@ -231,6 +245,7 @@ def test_a_rolling_restart_puts_no_model_in_doubt():
 
 @pytest.mark.parametrize("anchors_hold", [True, False])
 @pytest.mark.parametrize("seed", range(12))
+@pytest.mark.usefixtures("may_diverge")
 def test_a_complete_job_of_two_groups_is_handed_over_unless_it_forgot_one(
     monkeypatch, versions, seed, anchors_hold
 ):
@@ -242,14 +257,11 @@ def test_a_complete_job_of_two_groups_is_handed_over_unless_it_forgot_one(
         for kind in draws.sample(["crash_server", "regroup", "stop"], seed % 4)
     ]
     bowls = Bowls(monkeypatch, named(*day), anchors_hold)
-    if not anchors_hold:  # so a group that finished is ruined, and the job may end as diverged
-        monkeypatch.setattr(Referee, "ends", lambda *_: None)
     turns = taking_turns(len(sizes), day)
     status = run(sizes, *turns, *faults, seed=seed, grace_seconds=WEEK).status
     has_forgotten = min(bowls.handed_over) < 0.5
-    assert status.ending in ("complete", "diverged") and not unheld_turns(versions(), named(*day))
-    is_called_sound = status.ending == "complete" and not status.is_doubted
-    assert is_called_sound == (not has_forgotten) == anchors_hold
+    assert has_forgotten != anchors_hold and not unheld_turns(versions(), named(*day))
+    assert_doubted_only_if(has_forgotten, status)
 
 
 @pytest.mark.parametrize("forgets", [False, True])
@@ -381,14 +393,19 @@ FINISHED_AND_UNHELD = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, seed):
+@pytest.mark.parametrize("are_equal", [True, False])
+def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, seed, are_equal):
     draws, restarted = Random(seed), ([0], [1], [0, 1], [0, 1])[seed % 4]
-    at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
+    turn = 2 + seed % 3 if are_equal else 1 + seed % 2  # three of four finish in their first
+    at, sizes = (
+        TURN_SECONDS * turn + draws.uniform(-3, 3),
+        equal_shifts(60) if are_equal else [60] * 4,
+    )
     crashes = [Fault("crash_server", at, 1, each) for each in restarted]
     turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
     job = make_job(train(batch=2))
     job = replace(job, clients=replace(job.clients, grace_seconds=WEEK))
-    scenario = Scenario(job, offices(*equal_shifts(60)), 2, (*turns, *crashes), seed=seed)
+    scenario = Scenario(job, offices(*sizes), 2, (*turns, *crashes), seed=seed)
     status, unheld = WithSpares(scenario).run().status, unheld_turns(versions(), named(0))
     assert status.ending == "complete" and (len(restarted) == 2 or not unheld)
     if status.is_doubted:
@@ -459,9 +476,12 @@ def test_offices_that_wait_for_each_others_anchors_send_their_own(seed):
     assert len({each["client"] for each in events(result, "recall")}) > 1
 
 
-def test_a_restart_leaves_a_finished_office_in_doubt_if_it_holds_nothing_out():
+@FINISHED_AND_UNHELD
+def test_a_finished_office_that_holds_nothing_out_is_cleared_after_a_restart():
     status = simulate_absences(281).status
-    assert status.ending == "complete" and "forgotten what client-2 taught" in status.notice
+    assert status.ending == "complete"
+    if status.is_doubted:
+        raise Withheld(status.notice)
 
 
 def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():
@@ -481,6 +501,7 @@ def test_the_doubt_of_an_earlier_releases_shifts_lasts_until_they_have_taught_ag
         assert replace(record, number=1).handover(history).is_doubted == (steps < 15)
 
 
+@pytest.mark.usefixtures("may_diverge")
 def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
     def hear(leader, server, message, now, real=Leader.from_shard):
         older = partial(replace, can_hold=False, work={})
@@ -494,9 +515,8 @@ def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
     result = run([200] * 4, *(Fault("crash_server", 9, 1, x) for x in (0, 1)))
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
     Bowls(monkeypatch, named(0), anchors_hold=False)
-    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # a group that finished may be ruined
     status = run([40] * 4, *taking_turns(4, [0])).status
-    assert status.is_doubted or status.ending == "diverged"  # as nothing held the absent
+    assert_doubted_only_if(True, status)  # as nothing held the absent
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -605,23 +625,22 @@ def test_so_it_is_if_the_server_had_no_room_for_them():
 
 
 @pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.usefixtures("may_diverge")
 def test_scores_show_what_lost_anchors_cost_a_group_that_taught_again(monkeypatch, forgets):
     Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
     crashes = [Fault("crash_server", 2.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
-    if forgets:  # each shift ruins the other, so the job may end as diverged
-        monkeypatch.setattr(Referee, "ends", lambda *_: None)
     status = run(equal_shifts(40), *taking_turns(4, [0]), *crashes, grace_seconds=WEEK).status
-    assert (status.ending == "complete" and not status.is_doubted) != forgets
+    assert_doubted_only_if(forgets, status)
 
 
 @pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.usefixtures("may_diverge")
 def test_scores_show_what_lost_anchors_cost_most_offices_that_had_finished(monkeypatch, forgets):
     Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
-    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # the job may end as diverged
     crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
     result = run([40] * 4, *taking_turns(4, [1, 2, 3]), *crashes, grace_seconds=WEEK)
     assert not events(result, "anchor")
-    assert (result.status.ending == "complete" and not result.status.is_doubted) != forgets
+    assert_doubted_only_if(forgets, result.status)
 
 
 def test_a_pilot_that_is_a_moment_late_after_a_restart_puts_no_model_in_doubt():

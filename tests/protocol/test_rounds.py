@@ -171,6 +171,11 @@ def test_one_that_vanishes_unlearnt_is_named_and_leaves_the_job_incomplete():
     assert "client-1 (8 of 40 right)" in status.notice
 
 
+def test_an_office_with_most_answers_wrong_keeps_only_one_round_while_the_job_waits():
+    result = run("claimed", "quick", prose=200, faults=[Fault("join_late", 180, target=2)])
+    assert max(x["round"] for x in events(result, "round") if x["time"] < 180) == MOST_ROUNDS - 1
+
+
 def test_rounds_use_the_wait_for_a_latecomer():
     drawn = scenario("slow", faults=[Fault("join_late", 100, target=2)])
     offices = *drawn.offices, OfficeSpec("client-2", 2)

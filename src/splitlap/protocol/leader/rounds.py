@@ -21,6 +21,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.leader.directory import Directory, Suspect
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures
@@ -153,21 +154,30 @@ class Rounds:
         if self._is_near_limit() or self._measures.ending():
             return self._wanting() & self._directory.owners.keys()
         epochs = self._directory.epochs
-        finished = {x for x in self._may_be_early() if not count_unsent(self._saved(x), epochs)}
-        return finished | self._at_risk()
-
-    def _may_be_early(self) -> set[str]:
-        """An office keeps most of its rounds, since the others' text may yet undo them."""
-        book, most = self._book, self._measures.job.train.most_rounds
         here = self._wanting() & self._directory.owners.keys()
-        return {x for x in here if book.calls.get(x, 0) + 1 < book.rounds_left(x, most)}
+        finished = (x for x in here if not count_unsent(self._saved(x), epochs))
+        standings = self._evaluator.standings()
+        return {x for x in finished if self._can_spare_a_round(x, standings[x])} | self._at_risk()
+
+    def _can_spare_a_round(self, office: str, standing: Standing) -> bool:
+        """An office that has finished keeps a round or two, since the others may yet undo it."""
+        kept = min(1 if standing.is_mostly_wrong else 2, 1 + self._book.calls.get(office, 0))
+        return self._rounds_left(office) > kept
 
     def _at_risk(self) -> set[str]:
-        """Names, at a mark, those who would leave most of their answers wrong if they vanished."""
+        """Names, at a mark, those who would leave most of their answers wrong if they vanished.
+
+        Each keeps most of its rounds for the end.
+        """
         if self._marks() <= self._book.marks:
             return set()
-        standings = self._evaluator.standings()
-        return {office for office in self._may_be_early() if standings[office].is_mostly_wrong}
+        standings, calls = self._evaluator.standings(), self._book.calls
+        here = self._wanting() & self._directory.owners.keys()
+        unlearnt = (office for office in here if standings[office].is_mostly_wrong)
+        return {x for x in unlearnt if self._rounds_left(x) > 1 + calls.get(x, 0)}
+
+    def _rounds_left(self, office: str) -> int:
+        return self._book.rounds_left(office, self._measures.job.train.most_rounds)
 
     def _marks(self) -> int:
         has_lag = self._measures.job.train.lag_bound
