@@ -42,6 +42,9 @@ SHAPES = {  # by model.name
     "random": Shape(),
     "random-small": Shape(config=SMALL),
     "random-short": Shape(config=dict(num_hidden_layers=3, vocab_size=512)),
+    "random-short-narrow": Shape(
+        config=dict(num_hidden_layers=3, vocab_size=512, hidden_size=512, intermediate_size=2048)
+    ),
     "random-hollow": Shape(config=dict(TINY, num_hidden_layers=24)),
     "random-assistant": Shape(is_assistant=True),
     "random-small-assistant": Shape(config=SMALL, is_assistant=True),

@@ -4,7 +4,8 @@
 Its passes and steps make a GPU's calls to torch, with next to no arithmetic.
 
 `tier` has four servers whose passes sleep 6 ms a trip, and 400 offices at skew 0.7 on shaped links,
-with the keys derived for a billion tokens. It is run again in lockstep.
+with the keys derived for a billion tokens. It is run again in lockstep. It needs 24 cores, or
+four with `--narrow`.
 
 Offices are the real client, but replay one trip. The model has phi-1_5's width and three layers, so
 the server block is a twenty-third of the real one, in exchanges and in checkpoints.
@@ -28,6 +29,13 @@ TIER = (
     *("local.servers=4", "local.clients=400", "local.skew=0.7", "local.server_cores=4"),
     "local.link=[{client=0, mbps=35, rtt_ms=190, loss_percent=0.5}]",
 )
+NARROW = (
+    *("local.mbps=[5,12.5]", "wire.predicted=[]"),  # as at the whole width
+    "local.link=[{client=0, mbps=8.75, rtt_ms=190, loss_percent=0.5}]",
+)
+# Small offices may run ahead by a share of their text, and fill the tier until they have. That is
+# the first minutes of a billion tokens, and with this much of them it is over before the timing.
+SENT_SHARE = 0.01
 OFFICE_SECONDS = 0.17  # for a trip with one layer that learns, on four cores
 
 
@@ -54,7 +62,7 @@ def tier(folder: Path, settings: list[str], seconds: float, modes: list[str]) ->
     hours = {}
     for mode in modes:
         own = [*ALWAYS, *TIER, f"train.mode={mode}", *settings]
-        figures = measure(folder, mode, Plan(own, "paced", OFFICE_SECONDS, 30, seconds))
+        figures = measure(folder, mode, Plan(own, "paced", OFFICE_SECONDS, 40, seconds, SENT_SHARE))
         hours[mode] = figures.hours
         print(f"{mode}: {describe(figures)}")
         print(
@@ -78,17 +86,19 @@ def main() -> None:
     add("--out", type=Path, metavar="DIR", help="keep the models and the logs here")
     add("--seconds", type=float, help="over which a rate is taken. Default: 30, or 60 for a tier")
     add("--only", choices=["async", "sync"], help="of a tier's two runs")
+    add("--narrow", action="store_true", help="a quarter of the width and of the links' rates")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="change a key of the job")
     given = parser.parse_args()
     with ExitStack() as cleanup:
         folder = (given.out or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))).resolve()
         folder.mkdir(parents=True, exist_ok=True)
-        write_models(folder)
+        write_models(folder, "random-short-narrow" if given.narrow else "random-short")
+        settings = [*NARROW, *given.set] if given.narrow else given.set
         if given.what == "one":
-            one(folder, given.set, given.seconds or 30)
+            one(folder, settings, given.seconds or 30)
         else:
             modes = [given.only] if given.only else ["async", "sync"]
-            tier(folder, given.set, given.seconds or 60, modes)
+            tier(folder, settings, given.seconds or 60, modes)
 
 
 if __name__ == "__main__":

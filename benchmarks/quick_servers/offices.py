@@ -39,7 +39,8 @@ REPORT_SECONDS = 0.25
 
 class Office(msgspec.Struct):
     name: str
-    trips: int  # in an epoch
+    trips: int  # from which the job's keys are derived
+    sent_trips: int
     mbps: float
     rtt_seconds: float
     computing_seconds: float  # for a trip, which it sleeps
@@ -141,7 +142,7 @@ async def run(home: Path, offices: dict[str, Office]) -> None:
                 codecs[predicts] = office_codec(settings.job, first[0].block.width)
         learner: Any = copy(first[0])
         learner.__class__, learner.office = Replaying, offices[options.folder.name]
-        learner.snapshot = Resized(learner.snapshot, learner.office.trips)
+        learner.snapshot = Resized(learner.snapshot, learner.office.sent_trips)
         learner.codec, learner._last_seconds = codecs[predicts], {}
         learner.trip_seconds = learner.office.computing_seconds
         return learner

@@ -38,6 +38,7 @@ class Plan:
     computing_seconds: float  # of an office, for a trip
     warm_seconds: float
     seconds: float
+    sent_share: float = 1  # of the billion tokens
 
 
 @dataclass(frozen=True)
@@ -113,6 +114,7 @@ class _Rig:
             Office(
                 name,
                 round(TOKENS / TRIP_TOKENS * share / sum(shares)),
+                round(TOKENS / TRIP_TOKENS * share / sum(shares) * plan.sent_share),
                 link.mbps,
                 link.rtt_ms / 1000,
                 plan.computing_seconds,
