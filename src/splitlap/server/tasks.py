@@ -28,6 +28,7 @@ class Item(Struct, array_like=True):
     is_late: Retired = False  # a loan crosses to and from servers of release 0.4.0
     reference: bytes = b""  # forward or held out: as in an Activation
     weights: tuple[float | None, ...] = ()  # backward: as in a Gradient
+    starting_output: bytes = b""  # backward: what its forward pass made of the reference
 
 
 class Task(Struct, array_like=True):
