@@ -2,7 +2,7 @@
 
 1. It serves one request at a time, in the order in which they were made. Each caller has a line of
    its own, so the next pass is there when the last one ends.
-2. Payloads and tensors cross through a file in memory, and the kernel copies them without the GIL.
+2. Payloads and tensors cross through a file in memory. The kernel writes them, without the GIL.
 3. A graph stays in the process, and so may a gradient, which is then summed there. The server has
    a `Held` for it, and the process frees it once that has gone.
 4. Nothing that it holds counts until a step has fetched it, so its death costs only time.
@@ -11,6 +11,7 @@
 import atexit
 import io
 import itertools
+import mmap
 import multiprocessing
 import os
 import pickle
@@ -27,6 +28,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, Protocol
 
+import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor
@@ -98,18 +100,18 @@ class _Pickler(pickle.Pickler):
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, message: bytes, file: int, held: Callable[[int], Any]) -> None:
+    def __init__(self, message: bytes, bulk: mmap.mmap, held: Callable[[int], Any]) -> None:
         super().__init__(io.BytesIO(message))
-        self._file, self._held = file, held
+        self._bulk, self._held = bulk, held
 
     def persistent_load(self, about: Any) -> Any:
         kind, at, size = about
         if kind == "held":
             return self._held(at)
         if kind == "bytes":
-            return os.pread(self._file, size, at)
+            return self._bulk[at : at + size]
         tensor = torch.empty(size)
-        os.preadv(self._file, [tensor.numpy().data], at)
+        tensor.numpy()[:] = np.frombuffer(self._bulk, np.float32, size, at)
         return tensor
 
 
@@ -118,6 +120,7 @@ class _Line:
 
     def __init__(self, number: int) -> None:
         self._number, self._file = number, io.FileIO(memory_file("lane"), "r+")
+        self._mapped = mmap.mmap(-1, 1)
         self.answers, self.answering = multiprocessing.Pipe(duplex=False)
 
     def write(self, message: Any, number_of: Callable[[Any], int]) -> bytes:
@@ -132,11 +135,13 @@ class _Line:
         return _WHERE.pack(self._number, pickler.size, rest.tell())
 
     def read(self, where: bytes, held: Callable[[int], Any]) -> Any:
-        file, (_, start, length) = self._file.fileno(), _WHERE.unpack(where)
-        return _Unpickler(os.pread(file, length, start), file, held).load()
+        _, start, length = _WHERE.unpack(where)
+        if len(self._mapped) < start + length:
+            self._mapped = mmap.mmap(self._file.fileno(), 0, prot=mmap.PROT_READ)
+        return _Unpickler(self._mapped[start : start + length], self._mapped, held).load()
 
     def close(self) -> None:
-        for each in self._file, self.answers, self.answering:
+        for each in self._file, self._mapped, self.answers, self.answering:
             each.close()
 
 

@@ -180,13 +180,12 @@ class TlsStream(asyncio.BufferedProtocol):
 
     def _decrypt(self, size: int) -> int:
         """Adds all whole records to the `size` plain bytes so far, and returns the new size."""
-        plain = _scratch.plain
+        plain, read = _scratch.plain, cast("Callable[[int, memoryview], int]", self._tls.read)
         try:
             if self.peer is None:
                 self._shake_hands()
             while self._incoming.pending:
-                more = cast(int, self._tls.read(RECORD_BYTES, cast(bytearray, plain[size:])))
-                if not more:
+                if not (more := read(RECORD_BYTES, plain[size:])):
                     raise ssl.SSLZeroReturnError("the peer ended the session")
                 size += more
         except ssl.SSLWantReadError:

@@ -174,6 +174,8 @@ class Collection:
 
         An upload looks like a silence, but not while an earlier tensor is still to come.
         """
+        if session.silence(now) <= session.stall_seconds:
+            return True
         uploads = session.asked and not session.owes_tensor_since_collect()
         usual = session.stall_seconds + (self._size * session.turnaround if uploads else 0)
         borne: float = usual * 2 ** min(session.misses, MOST_DOUBLINGS)

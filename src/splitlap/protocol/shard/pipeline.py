@@ -61,6 +61,7 @@ class Pipeline:
         self.most_reserved = 0
         self.is_slow = False  # so versions wait only for the few slots that it is given
         self.ration = 0  # if it is slow, the most micro-batches in a pass, and the most slots
+        self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
         self._turns = count()
 
@@ -184,7 +185,9 @@ class Pipeline:
 
     def outlasting(self, now: float) -> int:
         """Counts the trips at offices that have no versions left but those kept for checkpoints."""
-        away = (trip for trip in self.forwarded if trip.is_awaited(now)) if self.bound else ()
+        most_cuts = 2 * self.slowest_seconds // ledger.LONGEST_DELAY_SECONDS
+        old = takewhile(lambda trip: self.bound - self.age(trip) <= most_cuts, self.forwarded)
+        away = (trip for trip in old if trip.is_awaited(now)) if self.bound else ()
         trips = [x for x in away if 0 <= self.bound - self.age(x) <= x.cuts_to_come(now)]
         for trip in trips:
             if trip.expiring_since is None:

@@ -46,6 +46,7 @@ class Trips:
     def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
         session.used += 1
         session.last_answer = now - session.credited_at.popleft()
+        self.pipeline.slowest_seconds = max(self.pipeline.slowest_seconds, session.last_answer)
         if session.used == 1:  # a gradient takes two tensors
             session.has_poor_link = 2 * session.last_answer > session.hold_seconds
         # A stalled client's credit no longer counts as open.
@@ -76,6 +77,7 @@ class Trips:
         session.has_poor_link &= not session.is_prompt
         took, workload = now - trip.output_at, self.desk.workload
         session.last_turnaround = took
+        self.pipeline.slowest_seconds = max(self.pipeline.slowest_seconds, took)
         session.turnaround += 0.25 * (took - session.turnaround)
         workload.turnaround += 0.05 * (took - workload.turnaround)
         if not self.pipeline.is_fresh(trip):
