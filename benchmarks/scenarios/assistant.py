@@ -46,9 +46,9 @@ def measure(bench: Bench) -> Iterator[Measure]:
     yield from measures(runs)
 
 
-def use_offices(bench: Bench, characters: int = PIECE_CHARACTERS) -> None:
+def use_offices(bench: Bench, characters: int = PIECE_CHARACTERS, most: int | None = None) -> None:
     local, corpus = bench.job.local, bench.request.corpus
-    deal = partial(_deal, corpus, characters, local.clients or 1, local.skew)
+    deal = partial(_deal, corpus, characters, most, local.clients or 1, local.skew)
     folder = bench.request.out / f"offices-{local.clients}-{local.skew}"
     bench.use(path_setting("local.data", made(folder, deal)))
 
@@ -84,7 +84,9 @@ def measures(runs: dict[str, Figures]) -> Iterator[Measure]:
         yield Measure(f"{name}: whole slice", run["trips_a_second"], "trips/s", is_headline=True)
 
 
-def _deal(corpus: Path, characters: int, offices: int, skew: float, out: Path) -> None:
+def _deal(
+    corpus: Path, characters: int, most: int | None, offices: int, skew: float, out: Path
+) -> None:
     pieces = [
         text[start : start + characters]
         for text in texts(corpus)
@@ -92,6 +94,7 @@ def _deal(corpus: Path, characters: int, offices: int, skew: float, out: Path) -
     ]
     draws = random.Random(1)
     draws.shuffle(pieces)
+    pieces = pieces[:most]
     weights = [rank**-skew for rank in range(1, offices + 1)]
     counts = [int(len(pieces) * weight / sum(weights)) for weight in weights]
     for number, count in enumerate(counts):

@@ -30,10 +30,11 @@ from splitlap.protocol.status import Status
 SEEDS = (1,)
 SECONDS = float(os.environ.get("PACED_SECONDS", "120"))
 PIECE_CHARACTERS = 250  # two micro-batches, as in `assistant`
+PIECES = 10_000  # so few that those who leave have taught enough for their anchors to weigh in full
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
-    use_offices(bench, PIECE_CHARACTERS)
+    use_offices(bench, PIECE_CHARACTERS, PIECES)
     use_random_weights_if_asked(bench)
     runs = run_arms(bench, _run, SECONDS / 2)
     yield Measure("the tier's capacity", paced_tier.capacity(bench.job.local.servers), "trips/s")
