@@ -212,3 +212,20 @@ def test_integer_layers_run_chats_in_one_row_only_where_that_changes_nothing(
     assert bool(has_groups) == (family in ("qwen2", "gemma3_text", "cohere2", "gemma"))
     block._stack._keeps_chats_apart = False
     assert max(map(relative_error, found, trip())) < 1e-3
+
+
+@pytest.mark.parametrize("dtype", [torch.int16, torch.float32], ids=str)
+@pytest.mark.parametrize("family", ["llama", "qwen2"])  # whose chats run in one row, and apart
+def test_a_gradient_that_is_written_in_place_is_the_same(tmp_path, family, dtype, monkeypatch):
+    if wide.library(torch.int16) is None:
+        pytest.skip("needs a C compiler and AVX2")
+    monkeypatch.setattr("splitlap.learning.blocks.layer_precision", lambda *_: (dtype, ()))
+    folder = write_model(tmp_path, family, hidden_size=64, intermediate_size=96)
+    job = job_for(folder, 48, client_layers=2, freezes_first=True)
+    block, weights = ServerBlock(folder, job), torch.cat(moved_weights(folder, job))
+    inputs, opens = torch.randn(1, 48, 64), torch.arange(48)[None] == 9
+    usual = block.trace(weights, inputs, 1, opens=opens).backward(inputs, True)
+    monkeypatch.setattr(stack, "FEWEST_POOLED", 1)
+    monkeypatch.setattr(stack, "empty", lambda size: torch.full((size,), torch.nan))
+    in_place = block.trace(weights, inputs, 1, opens=opens).backward(inputs, True)
+    assert all(map(torch.equal, usual, in_place))

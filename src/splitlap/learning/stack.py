@@ -22,7 +22,8 @@ from splitlap.learning import attention
 from splitlap.learning.apart import apart, chats_in, is_by_place, restarted
 from splitlap.learning.base import Base, projections
 from splitlap.learning.fusion import fused, fusing
-from splitlap.learning.kernels import narrow
+from splitlap.learning.kernels import narrow, wide
+from splitlap.learning.kernels.buffers import empty
 from splitlap.learning.layout import Layout, frozen_names
 from splitlap.learning.projection import Projection
 from splitlap.learning.rounding import rounded
@@ -31,6 +32,7 @@ from splitlap.learning.sharing import between_layers
 Call = tuple[tuple[Any, ...], dict[str, Any]]
 _flattened: Callable[[list[Tensor]], Tensor] = _flatten_dense_tensors  # in one call
 LEAST_HALVED_BYTES = 2**20  # smaller tensors cost more time than they save memory
+FEWEST_POOLED = 2**23  # weights. The heap keeps the pages of a smaller gradient
 LENGTHS_KEPT = 32  # with their masks and positions: chats have every length
 SHORT_CHAT = 8  # tokens. Many shorter ones are quicker in a batch than each in a call of its own
 
@@ -103,9 +105,27 @@ class Graph:
         leaves = self.leaves if need_weights else []
         inputs = [self.inputs] if self.inputs.requires_grad else []
         wanted = [leaf for leaf in leaves if leaf.requires_grad]
+        size = sum(leaf.numel() for leaf in leaves)
+        if gradient.is_cpu and size >= FEWEST_POOLED:
+            return self._backward_into(empty(size), gradient, wanted + inputs)
         found = iter(torch.autograd.grad(self.outputs, wanted + inputs, gradient))
         parts = [next(found) if x.requires_grad else torch.zeros_like(x) for x in leaves]
         return _flattened(parts).float() if parts else None, next(found, None)
+
+    def _backward_into(
+        self, flat: Tensor, gradient: Tensor, wanted: list[Tensor]
+    ) -> tuple[Tensor, Tensor | None]:
+        """Integer layers write their parts in place. Fresh pages for them cost 5% of a trip."""
+        pieces = flat.split([leaf.numel() for leaf in self.leaves])
+        rooms = [(x, piece.view(x.shape)) for x, piece in zip(self.leaves, pieces, strict=True)]
+        with wide.writing_into(rooms):
+            found = iter(torch.autograd.grad(self.outputs, wanted, gradient))
+        for leaf, room in rooms:
+            if not leaf.requires_grad:
+                room.zero_()
+            elif (part := next(found)).data_ptr() != room.data_ptr():
+                room.copy_(part)
+        return flat, next(found, None)
 
 
 class Stack:

@@ -2,7 +2,9 @@
 
 import ctypes
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from ctypes import c_int64, c_void_p
 from functools import cache
 from typing import Any, NamedTuple
@@ -25,6 +27,8 @@ Curve = tuple[float, float, float]  # a, b and c of the activation x·sigmoid(ax
 NO_CURVE, SILU = (0.0, 0.0, 0.0), (1.0, 0.0, 0.0)
 GELU_TANH = (math.sqrt(8 / math.pi), 0.044715 * math.sqrt(8 / math.pi), 0.0)
 GELU = (1.5950158, 0.0740113, -0.000703034)  # a fit, to within 3e-5
+
+_rooms: ContextVar[dict[int, Tensor] | None] = ContextVar("rooms", default=None)
 
 
 def built(flags: tuple[str, ...], dtype: torch.dtype) -> ctypes.CDLL | None:
@@ -158,6 +162,21 @@ def _room_for_slopes(counts: _Counts, has_factor: bool) -> list[Tensor]:
     return [empty(*counts.strips.shape, dtype=dtype) for _ in range(1 + has_factor)]
 
 
+@contextmanager
+def writing_into(rooms: Iterable[tuple[Tensor, Tensor]]) -> Iterator[None]:
+    """Meanwhile, this thread's first gradient of each of those weights goes to its room."""
+    before = _rooms.set({weight.data_ptr(): room for weight, room in rooms})
+    try:
+        yield
+    finally:
+        _rooms.reset(before)
+
+
+def _room_for_gradient(weight: Tensor) -> Tensor:
+    room = (_rooms.get() or {}).pop(weight.data_ptr(), None)
+    return torch.empty_like(weight) if room is None else room
+
+
 class WideProject(torch.autograd.Function):
     @staticmethod
     def forward(
@@ -192,7 +211,7 @@ class WideProject(torch.autograd.Function):
         shape = *d_y.shape[:-1], frozen.inputs
         d_x = empty(*shape) if ctx.reaches_x else None
         d_factor = empty(*shape) if len(slopes) == 2 else None
-        d_down, d_up = None if strips is None else torch.empty_like(down), torch.empty_like(up)
+        d_down, d_up = None if strips is None else _room_for_gradient(down), _room_for_gradient(up)
         backward = d_factor, strips, scales, low, d_down, d_up
         _multiply(d_y, None, d_x, frozen, down, up, slopes, backward=backward)
         return d_x, d_factor, d_down, d_up, None, None, None
