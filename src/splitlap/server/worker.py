@@ -402,7 +402,11 @@ class Worker(Sizes):
         if refusal := self._objection(batch, objective, backward, weights):
             return refusal
         grew = self._objections.overflowed(batch, backward.rated, backward.returned)
-        is_finite = backward.gradient is None or math.isfinite(backward.gradient.norm())
+        # A checksum is finite only if its values are, which spares reading them all again.
+        parts = [*backward.checksums]
+        if backward.gradient is not None:
+            parts.append(backward.gradient[: -self.block.layout.size])
+        is_finite = not parts or math.isfinite(torch.cat(parts).norm())
         return OVERFLOW if grew or not is_finite else ""
 
     def _objection(
