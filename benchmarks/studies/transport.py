@@ -11,13 +11,20 @@ import socket
 import statistics
 import time
 from collections import defaultdict
+from contextlib import ExitStack
+from contextvars import ContextVar
 from dataclasses import dataclass
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import msgspec
 import uvloop
 
+from splitlap.host import limit_unsent
 from splitlap.job import Job, Local, Model
 from splitlap.lab.network import draw_links, inside, open_network
+from splitlap.wire import channel as channel_module
+from splitlap.wire import connect, sockets, tls
 from splitlap.wire.connect import dial, listen
 from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
 
@@ -27,6 +34,7 @@ CLIENT = SelfIssuedCredentials(ROOT.text, ROOT, Identity("client", "client", "2"
 SETTLE_SECONDS = 8
 COMPUTE_SECONDS = (0.015, 0.006, 0.06, 0.006)  # after each tensor, about as under `links`
 PAYLOAD_SHARE = 1448 / 1500
+NAMESPACE = ContextVar("namespace", default=None)  # of the office whose task this is
 
 
 @dataclass(frozen=True)
@@ -130,22 +138,43 @@ async def run_office(given, network, name, channels):
     return trips / seconds, received / seconds
 
 
+def office_socket(*family):
+    with inside(NAMESPACE.get()):
+        return socket.socket(*family)
+
+
+def as_on_windows(sock, tune=tls.tune):
+    tune(sock)
+    if NAMESPACE.get():
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        limit_unsent(sock, 0)
+
+
+async def join(given, network, name, address):
+    """Runs in a task of its own, which its strands inherit."""
+    NAMESPACE.set(network.namespace(name))
+    own = SelfIssuedCredentials(ROOT.text, ROOT, Identity("client", name, "2"))
+    channels = [
+        await dial(address, own, silence=60, path=f"/{name}")
+        for _ in range(max(given.connections, given.copies))
+    ]
+    return await run_office(given, network, name, channels)
+
+
 async def run(given, network, names):
     host, ends = network.host("server"), defaultdict(lambda: End(given))
     with inside(network.namespace("server")):
         listener = await listen(host, 0, SERVER, lambda c: ends[c.path].answer(c), lambda _: 60)
-    address, offices = f"{host}:{listener.port}", []
-    for name in names:
-        with inside(network.namespace(name)):
-            channels = [
-                await dial(address, CLIENT, silence=60, path=f"/{name}")
-                for _ in range(max(given.connections, given.copies))
-            ]
-        for channel in channels:
-            control = given.upload_by.encode()
-            channel._socket().setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control)
-        offices.append(run_office(given, network, name, channels))
-    rates = await asyncio.gather(*offices)
+    address = f"{host}:{listener.port}"
+    with ExitStack() as changes:
+        module = SimpleNamespace(**vars(socket) | {"socket": office_socket})
+        changes.enter_context(patch.object(sockets, "socket", module))
+        if given.upload_by != "bbr":
+            changes.enter_context(patch.object(tls, "tune", as_on_windows))
+            changes.enter_context(patch.object(channel_module, "bbr_available", lambda: False))
+        if given.upload_by == "braid":
+            changes.enter_context(patch.object(connect, "bbr_available", lambda: False))
+        rates = await asyncio.gather(*(join(given, network, name, address) for name in names))
     listener.close()
     return rates
 
@@ -169,7 +198,10 @@ def parse():
         add(f"--{name}", type=int, default=default)
     add("--loss", type=float, default=1, help="the most, in percent")
     add("--rival", choices=("cubic", "bbr"), help="share each link with an endless upload")
-    add("--upload-by", choices=("bbr", "cubic"), default="bbr", help="cubic is Windows' own")
+    add("--upload-by", choices=("bbr", "cubic", "braid"), default="bbr", help="Windows uses braid")
+    add("--only", type=int, help="run just this one of the offices")
+    add("--mbps", type=float, nargs=2, help="in place of the regime's")
+    add("--rtt-ms", type=float, nargs=2, default=(80, 300))
     add("--connections", type=int, default=1, help="what if trips were spread over several")
     add("--copies", type=int, default=1, help="what if each tensor went on several at once")
     return parser.parse_args()
@@ -177,10 +209,12 @@ def parse():
 
 def main():
     given = parse()
-    mbps = REGIMES[given.regime].mbps
-    local = Local(shaper="packet", mbps=mbps, rtt_ms=(80, 300), loss_percent=(0, given.loss))
+    mbps, rtt = tuple(given.mbps or REGIMES[given.regime].mbps), tuple(given.rtt_ms)
+    local = Local(shaper="packet", mbps=mbps, rtt_ms=rtt, loss_percent=(0, given.loss))
     job = Job(seed=given.seed, model=Model(name="none"), local=local)
     links = draw_links(job, [f"client-{number}" for number in range(given.offices)])
+    if given.only is not None:
+        links = dict([list(links.items())[given.only]])
     with open_network(job, ["server"], links) as network:
         rates = uvloop.run(run(given, network, list(links)))
     excess, shares = [], []

@@ -7,6 +7,7 @@ import math
 import re
 import socket
 from collections.abc import Awaitable, Callable
+from contextlib import ExitStack
 from http import HTTPStatus
 from importlib.metadata import version
 from typing import NamedTuple
@@ -21,10 +22,12 @@ from websockets.uri import WebSocketURI
 from splitlap.errors import RunError, UserError
 from splitlap.host import allow_most_open_files
 from splitlap.service.upgrader import REPORT, last_report
+from splitlap.wire.braid import LEAST_RTT, Braid
 from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
-from splitlap.wire.sockets import host_to_bind, open_socket, split_address
+from splitlap.wire.sockets import bbr_available, host_to_bind, open_socket, split_address
+from splitlap.wire.strands import Braids
 from splitlap.wire.tls import TlsStream
 
 PROTOCOL_VERSION = 6
@@ -36,6 +39,7 @@ MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
 
 _VERSION, _SILENCE, _RATE = "Splitlap-Version", "Splitlap-Silence", "Splitlap-Rate"
 _RELEASE, _TIMER = "Splitlap-Release", "Splitlap-Timer"
+_BRAID, _STRAND = "Splitlap-Braid", "Splitlap-Strand"
 _OTHER_PROTOCOL = "the server speaks protocol"  # every release begins that refusal so
 _SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
 
@@ -73,13 +77,22 @@ async def dial(
 ) -> Channel:
     """Connects to a server of this cluster. Each step may take `silence` seconds."""
     rate = max_mbps * 1e6 / 8 if max_mbps else math.inf
-    opening, terms = await _call(address, credentials, silence, proxy, rate, path)
+    asked = {} if bbr_available() else {_BRAID: "wanted"}
+    opening, terms = await _call(address, credentials, silence, proxy, rate, path, asked)
+
+    async def open_strand() -> TlsStream:
+        joining = {_STRAND: opening.braid}
+        return (await _call(address, credentials, silence, proxy, rate, path, joining))[0].stream
+
+    if asked and opening.braid and opening.stream.handshake_rtt >= LEAST_RTT:
+        opening.require_open()
+        Braid(opening.stream, open_strand)
     return opening.channel(terms)
 
 
 async def dial_pipe(address: str, credentials: Credentials, seconds: float, path: str) -> Pipe:
     """The server must detach its end as soon as it has the channel."""
-    opening, terms = await _call(address, credentials, seconds, None, math.inf, path)
+    opening, terms = await _call(address, credentials, seconds, None, math.inf, path, {})
     return opening.pipe(terms)
 
 
@@ -90,6 +103,7 @@ async def _call(
     proxy: str | None,
     rate: float,
     path: str,
+    headers: dict[str, str],
 ) -> tuple["_Opening", Terms]:
     host, port = split_address(address)
     uri = WebSocketURI(True, host, port, path, "")
@@ -111,6 +125,7 @@ async def _call(
         request = websocket.connect()
         request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
         request.headers.update({_RATE: str(rate), _RELEASE: RELEASE, _TIMER: last_report()})
+        request.headers.update(headers)
         websocket.send_request(request)
         opening.write()
         response = await opening.head(silence)
@@ -122,6 +137,7 @@ async def _call(
                 raise ChannelClosed(reason, refused=True, release=_release(response.headers))
             raise ChannelClosed(reason, refused=response.status_code == HTTPStatus.FORBIDDEN)
         peer_silence = _number(response.headers, _SILENCE)
+        opening.braid = _secret(response.headers, _BRAID)
         is_office = credentials.identity.role == "client"
         return opening, Terms(peer, path, silence, peer_silence, rate, is_office)
     except BaseException:
@@ -166,6 +182,7 @@ class Listener:
         self._strangers: dict[TlsStream, None] = {}  # oldest first
         # The other files are for members, checkpoints and the registry.
         self._most_strangers = min(MAX_HANDSHAKES, allow_most_open_files() // 4)
+        self._braids = Braids(most_strands=allow_most_open_files() // 4)
 
     async def bind(self, host: str, port: int) -> None:
         self._credentials.context(listening=True)
@@ -206,22 +223,27 @@ class Listener:
         self, stream: TlsStream, websocket: ServerProtocol, opening: "_Opening"
     ) -> None:
         try:
-            try:
-                channel = await self._answer(stream, websocket, opening)
-            finally:
-                self._strangers.pop(stream, None)
-            await self._handler(channel)
-            await channel.finish()
+            with ExitStack() as offers:
+                try:
+                    channel = await self._answer(stream, websocket, opening, offers)
+                finally:
+                    self._strangers.pop(stream, None)
+                if channel is None:
+                    return  # its braid has it now
+                await self._handler(channel)
+                await channel.finish()
         except ChannelClosed as closed:
             log.debug("connection of %r ended: %s", stream.peer, closed)
         except Exception:
             log.exception("the handler of %r failed", stream.peer)
         finally:
-            stream.close(ChannelClosed("the server closed the connection"))
+            if not opening.is_strand:
+                stream.close(ChannelClosed("the server closed the connection"))
 
     async def _answer(
-        self, stream: TlsStream, websocket: ServerProtocol, opening: "_Opening"
-    ) -> Channel:
+        self, stream: TlsStream, websocket: ServerProtocol, opening: "_Opening", offers: ExitStack
+    ) -> Channel | None:
+        """Returns None for a strand."""
         try:
             peer = await opening.peer(HANDSHAKE_SECONDS)
         except ChannelClosed as closed:
@@ -232,6 +254,16 @@ class Listener:
             raise
         request = await opening.head(HANDSHAKE_SECONDS)
         assert isinstance(request, Request)
+        if secret := _secret(request.headers, _STRAND):
+            opening.require_open()
+            self._braids.join(secret, stream)
+            opening.is_strand = True
+            response = websocket.accept(request)
+            response.headers[_SILENCE] = str(HANDSHAKE_SECONDS)
+            websocket.send_response(response)
+            opening.write()
+            websocket.parser.close()
+            return None
         release = _release(request.headers)
         timer = next(filter(REPORT.fullmatch, request.headers.get_all(_TIMER)), "")
         caller = Caller(stream.address, peer, release, stream.peer_expires_at, request.path, timer)
@@ -254,6 +286,8 @@ class Listener:
         opening.require_open()
         silence = self._silence(peer)
         response.headers.update({_SILENCE: str(silence), _RELEASE: RELEASE})
+        if _BRAID in request.headers and peer.role == "client":
+            response.headers[_BRAID] = offers.enter_context(self._braids.offering(stream))
         websocket.send_response(response)
         opening.write()
         if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
@@ -267,17 +301,18 @@ class _Opening:
     """A connection that is not a channel yet."""
 
     def __init__(self, stream: TlsStream, websocket: Protocol) -> None:
-        self._stream = stream
+        self.stream = stream
         self._websocket = websocket
         self._changed = asyncio.Event()
         self._received = bytearray()
+        self.braid, self.is_strand = "", False  # the secret by which strands join it
         stream.on_data = self._on_data
         stream.on_closed = lambda _: self._changed.set()
 
     async def peer(self, seconds: float) -> Identity:
-        await self._until(lambda: self._stream.peer is not None, seconds)
-        assert self._stream.peer is not None
-        return self._stream.peer
+        await self._until(lambda: self.stream.peer is not None, seconds)
+        assert self.stream.peer is not None
+        return self.stream.peer
 
     async def head(self, seconds: float) -> object:
         """The HTTP request or response. It is fed by lines, so that no frame is parsed early."""
@@ -297,29 +332,29 @@ class _Opening:
         return events[0]
 
     def write(self) -> None:
-        self._stream.write(b"".join(self._websocket.data_to_send()))
+        self.stream.write(b"".join(self._websocket.data_to_send()))
 
     async def hang_up(self) -> None:
         """Lets the peer read a refusal and close first."""
-        await self._until(lambda: self._stream.closed is not None, 5)
+        await self._until(lambda: self.stream.closed is not None, 5)
 
     def require_open(self) -> None:
-        if closed := self._stream.closed:
+        if closed := self.stream.closed:
             raise ChannelClosed(closed.reason, refused=closed.refused, by_date=closed.by_date)
 
     def channel(self, terms: Terms) -> Channel:
-        if self._stream.closed is None:
-            self._stream.transport.resume_reading()
-        return Channel(self._stream, self._websocket, terms, bytes(self._received))
+        if self.stream.closed is None:
+            self.stream.transport.resume_reading()
+        return Channel(self.stream, self._websocket, terms, bytes(self._received))
 
     def pipe(self, terms: Terms) -> Pipe:
         self.require_open()
-        return Pipe(self._stream, terms.peer, bytes(self._received))
+        return Pipe(self.stream, terms.peer, bytes(self._received))
 
     def _on_data(self, data: bytes) -> None:
         self._received += data
-        if self._received and self._stream.bytes_received > MAX_HANDSHAKE_BYTES:
-            self._stream.transport.pause_reading()
+        if self._received and self.stream.bytes_received > MAX_HANDSHAKE_BYTES:
+            self.stream.transport.pause_reading()
         self._changed.set()
 
     async def _until(self, ready: Callable[[], bool], seconds: float) -> None:
@@ -340,6 +375,11 @@ def _version(dialler: Identity) -> str:
 def _release(headers: Headers) -> str:
     said = ",".join(headers.get_all(_RELEASE)) or "0.1.0"  # which did not say
     return said if re.fullmatch(r"\d[\w.+!-]{0,39}", said) else "unknown"
+
+
+def _secret(headers: Headers, name: str) -> str:
+    said = "".join(headers.get_all(name))
+    return said if re.fullmatch("[0-9a-f]{32}", said) else ""
 
 
 def _require_our_version(headers: Headers, dialler: Identity) -> None:

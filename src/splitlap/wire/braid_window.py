@@ -1,0 +1,77 @@
+"""How much a braid may have in flight: what the link carries without a queue that stands.
+
+Many connections would otherwise push the office's other traffic aside.
+"""
+
+import math
+
+PIECE_BYTES = 13_900  # ten packets, which a new or idle connection may send at once
+FEWEST_PIECES, FIRST_PIECES = 2, 16
+QUEUE_SECONDS, QUEUE_SHARE = 0.025, 0.25  # of the round trip. The larger is allowed
+MOST_LATE = 0.4  # of the pieces. That takes 5% of the packets, as a full link with no queue loses
+SHRINK, GROW = 0.8, 1.25
+USELESS_ROUNDS = 8
+
+
+class Window:
+    def __init__(self, rtt: float) -> None:
+        self._usual = self._least_rtt = rtt
+        self._least_delay = math.inf
+        self.restart()
+
+    def restart(self) -> None:
+        self.size = float(FIRST_PIECES * PIECE_BYTES)
+        self.is_useless = False  # the link is full even so, and one connection gets its share
+        self._growth, self._rounds_at_least = 2.0, 0
+        self._begin_round(-math.inf)
+
+    @property
+    def strands(self) -> int:
+        """Some more than its pieces, since one that has lost a packet is of no use for a while."""
+        return math.ceil(1.25 * self.size / PIECE_BYTES)
+
+    def depth(self, strands: int) -> int:
+        """Returns how many pieces one of that many strands may carry at once."""
+        return max(1, round(self.size / PIECE_BYTES / strands))
+
+    @property
+    def patience(self) -> float:
+        """The seconds after which a piece is late."""
+        return 1.25 * self._usual + QUEUE_SECONDS
+
+    def note_full(self) -> None:
+        self._was_full = True
+
+    def note_late(self) -> None:
+        self._late += 1
+
+    def note_arrival(self, size: int, sent_at: float, arrived_at: float, now: float) -> None:
+        """`arrived_at` is by the server's clock, since a queue on the way down is no matter."""
+        rtt, delay = now - sent_at, arrived_at - sent_at
+        self._arrived += 1
+        if size == PIECE_BYTES:  # or on a slow link, each whole one would be late
+            self._usual += (min(rtt, 1.5 * self._usual) - self._usual) / 8
+        self._least_rtt = min(self._least_rtt, rtt)
+        # The clocks drift apart, but no piece has queued for longer than its round trip shows.
+        queued = min(max(0, delay - self._least_delay), rtt - self._least_rtt)
+        self._least_delay = delay - queued
+        self._least_queued = min(self._least_queued, queued)
+        if sent_at >= self._began:  # under the present size
+            self._judge_round()
+            self._begin_round(now)
+
+    def _begin_round(self, now: float) -> None:
+        self._began, self._least_queued = now, math.inf
+        self._arrived = self._late = 0
+        self._was_full = False
+
+    def _judge_round(self) -> None:
+        allowed = max(QUEUE_SECONDS, QUEUE_SHARE * self._least_rtt)
+        has_queue = self._least_queued > allowed
+        least = FEWEST_PIECES * PIECE_BYTES
+        if has_queue or self._late > MOST_LATE * self._arrived + FEWEST_PIECES:
+            self._rounds_at_least += self.size <= least
+            self.is_useless |= self._rounds_at_least >= USELESS_ROUNDS
+            self.size, self._growth = max(least, SHRINK * self.size), GROW
+        elif self._was_full:
+            self.size, self._rounds_at_least = self._growth * self.size, 0
