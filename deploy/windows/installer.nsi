@@ -40,6 +40,16 @@ InstallDir "$LOCALAPPDATA\Programs\splitlap"
   Abort
 !macroend
 
+; With the Python in that folder. "error" means that there is none, so none is running either.
+!macro Stop with
+  nsExec::ExecToLog '"$INSTDIR\${with}\python.exe" "$INSTDIR\stop.py" "$INSTDIR\python"'
+  Pop $0
+  ${If} $0 != 0
+  ${AndIf} $0 != error
+    !insertmacro Fail "splitlap could not be stopped. Restart this computer, and try again."
+  ${EndIf}
+!macroend
+
 Function .onInit
   ${IfNot} ${IsNativeAMD64}
   ${OrIfNot} ${AtLeastWin10}
@@ -66,10 +76,7 @@ Section
     !insertmacro Fail "This release does not start here, so nothing was changed. Show the details to the operator."
   ${EndIf}
 
-  ${If} ${FileExists} "$INSTDIR\python\*"
-    nsExec::ExecToLog '"$INSTDIR\new\python.exe" "$INSTDIR\stop.py" "$INSTDIR\python"'
-    Pop $0
-  ${EndIf}
+  !insertmacro Stop new
   ; A virus scanner may hold a new file for a while.
   ${For} $1 1 60
     Rename "$INSTDIR\python" "$INSTDIR\old"
@@ -97,8 +104,7 @@ Section
 SectionEnd
 
 Section Uninstall
-  nsExec::ExecToLog '"$INSTDIR\python\python.exe" "$INSTDIR\stop.py" "$INSTDIR\python"'
-  Pop $0
+  !insertmacro Stop python
   DeleteRegValue HKCU "${START_KEY}" splitlap
   DeleteRegKey HKCU "${APP_KEY}"
   Delete "$DESKTOP\splitlap.lnk"

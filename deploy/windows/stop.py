@@ -5,24 +5,29 @@ An office may be killed at any moment, and carries on from what was saved.
 
 import os
 import sys
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
-import psutil
+import pywintypes
+import win32api
+import win32con
+import win32event
+import win32process
 
-ATTEMPTS = 10  # a program may start another as it is ended
+ATTEMPTS, WAIT_MS = 10, 5000  # a program may start another as it is ended
+RIGHTS = win32con.PROCESS_QUERY_INFORMATION | win32con.PROCESS_VM_READ
+RIGHTS |= win32con.PROCESS_TERMINATE | win32con.SYNCHRONIZE
 
 
-def running_from(folder: Path) -> list[psutil.Process]:
-    others = (each for each in psutil.process_iter(["exe"]) if each.pid != os.getpid())
-    return [each for each in others if folder in Path(each.info["exe"] or "").parents]
+def end_any(folder: Path) -> bool:
+    found = False
+    for pid in set(win32process.EnumProcesses()) - {os.getpid()}:
+        with suppress(pywintypes.error), closing(win32api.OpenProcess(RIGHTS, False, pid)) as each:
+            if folder in Path(win32process.GetModuleFileNameEx(each, 0)).parents:
+                found = True
+                win32api.TerminateProcess(each, 1)
+                win32event.WaitForSingleObject(each, WAIT_MS)
+    return found
 
 
-for _ in range(ATTEMPTS):
-    if not (processes := running_from(Path(sys.argv[1]).resolve())):
-        sys.exit(0)
-    for process in processes:
-        with suppress(psutil.Error):
-            process.kill()
-    psutil.wait_procs(processes, timeout=3)
-sys.exit(1)
+sys.exit(all(end_any(Path(sys.argv[1])) for _ in range(ATTEMPTS)))

@@ -162,6 +162,16 @@ def test_what_is_left_out_stays_so_in_a_wider_folder_and_after_a_restart(page, t
     assert not first.is_running and "/cases" in page.client_arguments().exclude
 
 
+def test_a_typed_pattern_ignores_case_and_an_undecodable_name_can_be_left_out(page):
+    page.post("save-patterns", patterns="*privileged*\n*.pdf\nÉtude [0-9]")
+    page.post("leave-out", path=key_of(odd := page.data / "caf\udce9.txt"))
+    rules = Exclusions(page.data, page.office.choices.exclude)
+    for name in "Privileged advice.txt", "a/PRIVILEGED", "b.PDF", "étude 1", odd.name:
+        assert rules.excludes(page.data / name)
+    assert not rules.excludes(page.data / "advice.txt")
+    assert page.post("save-patterns", patterns=r"cases\sealed").status_code == 400
+
+
 def test_damaged_choices_teach_nothing(page, tmp_path):
     page.post("start")
     path = page.home / CHOICES

@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -46,7 +47,7 @@ def use_folder(office: Office, request: Request) -> str:
 
 
 def leave_out(office: Office, request: Request) -> str:
-    path = _storable(path_of(request.form["path"]))
+    path = re.sub("[\ud800-\udfff]", "\ufffd", str(path_of(request.form["path"])))  # not UTF-8
     _choose_text(office, left_out=tuple(dict.fromkeys([*office.choices.left_out, path])))
     return _back(request)
 
@@ -75,7 +76,7 @@ def save_settings(office: Office, request: Request) -> str:
     policy = Policy(
         allow_revealing_merges="allow_revealing_merges" in form,
         models=_lines(request, "models") or None,
-        max_epochs=_number(request, "max_epochs", "The most passes", int, 1),
+        max_epochs=_number(request, "max_epochs", "The most times", int, 1),
         require_consent="require_consent" in form,
     )
     changes: dict[str, Any] = {
@@ -148,7 +149,8 @@ def _require_certainty(request: Request) -> None:
 
 def _choose_text(office: Office, **changes: Any) -> None:
     choices = replace(office.choices, **changes)
-    Exclusions(Path(choices.data), choices.exclude, to_read=False)  # refuses a bad pattern
+    for patterns in choices.patterns, choices.exclude:
+        Exclusions(Path(choices.data), patterns, to_read=False)  # refuses a bad one
     office.choose(**changes)
 
 

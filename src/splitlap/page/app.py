@@ -19,7 +19,7 @@ from splitlap.page.office import Office
 from splitlap.page.views import VIEWS, key_of
 
 STATIC = Path(__file__).parent / "static"
-NOT_ADMITTED = "This address is out of date. Open the page with the splitlap shortcut."
+NOT_ADMITTED = "This address is out of date. Start splitlap again to open the page."
 
 TEMPLATES = Environment(
     loader=PackageLoader("splitlap.page"),

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from splitlap.client.hours import Hours
 from splitlap.client.policy import Policy
-from splitlap.page.folders import patterns_for
+from splitlap.page.folders import in_any_case, patterns_for
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 
 
@@ -40,7 +40,10 @@ class Choices(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def exclude(self) -> list[str]:
         """Single files come last, so that no pattern brings them back."""
-        return [*self.patterns, *patterns_for(self.left_out, Path(self.data))]
+        return [*map(in_any_case, self.patterns), *patterns_for(self.left_out, Path(self.data))]
+
+    def as_typed(self, pattern: str) -> str:
+        return next((each for each in self.patterns if in_any_case(each) == pattern), pattern)
 
     @property
     def hours(self) -> str:

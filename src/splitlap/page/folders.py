@@ -2,6 +2,7 @@
 
 import os
 import re
+import unicodedata
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -15,7 +16,9 @@ from splitlap.storage.lookout import hangs
 from splitlap.text import printable
 
 # What a pattern would take for a wildcard, for padding or for a slip.
-SIGNS = re.compile(r"(?P<unwritable>[\\\x00-\x1f\x85\u2028\u2029\ufeff])" rf"|[*?\[]|{QUOTE}|\s$")
+SIGNS = re.compile(
+    r"(?P<unwritable>[\\\x00-\x1f\x85\u2028\u2029\ufeff\ufffd])" rf"|[*?\[]|{QUOTE}|\s$"
+)
 
 
 class Entry(NamedTuple):
@@ -56,6 +59,18 @@ def typed_path(text: str) -> Path:
     if not path.is_absolute():
         raise UserError(f"Give the whole path of the folder, such as {Path.home() / 'Documents'}.")
     return Path(os.path.abspath(path))
+
+
+def in_any_case(pattern: str) -> str:
+    """Whoever types *privileged* means PRIVILEGED too. An exception stays as narrow as it is."""
+
+    def widened(part: re.Match[str]) -> str:
+        cases = {each for each in (part[0].lower(), part[0].upper()) if len(each) == 1}
+        return f"[{''.join(sorted({part[0], *cases}))}]" if len(cases) > 1 else part[0]
+
+    if pattern.startswith("!"):
+        return pattern
+    return re.sub(r"\\.|\[[^]]+]|.", widened, unicodedata.normalize("NFC", pattern))
 
 
 def patterns_for(paths: Iterable[str], data: Path) -> list[str]:

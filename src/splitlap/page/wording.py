@@ -101,7 +101,7 @@ def doing(activity: Activity) -> str:
 
 
 def moment(seconds: float) -> str:
-    return time.strftime("%A %H:%M", time.localtime(seconds))
+    return time.strftime("%A at %H:%M", time.localtime(seconds))
 
 
 def next_start(hours: Any) -> str:

@@ -5,6 +5,8 @@ Many connections would otherwise push the office's other traffic aside.
 
 import math
 
+from splitlap.wire.strands import MOST_STRANDS
+
 PIECE_BYTES = 13_900  # ten packets, which a new or idle connection may send at once
 FEWEST_PIECES, FIRST_PIECES = 2, 16
 QUEUE_SECONDS, QUEUE_SHARE = 0.025, 0.25  # of the round trip. The larger is allowed
@@ -32,7 +34,7 @@ class Window:
 
     def depth(self, strands: int) -> int:
         """Returns how many pieces one of that many strands may carry at once."""
-        return max(1, round(self.size / PIECE_BYTES / strands))
+        return math.ceil(self.size / PIECE_BYTES / strands)
 
     @property
     def patience(self) -> float:
@@ -69,7 +71,9 @@ class Window:
         allowed = max(QUEUE_SECONDS, QUEUE_SHARE * self._least_rtt)
         has_queue = self._least_queued > allowed
         least = FEWEST_PIECES * PIECE_BYTES
-        if has_queue or self._late > MOST_LATE * self._arrived + FEWEST_PIECES:
+        # Two pieces on one strand are more than TCP sends at once, unless the link is clean.
+        most_late = MOST_LATE if self.size <= MOST_STRANDS * PIECE_BYTES else 0
+        if has_queue or self._late > most_late * self._arrived + FEWEST_PIECES:
             self._rounds_at_least += self.size <= least
             self.is_useless |= self._rounds_at_least >= USELESS_ROUNDS
             self.size, self._growth = max(least, SHRINK * self.size), GROW
