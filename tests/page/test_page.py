@@ -162,6 +162,27 @@ def test_what_is_left_out_stays_so_in_a_wider_folder_and_after_a_restart(page, t
     assert not first.is_running and "/cases" in page.client_arguments().exclude
 
 
+def test_another_path_to_the_folder_keeps_its_exclusions_and_pauses_for_a_reread(page, tmp_path):
+    (page.data / "sealed").mkdir()
+    page.post("leave-out", path=key_of(page.data / "sealed"))
+    page.post("start")
+    (alias := tmp_path / "alias").symlink_to(page.data)
+    assert page.post("use-folder", path=key_of(alias / "sealed")).status_code == 400
+    page.post("use-folder", path=key_of(alias))
+    assert page.office.state == "paused" and page.office.choices.exclude == ["/sealed"]
+    page.post("use-folder", path=key_of(page.data.rename(tmp_path / "moved")))
+    assert page.office.choices.exclude == ["/sealed"]
+
+    page = Page(tmp_path)
+    page.post("start")
+    assert page.client_arguments().reread
+    page.office.errands["client"].hear(Progress(1, 4, 0.5))
+    page.office.keep_client_running()
+    page.post("pause")
+    page.post("start")
+    assert not page.client_arguments().reread
+
+
 def test_a_typed_pattern_ignores_case_and_an_undecodable_name_can_be_left_out(page):
     page.post("save-patterns", patterns="*privileged*\n*.pdf\nÉtude [0-9]")
     page.post("leave-out", path=key_of(odd := page.data / "caf\udce9.txt"))

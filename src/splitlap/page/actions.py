@@ -13,7 +13,7 @@ from werkzeug.wrappers import Request
 
 from splitlap.client.policy import Policy
 from splitlap.errors import UserError
-from splitlap.page.folders import entries, typed_path
+from splitlap.page.folders import carried_over, entries, typed_path
 from splitlap.page.office import Office
 from splitlap.page.views import path_of
 from splitlap.records.exclusions import Exclusions
@@ -40,9 +40,14 @@ def use_folder(office: Office, request: Request) -> str:
             f"That folder would take in splitlap's own files, in {office.home}. Choose one that "
             "holds only your office's documents."
         )
-    if any(map(data.is_relative_to, office.choices.left_out)):
+    old = office.choices
+    if any(data.is_relative_to(x) or real.is_relative_to(real_path(Path(x))) for x in old.left_out):
         raise UserError("You have left that folder out. Under Documents, put it back first.")
-    _choose_text(office, data=_storable(data))
+    if data != Path(old.data):
+        # A job would go on with the old folder's text, and nobody has looked through the new one.
+        left_out = carried_over(old.left_out, Path(old.data), data)
+        halt = {"takes_part": False, "must_reread": old.has_started}
+        _choose_text(office, data=_storable(data), left_out=left_out, **halt)
     return "documents"
 
 
@@ -119,7 +124,7 @@ def pause(office: Office, request: Request) -> None:
 
 
 def reread(office: Office, request: Request) -> None:
-    office.restart_client(reread=True)
+    office.choose(must_reread=True)
 
 
 def fetch(office: Office, request: Request) -> None:

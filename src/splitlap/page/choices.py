@@ -36,6 +36,7 @@ class Choices(Struct, frozen=True, forbid_unknown_fields=True):
     proxy: str = ""
     takes_part: bool = False
     has_started: bool = False
+    must_reread: bool = False
 
     @property
     def exclude(self) -> list[str]:

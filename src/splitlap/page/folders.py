@@ -3,7 +3,8 @@
 import os
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ import psutil
 from splitlap.errors import UserError
 from splitlap.records.exclusions import QUOTE
 from splitlap.records.folder import CLUTTER, SYSTEM_FOLDERS
-from splitlap.storage.lookout import hangs
+from splitlap.storage.lookout import hangs, real_path
 from splitlap.text import printable
 
 # What a pattern would take for a wildcard, for padding or for a slip.
@@ -59,6 +60,19 @@ def typed_path(text: str) -> Path:
     if not path.is_absolute():
         raise UserError(f"Give the whole path of the folder, such as {Path.home() / 'Documents'}.")
     return Path(os.path.abspath(path))
+
+
+def carried_over(paths: Sequence[str], old: Path, new: Path) -> tuple[str, ...]:
+    """Adds their names in a new folder, which may be the old one by another path, or its copy."""
+    found, real_new = list(paths), real_path(new)
+    real_folder = cache(real_path)
+    for path in map(Path, paths):
+        for each, folder in (path, old), (real_folder(path.parent) / path.name, real_new):
+            if folder in each.parents:
+                twin = new / each.relative_to(folder)
+                if "\ufffd" in str(twin) or os.path.lexists(twin):
+                    found.append(str(twin))
+    return tuple(dict.fromkeys(found))
 
 
 def in_any_case(pattern: str) -> str:

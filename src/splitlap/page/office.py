@@ -53,7 +53,7 @@ class Office:
         self.errands: dict[str, Errand] = {}  # the last of each command
         self.review: Review | None = None
         self.choices, self.standing = Choices(), Standing()
-        self.lost_choices = self.has_left = self._is_unreachable = self._wants_reread = False
+        self.lost_choices = self.has_left = self._is_unreachable = self._has_saved = False
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
             self.choices = read_choices(home / CHOICES)
@@ -131,25 +131,25 @@ class Office:
         """A running client starts again, so that nothing is sent under the earlier choices."""
         choices = replace(self.choices, **changes)
         if choices != self.choices:
-            write_choices(self.home / CHOICES, choices)
-            self.choices, self.lost_choices = choices, False
+            self._keep(choices)
             self.restart_client()
 
-    def restart_client(self, reread: bool = False) -> None:
+    def restart_client(self) -> None:
         self._stop("client")
-        self._wants_reread |= reread
-        self._is_unreachable = False
+        self._is_unreachable = self._has_saved = False
         if not self.choices.takes_part:
             return
         options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
         if self.choices.hours:
             options.append(f"--hours={self.choices.hours}")
-        if self._wants_reread:
+        if self.choices.must_reread:
             options.append("--reread")
         self._restart_at = time.monotonic() + RESTART_SECONDS
         self._begin("client", options, hear=self._hear)
 
     def keep_client_running(self) -> None:
+        if self.choices.must_reread and self._has_saved:  # so the client has done that
+            self._keep(replace(self.choices, must_reread=False))
         client = self.errands.get("client")
         is_due = not client or client.code not in (None, NEEDS_A_PERSON)
         if self.choices.takes_part and is_due and time.monotonic() >= self._restart_at:
@@ -199,12 +199,15 @@ class Office:
     def _erase(self) -> None:
         """Keeps the models, and the choices, which a new invite would need again."""
         self.review, self.standing = None, Standing()
-        self.choices = replace(self.choices, has_started=False)
-        write_choices(self.home / CHOICES, self.choices)
+        self._keep(replace(self.choices, has_started=False, must_reread=False))
         for file in self.invite, self.home / STANDING:
             file.unlink(missing_ok=True)
         with suppress(FileNotFoundError):
             shutil.rmtree(self.folder)
+
+    def _keep(self, choices: Choices) -> None:
+        write_choices(self.home / CHOICES, choices)
+        self.choices, self.lost_choices = choices, False
 
     def _begin(self, command: str, options: list[str], **reactions: Any) -> None:
         options = [*options, *self.choices.node_options(), "--", str(self.invite)]
@@ -227,7 +230,7 @@ class Office:
                     is_same = standing.settings and standing.settings.id == settings.id
                     standing = replace(standing if is_same else Standing(), settings=settings)
                 case Progress():
-                    self._wants_reread = False
+                    self._has_saved = True
                     standing = replace(standing, progress=news)
                 case Scored():
                     scores = (*standing.scores, (time.time(), news))

@@ -86,7 +86,8 @@ def documents(office: Office, request: Request) -> Values:
             sheet = sheet._replace(items=rows)
     except UserError as error:
         sheet, trouble = _sheet([], request), str(error)
-    return {"data": data, "folder": folder, "sheet": sheet, "trouble": trouble}
+    inside = {each for each in office.choices.left_out if data in Path(each).parents}
+    return {"data": data, "folder": folder, "sheet": sheet, "trouble": trouble, "inside": inside}
 
 
 def review(office: Office, request: Request) -> Values:
