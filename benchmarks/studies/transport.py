@@ -14,13 +14,13 @@ from collections import defaultdict
 from contextlib import ExitStack
 from contextvars import ContextVar
 from dataclasses import dataclass
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
 import msgspec
 import uvloop
 
-from splitlap.host import limit_unsent
 from splitlap.job import Job, Local, Model
 from splitlap.lab.network import draw_links, inside, open_network
 from splitlap.wire import channel as channel_module
@@ -138,16 +138,19 @@ async def run_office(given, network, name, channels):
     return trips / seconds, received / seconds
 
 
-def office_socket(*family):
+def office_socket(control, *family):
     with inside(NAMESPACE.get()):
-        return socket.socket(*family)
+        sock = socket.socket(*family)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control)
+    return sock
 
 
 def as_on_windows(sock, tune=tls.tune):
-    tune(sock)
+    """A socket that has once had BBR would go on pacing."""
     if NAMESPACE.get():
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-        limit_unsent(sock, 0)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    else:
+        tune(sock)
 
 
 async def join(given, network, name, address):
@@ -166,8 +169,9 @@ async def run(given, network, names):
     with inside(network.namespace("server")):
         listener = await listen(host, 0, SERVER, lambda c: ends[c.path].answer(c), lambda _: 60)
     address = f"{host}:{listener.port}"
+    control = b"bbr" if given.upload_by == "bbr" else b"cubic"
     with ExitStack() as changes:
-        module = SimpleNamespace(**vars(socket) | {"socket": office_socket})
+        module = SimpleNamespace(**vars(socket) | {"socket": partial(office_socket, control)})
         changes.enter_context(patch.object(sockets, "socket", module))
         if given.upload_by != "bbr":
             changes.enter_context(patch.object(tls, "tune", as_on_windows))

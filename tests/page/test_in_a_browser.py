@@ -88,9 +88,13 @@ def test_a_manager_goes_from_an_invite_to_a_model_and_leaves(site, browser, mark
         assert not audit_folder(site.cluster).violations
         assert not [x for x in (home, *home.glob("[oOp]*")) if x.stat().st_mode & 0o077]
 
+        manager.press("Settings")
+        manager.fill("invite", str(site.folder / "other.invite"))
+        manager.press("Use the new invite")
+        assert "is for another office" in manager.text
         manager.press("Leave")
         manager.tick("I am sure that")
         manager.press("Leave the job")
         assert "is erased" in manager.sees("has left", "has not left")
-        assert not (home / "office.state").exists() and (home / "models/job-1").exists()
+        assert sorted(each.name for each in home.iterdir()) == ["Open splitlap.html", "models"]
     assert not [each for each in browser.get_log("browser") if each["source"] != "network"]

@@ -11,6 +11,7 @@ from typing import Any, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from splitlap.client.enrol import CREDENTIALS_FILE
 from splitlap.client.news import Announced, News, Progress, Scored, Unreachable
 from splitlap.client.policy import describe_job, give_consent, objection_to
 from splitlap.errors import UserError
@@ -111,7 +112,7 @@ class Office:
         """Keeps the last one unless this is sound."""
         write_file(offered := self.home / "offered.invite", content)
         try:
-            role = read_invite(offered).role
+            new = read_invite(offered)
         except UserError as error:
             raise UserError(
                 f"{name} is not an invite, or it was damaged on the way. Choose the file ending in "
@@ -119,8 +120,15 @@ class Office:
             ) from error
         finally:
             offered.unlink()
-        if role != "client":
+        if new.role != "client":
             raise UserError(f"{name} invites a server. Ask the operator for your office's invite.")
+        if self.name and (self.folder / CREDENTIALS_FILE).exists():
+            old = read_invite(self.invite)
+            if (old.root, old.name) != (new.root, new.name):
+                raise UserError(
+                    f"{name} is for another office, or from another operator, so nothing was "
+                    f"changed. This computer takes part as {old.name}."
+                )
         write_file(self.invite, content)
         self.has_left = False
         self._stop("check", "leave")
@@ -197,10 +205,9 @@ class Office:
         self._stop(*self.errands)
 
     def _erase(self) -> None:
-        """Keeps the models, and the choices, which a new invite would need again."""
-        self.review, self.standing = None, Standing()
-        self._keep(replace(self.choices, has_started=False, must_reread=False))
-        for file in self.invite, self.home / STANDING:
+        """Keeps only the models. The choices too may name clients."""
+        self.review, self.choices, self.standing = None, Choices(), Standing()
+        for file in self.invite, *self.home.glob("page-*"):
             file.unlink(missing_ok=True)
         with suppress(FileNotFoundError):
             shutil.rmtree(self.folder)

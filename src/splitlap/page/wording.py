@@ -69,6 +69,7 @@ PLACES = {
     "Choose another folder with --dir": "To use this invite, first erase that under Leave",
     ", or move it and give it with --dir": "",
     ", or use --dir": "",
+    "Start with the folder (--dir) that used it": "Use the computer that used it",
     "the hours given with --hours": "your hours",
     "`client`": "Your office",
     "--reread": "“Use the folder as it is now” under Review",

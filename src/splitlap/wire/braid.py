@@ -23,7 +23,7 @@ BULK_BYTES = 64 * 1024  # a connection that sends less in a second needs no stra
 REST_SECONDS = 60.0  # after strands have gained nothing, or could not be opened
 IDLE_SECONDS = 120.0  # then a strand is closed, before a firewall forgets it
 DEAD_SECONDS = 8.0
-TICK_SECONDS = 0.02
+TICK_SECONDS = 0.015  # Windows' timers are no finer
 NOT_NEEDED = ChannelClosed("the strand is not needed")
 
 
@@ -68,7 +68,8 @@ class Braid(Beneath):
         self._sent = self._read = stream.bytes_sent  # offsets
         self._in_flight = 0  # bytes, without those that are late
         self._bulk_since, self._bulk = 0.0, 0
-        self._newest_arrival = -math.inf  # when it was sent
+        self._newest = -math.inf, 0.0  # of the pieces that have arrived: when sent, and its trip
+        self._paced_until = 0.0
         self._ticker: asyncio.TimerHandle | None = None
         self._next_pump: asyncio.Handle | None = None
 
@@ -88,7 +89,8 @@ class Braid(Beneath):
         """The last words go by a strand, and the end of the connection must not pass them."""
         if self._strands:
             self._pump()
-            self._loop.call_later(self._window.patience, self._end)
+            self._ending = self._loop.create_task(asyncio.sleep(self._window.patience))
+            self._ending.add_done_callback(lambda _: self._end())  # also as the loop ends
         else:
             self._end()
 
@@ -123,7 +125,7 @@ class Braid(Beneath):
     async def _add_strand(self) -> None:
         try:
             strand = _Strand(await self._open_strand())
-        except ChannelClosed:
+        except (ChannelClosed, asyncio.CancelledError):  # the second as the loop ends
             self._refused_at = time.monotonic()
             return
         is_resting = time.monotonic() < self._rested_at + REST_SECONDS
@@ -168,7 +170,7 @@ class Braid(Beneath):
                 return
             flight, self._read = strand.flights.popleft(), max(self._read, read)
             flight.piece.has_arrived = True
-            self._newest_arrival = max(self._newest_arrival, flight.sent_at)
+            self._newest = max(self._newest, (flight.sent_at, now - flight.sent_at))
             self._window.note_arrival(len(flight.piece.data), flight.sent_at, clock, now)
             if not flight.is_late:
                 self._in_flight -= len(flight.piece.data)
@@ -185,10 +187,12 @@ class Braid(Beneath):
     def _tick(self) -> None:
         """A piece that waits for a lost packet is sent again on another strand."""
         self._ticker, now = None, time.monotonic()
+        newest_sent_at, rtt = self._newest
         for strand in list(self._strands):
             for flight in strand.flights:
-                is_overtaken = flight.sent_at < self._newest_arrival
-                if now - flight.sent_at > self._window.patience * (1 if is_overtaken else 2):
+                is_overtaken = flight.sent_at < newest_sent_at
+                due = rtt + self._window.reordering if is_overtaken else self._window.patience
+                if now - flight.sent_at > due:
                     self._give_up(flight)
             if strand.flights:
                 is_spent = now - strand.flights[0].sent_at > DEAD_SECONDS
@@ -215,7 +219,8 @@ class Braid(Beneath):
 
     def _send_pieces(self) -> None:
         while self._again or self._may_cut():
-            if self._in_flight >= self._window.size:
+            is_ahead = self._paced_until > time.monotonic() + TICK_SECONDS
+            if is_ahead or self._in_flight >= self._window.size:
                 self._window.note_full()
                 self._dial()
                 break
@@ -232,8 +237,8 @@ class Braid(Beneath):
         return bool(self._unsent) and has_room and not self._window.is_useless
 
     def _cut(self) -> _Piece:
-        piece = _Piece(self._sent, bytes(self._unsent[:PIECE_BYTES]))
-        del self._unsent[:PIECE_BYTES]
+        piece = _Piece(self._sent, bytes(self._unsent[: self._window.piece]))
+        del self._unsent[: len(piece.data)]
         self._sent += len(piece.data)
         return piece
 
@@ -241,6 +246,8 @@ class Braid(Beneath):
         strand.used_at = time.monotonic()
         strand.flights.append(_Flight(piece, strand.used_at))
         self._in_flight += len(piece.data)
+        seconds = self._window.seconds_for(len(piece.data))
+        self._paced_until = max(self._paced_until, strand.used_at) + seconds
         strand.stream.write(HEAD.pack(piece.offset, len(piece.data)) + piece.data)
 
     def _rest(self) -> None:

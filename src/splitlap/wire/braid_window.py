@@ -4,11 +4,13 @@ Many connections would otherwise push the office's other traffic aside.
 """
 
 import math
+from statistics import median_low
 
 from splitlap.wire.strands import MOST_STRANDS
 
 PIECE_BYTES = 13_900  # ten packets, which a new or idle connection may send at once
-FEWEST_PIECES, FIRST_PIECES = 2, 16
+SMALLEST_PIECE, USUAL_PIECES = 4150, 40
+FEWEST_PIECES, FIRST_PIECES = 2, 8
 QUEUE_SECONDS, QUEUE_SHARE = 0.025, 0.25  # of the round trip. The larger is allowed
 MOST_LATE = 0.4  # of the pieces. That takes 5% of the packets, as a full link with no queue loses
 SHRINK, GROW = 0.8, 1.25
@@ -28,18 +30,32 @@ class Window:
         self._begin_round(-math.inf)
 
     @property
+    def piece(self) -> int:
+        """A lost packet costs its whole piece again, so a small window has small pieces."""
+        return int(min(max(self.size / USUAL_PIECES, SMALLEST_PIECE), PIECE_BYTES))
+
+    @property
     def strands(self) -> int:
         """Some more than its pieces, since one that has lost a packet is of no use for a while."""
-        return math.ceil(1.25 * self.size / PIECE_BYTES)
+        return math.ceil(1.25 * self.size / self.piece)
 
     def depth(self, strands: int) -> int:
         """Returns how many pieces one of that many strands may carry at once."""
-        return math.ceil(self.size / PIECE_BYTES / strands)
+        return math.ceil(self.size / self.piece / strands)
+
+    def seconds_for(self, size: int) -> float:
+        """Pieces are paced, since a whole window at once would overflow the link's queue."""
+        return size / self.size * self._least_rtt
+
+    @property
+    def reordering(self) -> float:
+        """By this much a piece may be slower than a later one, with no packet lost."""
+        return self._least_rtt / 8
 
     @property
     def patience(self) -> float:
-        """The seconds after which a piece is late."""
-        return 1.25 * self._usual + QUEUE_SECONDS
+        """The seconds after which a piece is late, even if no later one has arrived."""
+        return 2 * self._usual + QUEUE_SECONDS
 
     def note_full(self) -> None:
         self._was_full = True
@@ -50,30 +66,29 @@ class Window:
     def note_arrival(self, size: int, sent_at: float, arrived_at: float, now: float) -> None:
         """`arrived_at` is by the server's clock, since a queue on the way down is no matter."""
         rtt, delay = now - sent_at, arrived_at - sent_at
-        self._arrived += 1
-        if size == PIECE_BYTES:  # or on a slow link, each whole one would be late
+        if size >= SMALLEST_PIECE:  # or on a slow link, each whole one would be late
             self._usual += (min(rtt, 1.5 * self._usual) - self._usual) / 8
         self._least_rtt = min(self._least_rtt, rtt)
         # The clocks drift apart, but no piece has queued for longer than its round trip shows.
         queued = min(max(0, delay - self._least_delay), rtt - self._least_rtt)
         self._least_delay = delay - queued
-        self._least_queued = min(self._least_queued, queued)
+        self._queued.append(queued)
         if sent_at >= self._began:  # under the present size
             self._judge_round()
             self._begin_round(now)
 
     def _begin_round(self, now: float) -> None:
-        self._began, self._least_queued = now, math.inf
-        self._arrived = self._late = 0
+        self._began, self._late = now, 0
+        self._queued: list[float] = []
         self._was_full = False
 
     def _judge_round(self) -> None:
         allowed = max(QUEUE_SECONDS, QUEUE_SHARE * self._least_rtt)
-        has_queue = self._least_queued > allowed
+        has_queue = median_low(self._queued) > allowed
         least = FEWEST_PIECES * PIECE_BYTES
         # Two pieces on one strand are more than TCP sends at once, unless the link is clean.
         most_late = MOST_LATE if self.size <= MOST_STRANDS * PIECE_BYTES else 0
-        if has_queue or self._late > most_late * self._arrived + FEWEST_PIECES:
+        if has_queue or self._late > most_late * len(self._queued) + FEWEST_PIECES:
             self._rounds_at_least += self.size <= least
             self.is_useless |= self._rounds_at_least >= USELESS_ROUNDS
             self.size, self._growth = max(least, SHRINK * self.size), GROW

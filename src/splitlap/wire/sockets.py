@@ -6,8 +6,7 @@ import functools
 import logging
 import secrets
 import socket
-from asyncio.staggered import staggered_race
-from typing import Any, cast
+from typing import Any
 from urllib.parse import urlsplit
 from urllib.request import getproxies, proxy_bypass
 
@@ -118,7 +117,7 @@ async def open_socket(target: WebSocketURI, proxy_url: str | None) -> socket.soc
 async def _connect(host: str, port: int) -> socket.socket:
     """Happy Eyeballs (RFC 8305): an address that is silent does not hold up the next.
 
-    This is the race behind asyncio's `happy_eyeballs_delay`, an option that uvloop lacks.
+    uvloop lacks asyncio's option for it, whose race also leaves tasks behind when it is cancelled.
     """
     loop = asyncio.get_running_loop()
 
@@ -133,11 +132,25 @@ async def _connect(host: str, port: int) -> socket.socket:
         return sock
 
     found = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    attempts = [functools.partial(attempt, family, address) for family, *_, address in found]
-    winner, _, errors = await staggered_race(attempts, NEXT_ADDRESS_SECONDS)
-    if winner is None:
-        raise errors[-1] or ConnectionError()
-    return cast(socket.socket, winner)
+    untried = [(family, address) for family, *_, address in found]
+    racing: set[asyncio.Task[socket.socket]] = set()
+    error: BaseException | None = None
+    try:
+        while untried or racing:
+            if untried:
+                racing.add(asyncio.create_task(attempt(*untried.pop(0))))
+            done, _ = await asyncio.wait(
+                racing, timeout=NEXT_ADDRESS_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            for task in done:
+                racing.remove(task)
+                if not (error := task.exception()):
+                    return task.result()
+        raise error or ConnectionError()
+    finally:
+        for task in racing:
+            if not (task.cancel() or task.cancelled() or task.exception()):
+                task.result().close()
 
 
 async def _tunnel(sock: socket.socket, request: bytes) -> None:
