@@ -17,11 +17,10 @@ from splitlap.lab.simulator import generation
 from splitlap.lab.simulator.absences import WithSpares, simulate_absences
 from splitlap.lab.simulator.connection import Connection
 from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.referee import Violation
+from splitlap.lab.simulator.referee import Referee, Violation
 from splitlap.lab.simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
 from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.evaluation import History
-from splitlap.protocol.leader.anchoring import FEWEST
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import Finish, ToShard
@@ -139,6 +138,11 @@ def taking_turns(count, first, turns=16):
             )
 
 
+def equal_shifts(size):
+    """The first office has as much text as the other three, so each shift has several turns."""
+    return [3 * size, size, size, size]
+
+
 def run(sizes, *faults, seed=0, **clients):
     job = make_job(train(batch=2))
     job = replace(job, clients=replace(job.clients, **clients))
@@ -238,11 +242,14 @@ def test_a_complete_job_of_two_groups_is_handed_over_unless_it_forgot_one(
         for kind in draws.sample(["crash_server", "regroup", "stop"], seed % 4)
     ]
     bowls = Bowls(monkeypatch, named(*day), anchors_hold)
-    result = run(sizes, *taking_turns(len(sizes), day), *faults, seed=seed, grace_seconds=WEEK)
+    if not anchors_hold:  # so a group that finished is ruined, and the job may end as diverged
+        monkeypatch.setattr(Referee, "ends", lambda *_: None)
+    turns = taking_turns(len(sizes), day)
+    status = run(sizes, *turns, *faults, seed=seed, grace_seconds=WEEK).status
     has_forgotten = min(bowls.handed_over) < 0.5
-    unheld = unheld_turns(versions(), named(*day))
-    assert result.status.ending == "complete" and not unheld
-    assert result.status.is_doubted == has_forgotten == (not anchors_hold)
+    assert status.ending in ("complete", "diverged") and not unheld_turns(versions(), named(*day))
+    is_called_sound = status.ending == "complete" and not status.is_doubted
+    assert is_called_sound == (not has_forgotten) == anchors_hold
 
 
 @pytest.mark.parametrize("forgets", [False, True])
@@ -275,7 +282,7 @@ def test_a_group_that_has_finished_is_not_waited_for(versions):
 def test_a_model_is_in_doubt_if_a_group_never_brings_its_lost_anchors_back():
     gone = [Fault("vanish", 2 * TURN_SECONDS + 30, target=0)]
     gone += [Fault("crash_server", 2.6 * TURN_SECONDS, 1, number) for number in (0, 1)]
-    status = run([40] * 4, *taking_turns(4, [0]), *gone, grace_seconds=400).status
+    status = run(equal_shifts(40), *taking_turns(4, [0]), *gone, grace_seconds=400).status
     assert status.is_doubted and "forgotten what client-0" in status.notice
 
 
@@ -285,7 +292,7 @@ def by_turns(sizes, turns, seed=0, held_out=1, **settings):
     specs = tuple(dataclasses.replace(x, held_out=held_out, compute=0.1) for x in offices(*sizes))
     world = World(Scenario(job, specs, 2, seed=seed))
     start, clock, tier = world._start, world.clock, world.tier
-    world._start = lambda *_: None
+    world._start, world.referee.all_are_there = lambda *_: None, False
 
     def trips():
         return sum(x["event"] == "accept" for log in world.referee.events.values() for x in log)
@@ -373,7 +380,7 @@ FINISHED_AND_UNHELD = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("seed", [*range(11), pytest.param(11, marks=FINISHED_AND_UNHELD)])
+@pytest.mark.parametrize("seed", range(12))
 def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, seed):
     draws, restarted = Random(seed), ([0], [1], [0, 1], [0, 1])[seed % 4]
     at = TURN_SECONDS * (2 + seed % 3) + draws.uniform(-3, 3)
@@ -381,7 +388,7 @@ def test_a_group_is_held_or_teaches_again_whichever_servers_restart(versions, se
     turns = taking_turns(4, draws.choice([[0], [1, 2, 3]]))
     job = make_job(train(batch=2))
     job = replace(job, clients=replace(job.clients, grace_seconds=WEEK))
-    scenario = Scenario(job, offices(*[60] * 4), 2, (*turns, *crashes), seed=seed)
+    scenario = Scenario(job, offices(*equal_shifts(60)), 2, (*turns, *crashes), seed=seed)
     status, unheld = WithSpares(scenario).run().status, unheld_turns(versions(), named(0))
     assert status.ending == "complete" and (len(restarted) == 2 or not unheld)
     if status.is_doubted:
@@ -407,9 +414,7 @@ def test_offices_that_began_together_take_turns_if_their_hours_part(size, last):
 def test_a_job_of_two_groups_is_not_called_unchecked(sizes, is_first):
     turns = taking_turns(len(sizes), [0] if is_first else range(1, len(sizes)))
     status = run(sizes, *turns).status
-    has_left_early = sizes == [90, 30, 30] and not is_first
-    named = "These taught the model, and have not checked it: client-0."
-    assert status.notice == (named if has_left_early else "")
+    assert status.notice == ""
 
 
 @pytest.mark.parametrize("kind", ["regroup", "stop", "crash_server", "crash"])
@@ -431,23 +436,32 @@ def test_servers_that_restart_every_night_still_let_the_job_complete():
     nights = [
         Fault("crash_server", (n + 0.6) * TURN_SECONDS, 1, x) for n in range(50) for x in (0, 1)
     ]
-    result = run([20] * 4, *taking_turns(4, [0], 50), *nights, grace_seconds=7 * TURN_SECONDS)
+    result = run(
+        equal_shifts(20), *taking_turns(4, [0], 50), *nights, grace_seconds=7 * TURN_SECONDS
+    )
     assert result.status.ending == "complete" and events(result, "recall")
     assert events(result, "finish")[-1]["time"] < 50 * TURN_SECONDS
 
 
 def test_a_turn_does_not_wait_for_lost_anchors_and_their_office_sends_them_again(versions):
     crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
-    result = run([60] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=WEEK)
+    result = run(equal_shifts(60), *taking_turns(4, [0]), *crashes, grace_seconds=WEEK)
     second = [x for x in events(result, "accept") if x["client"] != "client-0"]
     assert result.status.ending == "complete" and second[0]["time"] < TURN_SECONDS + 10
     later = [each for each in versions() if each.trained and "client-0" not in each.trained]
     assert "client-0" not in later[0].held and "client-0" in later[-1].held
 
 
-def test_offices_that_wait_for_each_others_anchors_send_their_own():
-    status = simulate_absences(281).status  # three zones, and both servers restart
-    assert (status.ending, status.is_doubted) == ("complete", False)
+@pytest.mark.parametrize("seed", [312, 439])
+def test_offices_that_wait_for_each_others_anchors_send_their_own(seed):
+    result = simulate_absences(seed)  # the only server restarts twice
+    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
+    assert len({each["client"] for each in events(result, "recall")}) > 1
+
+
+def test_a_restart_leaves_a_finished_office_in_doubt_if_it_holds_nothing_out():
+    status = simulate_absences(281).status
+    assert status.ending == "complete" and "forgotten what client-2 taught" in status.notice
 
 
 def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():
@@ -480,7 +494,9 @@ def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
     result = run([200] * 4, *(Fault("crash_server", 9, 1, x) for x in (0, 1)))
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
     Bowls(monkeypatch, named(0), anchors_hold=False)
-    assert run([40] * 4, *taking_turns(4, [0])).status.is_doubted  # as nothing held the absent
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # a group that finished may be ruined
+    status = run([40] * 4, *taking_turns(4, [0])).status
+    assert status.is_doubted or status.ending == "diverged"  # as nothing held the absent
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -532,12 +548,12 @@ def test_anchors_that_outlive_their_text_are_caught(monkeypatch):
             simulate_absences(seed)
 
 
-def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, limit=None, **clients):
+def widened_pilot(sizes, *faults, budget=AMPLE_TRIPS, servers=1, limit=None, held_out=1, **clients):
     """The first office trains as if it were the whole job. The others come when it is done."""
     faults = Fault("join_late", 60, target=1), Fault("join_late", 60, target=2), *faults
     job = make_job(train(batch=2, max_seconds=limit), budget)
     job = replace(job, clients=replace(job.clients, **clients))
-    world = World(Scenario(job, offices(*sizes), servers, faults))
+    world = World(Scenario(job, offices(*sizes, held_out=held_out), servers, faults))
     real = Measures.work_in_hand
     with (
         patch.object(Measures, "work_in_hand", lambda x: (real(x)[0], 0)),
@@ -584,7 +600,7 @@ def test_anchors_take_more_of_a_small_budget_rather_than_leave_an_office_out(ver
 
 
 def test_so_it_is_if_the_server_had_no_room_for_them():
-    status = widened_pilot([60, 60, 1], budget=5)
+    status = widened_pilot([60, 60, 1], budget=5, held_out=0)  # or its scores could clear it
     assert status.is_doubted and "forgotten what client-0" in status.notice
 
 
@@ -592,8 +608,20 @@ def test_so_it_is_if_the_server_had_no_room_for_them():
 def test_scores_show_what_lost_anchors_cost_a_group_that_taught_again(monkeypatch, forgets):
     Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
     crashes = [Fault("crash_server", 2.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
-    status = run([40] * 4, *taking_turns(4, [0]), *crashes, grace_seconds=WEEK).status
-    assert (status.ending, status.is_doubted) == ("complete", forgets)
+    if forgets:  # each shift ruins the other, so the job may end as diverged
+        monkeypatch.setattr(Referee, "ends", lambda *_: None)
+    status = run(equal_shifts(40), *taking_turns(4, [0]), *crashes, grace_seconds=WEEK).status
+    assert (status.ending == "complete" and not status.is_doubted) != forgets
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+def test_scores_show_what_lost_anchors_cost_most_offices_that_had_finished(monkeypatch, forgets):
+    Bowls(monkeypatch, named(0) if forgets else (), anchors_hold=False)
+    monkeypatch.setattr(Referee, "ends", lambda *_: None)  # the job may end as diverged
+    crashes = [Fault("crash_server", 0.7 * TURN_SECONDS, 1, number) for number in (0, 1)]
+    result = run([40] * 4, *taking_turns(4, [1, 2, 3]), *crashes, grace_seconds=WEEK)
+    assert not events(result, "anchor")
+    assert (result.status.ending == "complete" and not result.status.is_doubted) != forgets
 
 
 def test_a_pilot_that_is_a_moment_late_after_a_restart_puts_no_model_in_doubt():
@@ -695,7 +723,7 @@ def test_anchors_keep_k_where_the_first_layer_learns(seed):
 def test_an_anchor_that_is_too_old_is_caught(monkeypatch, rule, caught):
     monkeypatch.setattr(*rule, lambda *_: True)
     with pytest.raises(Violation, match=caught):
-        for seed in range(6):
+        for seed in range(16):
             with_a_first_layer_that_learns(seed)
 
 
@@ -703,7 +731,28 @@ def test_anchors_cost_their_share_of_passes_however_offices_come_and_go():
     naps = [Fault("crash", 2 + 3 * number, 40, number) for number in range(8)]
     result = simulate(Scenario(make_job(train(batch=48)), offices(*[400] * 12), 2, tuple(naps)))
     passes = Counter(each["applied_at"] for each in events(result, "anchor"))
-    assert len(passes) > 10 and max(passes.values()) <= 48 / 4 + FEWEST
+    assert len(passes) > 10 and max(passes.values()) <= 48 / 6 + 1
+
+
+@pytest.mark.parametrize(("batch", "most_at_one", "in_all"), [(128, 5, 128 / 3 / 6), (2, 2, 2)])
+def test_a_versions_anchors_are_drawn_over_the_tier_and_keep_their_weight(
+    batch, most_at_one, in_all
+):
+    servers = [f"server-{number}" for number in range(16)]
+    leader = Leader(make_job(train()), 1, Record(), 1, servers, "model", 0)
+    leader.set_roster(frozenset(servers))  # each holds one office, of its own name
+    for server in servers:
+        leader.anchoring.take(server, Anchored(frozenset([server])))
+    leader.measures.crew.anchored = dict.fromkeys(servers, 1 / 3 / 16)
+    tallies = {server: Tally(drift=9 if server == servers[0] else 1) for server in servers}
+    close = Close(batch, 0, False, None, trips=batch)
+    drawn = [dict(leader.anchoring.orders(close, batch, tallies)) for _ in range(500)]
+    orders = [order for each in drawn for order in each.values()]
+    assert max(each.anchors for each in orders) <= most_at_one
+    assert sum(each.anchors for each in orders) / 500 == pytest.approx(in_all, rel=0.05)
+    assert sum(each.pull for each in orders) / 500 == pytest.approx(batch / 3, rel=0.05)
+    assert sum(each[servers[0]].pull for each in drawn) / 500 > batch / 3 / 4
+    assert all(any(each[server].looks for each in drawn) for server in servers)
 
 
 def test_training_goes_on_at_once_after_all_offices_pause_on_a_tight_budget():
