@@ -41,6 +41,11 @@ def test_the_tests_of_files_and_readers_pass_there(wine):
     wine.run(*PYTEST, *own, *readers, folder=ROOT)
 
 
+def test_a_braid_works_on_windows_own_loop(wine):
+    stand_ins = on_windows(ROOT / "tests/windows/stand_ins")
+    wine.run(*PYTEST, "tests/wire/test_braid.py", folder=ROOT, PYTHONPATH=stand_ins)
+
+
 @pytest.mark.timeout(900)
 def test_the_wheels_kernels_give_what_their_twins_do(wine):
     layers = (f"tests/learning/test_{name}.py" for name in ("kernels", "head", "fusion"))
