@@ -22,6 +22,7 @@ ONE = (
     *("local.servers=1", "local.clients=100", "local.skew=0", "local.shaper=none"),
     *("local.rtt_ms=190", "train.batch=128", "train.window=6", "train.merge_every=1"),
     *("wire.bits=[4,2,4,2]", "wire.predicted=[]", "checkpoint.every_seconds=15"),
+    "model.lora_rank=16",
 )
 TIER = (
     *("local.servers=4", "local.clients=400", "local.skew=0.7", "local.server_cores=4"),
@@ -31,7 +32,11 @@ OFFICE_SECONDS = 0.17  # for a trip with one layer that learns, on four cores
 
 
 def describe(figures: Figures) -> str:
+    job, train = figures.job, figures.job.train
     return (
+        f"rank {job.model.rank}, batch {train.batch}, window {train.window}, K {train.bound}, "
+        f"lag {train.lag_bound}, a merge every {train.merge_every}, bits {job.wire.bits}, "
+        f"{len(job.wire.predicted or ())} offices predict\n"
         f"{figures.loop_ms:.1f} ms a trip in the loop and {figures.process_ms:.1f} in all, "
         f"passes of {figures.pass_sizes}, lanes {figures.lanes_busy:.0%} busy, "
         f"{figures.peak_held_share:.0%} of the budget, {figures.rss_mib:.0f} MiB resident, "
@@ -39,8 +44,8 @@ def describe(figures: Figures) -> str:
     )
 
 
-def one(folder: Path, settings: list[str], seconds: float, arithmetic: str = "calls") -> None:
-    figures = measure(folder, "one", Plan([*ALWAYS, *ONE, *settings], arithmetic, 0, 12, seconds))
+def one(folder: Path, settings: list[str], seconds: float) -> None:
+    figures = measure(folder, "one", Plan([*ALWAYS, *ONE, *settings], "calls", 0, 12, seconds))
     print(describe(figures))
     print(f"{figures.trips_a_second:.1f} trips/s")
 

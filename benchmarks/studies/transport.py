@@ -161,7 +161,10 @@ async def join(given, network, name, address):
         await dial(address, own, silence=60, path=f"/{name}")
         for _ in range(max(given.connections, given.copies))
     ]
-    return await run_office(given, network, name, channels)
+    rates = await run_office(given, network, name, channels)
+    for channel in channels:
+        channel.close()
+    return rates
 
 
 async def run(given, network, names):

@@ -87,6 +87,7 @@ class Braid(Beneath):
 
     def abort(self) -> None:
         """The last words go by a strand, and the end of the connection must not pass them."""
+        self._refused_at = math.inf
         if self._strands:
             self._pump()
             self._ending = self._loop.create_task(asyncio.sleep(self._window.patience))
@@ -160,7 +161,7 @@ class Braid(Beneath):
         elif not self._strands:
             self._rest()
 
-    def _on_acks(self, strand: _Strand, data: bytes) -> None:
+    def _on_acks(self, strand: _Strand, data: bytes | memoryview) -> None:
         now = time.monotonic()
         strand.acks += data
         whole = len(strand.acks) - len(strand.acks) % ACK.size

@@ -23,7 +23,13 @@ from splitlap.errors import RunError, UserError
 from splitlap.host import allow_most_open_files
 from splitlap.service.upgrader import REPORT, last_report
 from splitlap.wire.braid import LEAST_RTT, Braid
-from splitlap.wire.channel import FRAGMENT_BYTES, Channel, ChannelClosed, Terms
+from splitlap.wire.channel import (
+    FRAGMENT_BYTES,
+    LARGEST_FRAGMENT_BYTES,
+    Channel,
+    ChannelClosed,
+    Terms,
+)
 from splitlap.wire.credentials import Credentials, Identity
 from splitlap.wire.pipe import Pipe
 from splitlap.wire.sockets import bbr_available, host_to_bind, open_socket, split_address
@@ -38,10 +44,10 @@ MAX_HANDSHAKE_BYTES = 32 * 1024  # then reading waits until there is a channel
 MAX_HANDSHAKES = 2048  # beyond this many at once, the oldest gives way
 
 _VERSION, _SILENCE, _RATE = "Splitlap-Version", "Splitlap-Silence", "Splitlap-Rate"
-_RELEASE, _TIMER = "Splitlap-Release", "Splitlap-Timer"
 _BRAID, _STRAND = "Splitlap-Braid", "Splitlap-Strand"
+_RELEASE, _TIMER, _FRAGMENT = "Splitlap-Release", "Splitlap-Timer", "Splitlap-Fragment"
 _OTHER_PROTOCOL = "the server speaks protocol"  # every release begins that refusal so
-_SIZES = (None, FRAGMENT_BYTES)  # the channel limits whole messages itself
+_SIZES = (None, LARGEST_FRAGMENT_BYTES)  # the channel limits whole messages itself
 
 
 class NoAddressYet(RunError):
@@ -126,6 +132,7 @@ async def _call(
         request.headers.update({_VERSION: _version(credentials.identity), _SILENCE: str(silence)})
         request.headers.update({_RATE: str(rate), _RELEASE: RELEASE, _TIMER: last_report()})
         request.headers.update(headers)
+        request.headers[_FRAGMENT] = str(LARGEST_FRAGMENT_BYTES)
         websocket.send_request(request)
         opening.write()
         response = await opening.head(silence)
@@ -139,7 +146,8 @@ async def _call(
         peer_silence = _number(response.headers, _SILENCE)
         opening.braid = _secret(response.headers, _BRAID)
         is_office = credentials.identity.role == "client"
-        return opening, Terms(peer, path, silence, peer_silence, rate, is_office)
+        largest = _largest_fragment(response.headers)
+        return opening, Terms(peer, path, silence, peer_silence, rate, is_office, "", largest)
     except BaseException:
         stream.close(ChannelClosed("the handshake failed"))
         raise
@@ -288,12 +296,14 @@ class Listener:
         response.headers.update({_SILENCE: str(silence), _RELEASE: RELEASE})
         if _BRAID in request.headers and peer.role == "client":
             response.headers[_BRAID] = offers.enter_context(self._braids.offering(stream))
+        response.headers[_FRAGMENT] = str(LARGEST_FRAGMENT_BYTES)
         websocket.send_response(response)
         opening.write()
         if response.status_code != HTTPStatus.SWITCHING_PROTOCOLS:
             await opening.hang_up()
             raise ChannelClosed(bytes(response.body).decode())
-        terms = Terms(peer, request.path, silence, peer_silence, rate, release=release)
+        largest = _largest_fragment(request.headers)
+        terms = Terms(peer, request.path, silence, peer_silence, rate, False, release, largest)
         return opening.channel(terms)
 
 
@@ -351,7 +361,7 @@ class _Opening:
         self.require_open()
         return Pipe(self.stream, terms.peer, bytes(self._received))
 
-    def _on_data(self, data: bytes) -> None:
+    def _on_data(self, data: bytes | memoryview) -> None:
         self._received += data
         if self._received and self.stream.bytes_received > MAX_HANDSHAKE_BYTES:
             self.stream.transport.pause_reading()
@@ -395,6 +405,12 @@ def _needs_our_release(difference: str) -> ChannelClosed:
         refused=True,
         release=RELEASE,
     )
+
+
+def _largest_fragment(headers: Headers) -> float:
+    """Release 0.4.0 does not say."""
+    said = _number(headers, _FRAGMENT) if _FRAGMENT in headers else 0
+    return min(max(FRAGMENT_BYTES, said), LARGEST_FRAGMENT_BYTES)
 
 
 def _number(headers: Headers, name: str) -> float:

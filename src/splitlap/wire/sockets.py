@@ -52,7 +52,8 @@ def bbr_available() -> bool:
         with socket.socket() as probe:
             use_bbr(probe)
     except (OSError, AttributeError):
-        log.warning(WITHOUT_BBR)
+        if WITHOUT_BBR:
+            log.warning(WITHOUT_BBR)
         return False
     return True
 

@@ -90,7 +90,7 @@ class Unbraid(Beneath):
         self._pieces.clear()
         super().connection_lost(exc)
 
-    def _on_data(self, strand: TlsStream, arriving: _Arriving, data: bytes) -> None:
+    def _on_data(self, strand: TlsStream, arriving: _Arriving, data: bytes | memoryview) -> None:
         now, unread = time.monotonic(), arriving.unread
         began = arriving.since = arriving.since or now
         unread += data
