@@ -49,6 +49,8 @@ async def braided(**options):
             await carry(near, far, NOTES[:1])
         await until(lambda: not braid._dialling)
         yield near, far, braid
+        near.close()
+        await until(lambda: not braid._dialling)
 
 
 @on_both_loops
@@ -79,7 +81,7 @@ async def test_a_connection_ends_if_its_last_strand_takes_bytes_with_it():
     async with braided() as (near, far, braid):
         for strand in braid._strands:
             strand.stream.write = lambda data: None
-        braid._open_strand = asyncio.Event().wait
+        braid._dial = lambda: None
         near.send(NOTES[2])
         await until(lambda: braid._read < braid._sent)
         for strand in list(braid._strands):
