@@ -11,6 +11,7 @@ from manager import Manager
 from safetensors.torch import load_file
 from test_deployment import launcher, site  # noqa: F401
 
+from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.records.snapshot import Snapshot
 
@@ -93,8 +94,10 @@ def test_a_manager_goes_from_an_invite_to_a_model_and_leaves(site, browser, mark
         manager.press("Use the new invite")
         assert "is for another office" in manager.text
         manager.press("Leave")
+        manager.tick("Remove our text")
         manager.tick("I am sure that")
         manager.press("Leave the job")
         assert "is erased" in manager.sees("has left", "has not left")
+        assert main(["export", "cluster", "--out=withdrawn"]) == 2
         assert sorted(each.name for each in home.iterdir()) == ["Open splitlap.html", "models"]
     assert not [each for each in browser.get_log("browser") if each["source"] != "network"]

@@ -42,6 +42,8 @@ def tell_score(order: Evaluate, score: Score) -> None:
         _log.info("The model does not recite this office's prose (%s).", in_figures(recital))
     if (taught := Count.of(score.marks.answers)).answers:
         _log.info("%s", _how_far_learnt(taught))
+    if when == "before training" and score.tokens:
+        tell(Scored(None, score.loss / score.tokens, 0, 0))
     if when == "now" and (score.tokens or taught.answers):
         mean = score.loss / score.tokens if score.tokens else None
         tell(Scored(mean, order.before, taught.right, taught.right + taught.wrong))

@@ -133,7 +133,7 @@ def fetch(office: Office, request: Request) -> None:
 
 def leave(office: Office, request: Request) -> None:
     _require_certainty(request)
-    office.leave(erase="erase" in request.form)
+    office.leave("erase" in request.form, remove_text=request.form.get("text") == "remove")
 
 
 def erase(office: Office, request: Request) -> str:

@@ -42,6 +42,7 @@ class Standing(Struct, frozen=True):
     settings: Settings | None = None
     progress: Progress | None = None
     scores: tuple[tuple[float, Scored], ...] = ()  # with their times
+    loss_before: float | None = None
 
 
 class Office:
@@ -55,6 +56,7 @@ class Office:
         self.review: Review | None = None
         self.choices, self.standing = Choices(), Standing()
         self.lost_choices = self.has_left = self._is_unreachable = self._has_saved = False
+        self.has_removed = False
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
             self.choices = read_choices(home / CHOICES)
@@ -184,16 +186,16 @@ class Office:
             number = job_number(settings.id)
             self._begin("fetch", [f"--job={number}", f"--out={self.models / f'job-{number}'}"])
 
-    def leave(self, erase: bool) -> None:
+    def leave(self, erase: bool, remove_text: bool) -> None:
         def finish() -> None:
-            self.has_left = True
+            self.has_left, self.has_removed = True, remove_text
             self.invite.unlink(missing_ok=True)
             if erase:
                 self._erase()
 
         self.choose(takes_part=False)
         self._stop("check", "fetch", "leave")
-        self._begin("leave", [], on_success=finish)
+        self._begin("leave", ["--remove-text"] if remove_text else [], on_success=finish)
 
     def erase(self) -> None:
         """Tells no server."""
@@ -240,8 +242,11 @@ class Office:
                     self._has_saved = True
                     standing = replace(standing, progress=news)
                 case Scored():
-                    scores = (*standing.scores, (time.time(), news))
-                    standing = replace(standing, scores=scores[-KEPT_SCORES:])
+                    if news.loss_before is not None:
+                        standing = replace(standing, loss_before=news.loss_before)
+                    if news.loss is not None or news.fixed:
+                        scores = (*standing.scores, (time.time(), news))
+                        standing = replace(standing, scores=scores[-KEPT_SCORES:])
             if standing != self.standing:
                 self.standing = standing
                 with suppress(OSError):  # the client tells it all again

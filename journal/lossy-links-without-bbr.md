@@ -1,0 +1,67 @@
+# Lossy links without BBR
+
+## The problem
+
+Windows has CUBIC, which slows down at each lost packet, and a program cannot choose another. An
+office's steps took up to 31 times those with BBR (`windows-offices.md`). One connection carries
+about 1.2 x 1,448 bytes / (round trip x sqrt(loss)): 0.6 Mbit/s at 252 ms and 0.81%. That link's
+steps need 24 Mbit/s, so 40 connections at the least.
+
+| way | |
+|---|---|
+| Whole messages on six connections | 5.7 times slower still. A message is no quicker than its one connection. |
+| UDP | Proxies and many firewalls do not pass it. |
+| BBR2 for the whole machine | It needs Windows 11 and an administrator, changes every other program, and could not be tried. |
+| **Pieces of the byte stream on many connections** | Built. |
+
+## The braid
+
+It lies beneath the connection's TLS, so no message, heartbeat, limit or rule of order changes. A
+piece carries its offset in the stream, so no message need announce the switch either way. Each
+strand is an ordinary mutual TLS connection, and passes the same proxies. An older server offers no
+secret in the handshake, and gets none.
+
+Windows tells a program little about a socket, so the server acknowledges each piece, and a strand
+holds one piece at a time. That is what TCP sends at once even after a loss.
+
+## What each step gave
+
+`benchmarks.studies.transport REGIME --offices 4 --upload-by braid`, on one core, with Linux's CUBIC.
+Milliseconds a step, from one run unless there are several. Links: A has 28 Mbit/s, 85 ms and 0.69%
+loss, and B 45 Mbit/s, 252 ms and 0.81%. In `full-slow` they have 4.3 and 7.1 Mbit/s. The rival is
+an endless CUBIC upload on a clean link of 10 Mbit/s.
+
+| | A | B | slow A | slow B | the rival's share |
+|---|---|---|---|---|---|
+| BBR | 339 | 351 | 2,083 | 1,316 | 39% |
+| One CUBIC connection | 3,750 | 11,250 | | | 40% |
+| A window held by the round trip | 5,000 | 426 | | | |
+| By the delay on the way up | 395, 521, 1,250, 1,923 | 417 to 490 | | | |
+| Of each piece's first byte | 370 to 431 | 441 to 472 | | | 2% |
+| Paced, held by the median delay, and sent again once overtaken | 448 | 385 | 3,529 | 1,875 | 55% |
+| Smaller pieces in a small window | see below | | 2,500 | 1,429 | 59% |
+
+- The round trip includes the queue of the server's own tensors, so the window shrank to nothing.
+  The server's clock in each acknowledgement gives the way up alone. Drift needs no window of time:
+  no piece has queued for longer than its round trip shows.
+- A piece's last byte came late when TCP paced it, with the same result. That was the benchmark's
+  fault, since a socket that has once had BBR goes on pacing, but Windows can be set to pace too.
+- Whole windows at once overflowed the link's queue while the quickest piece showed none. The rival
+  took each loss for congestion, and starved.
+- A piece that loses a packet is sent twice. With ten packets a piece, and a strand whose window
+  had fallen below ten, a third of a slow link went on copies.
+- The last three changes of the fifth row were made together, and not measured apart.
+
+## Result
+
+The table in `docs/links.md` has it.
+
+## Costs, and what is not known
+
+- Up to 96 connections an office, each with a handshake. The window has as many on a clean link.
+  Growing each strand's depth would save those, and was not tried.
+- Processor time, with both ends and the shaper in one run: 8.6 s against 5.1 s on B, and 11.8 s
+  against 7.8 s on A, for 38 s each. That was before pieces were made smaller.
+- Beside the rival, an office's step took 2.2 s, against 1.5 s with BBR and 1.6 s with one connection.
+- Windows' own TCP has never run. Nor has a router that shares by connection, a policer, or a
+  firewall that counts connections.
