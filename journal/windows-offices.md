@@ -57,7 +57,7 @@ So the wheel holds them. mingw-w64 compiles the same sources, in 14 s on two cor
 The watcher that stops threads from spinning on shared cores (`shared-cores.md`) is libgomp's, and is
 off there. What Intel's threads do beside busy programs was not measured.
 
-## A lossy link without BBR: not mended
+## A lossy link without BBR
 
 Windows uses CUBIC, and a program cannot choose otherwise for its socket. Downloads are not
 affected, since the server sends them. `benchmarks.studies.transport full --offices 4 --seconds 45`
@@ -75,7 +75,7 @@ This is the largest cost of Windows, by far. Connections help about in proportio
 would need some 30. That means cutting each message over many connections, and as many more
 handshakes and heartbeats at the servers. The other ways are a transport on UDP, which many offices'
 proxies do not pass, and Windows 11's BBR2 for the whole machine, which an installer could turn on.
-None is built. Measure BBR2 on a real box first, since it would cost no code.
+The first is now built: see `lossy-links-without-bbr.md`.
 
 ## Wine's own faults
 

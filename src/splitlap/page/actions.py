@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -12,7 +13,7 @@ from werkzeug.wrappers import Request
 
 from splitlap.client.policy import Policy
 from splitlap.errors import UserError
-from splitlap.page.folders import entries, typed_path
+from splitlap.page.folders import carried_over, entries, typed_path
 from splitlap.page.office import Office
 from splitlap.page.views import path_of
 from splitlap.records.exclusions import Exclusions
@@ -39,14 +40,19 @@ def use_folder(office: Office, request: Request) -> str:
             f"That folder would take in splitlap's own files, in {office.home}. Choose one that "
             "holds only your office's documents."
         )
-    if any(map(data.is_relative_to, office.choices.left_out)):
+    old = office.choices
+    if any(data.is_relative_to(x) or real.is_relative_to(real_path(Path(x))) for x in old.left_out):
         raise UserError("You have left that folder out. Under Documents, put it back first.")
-    _choose_text(office, data=_storable(data))
+    if data != Path(old.data):
+        # A job would go on with the old folder's text, and nobody has looked through the new one.
+        left_out = carried_over(old.left_out, Path(old.data), data)
+        halt = {"takes_part": False, "must_reread": old.has_started}
+        _choose_text(office, data=_storable(data), left_out=left_out, **halt)
     return "documents"
 
 
 def leave_out(office: Office, request: Request) -> str:
-    path = _storable(path_of(request.form["path"]))
+    path = re.sub("[\ud800-\udfff]", "\ufffd", str(path_of(request.form["path"])))  # not UTF-8
     _choose_text(office, left_out=tuple(dict.fromkeys([*office.choices.left_out, path])))
     return _back(request)
 
@@ -75,7 +81,7 @@ def save_settings(office: Office, request: Request) -> str:
     policy = Policy(
         allow_revealing_merges="allow_revealing_merges" in form,
         models=_lines(request, "models") or None,
-        max_epochs=_number(request, "max_epochs", "The most passes", int, 1),
+        max_epochs=_number(request, "max_epochs", "The most times", int, 1),
         require_consent="require_consent" in form,
     )
     changes: dict[str, Any] = {
@@ -118,7 +124,7 @@ def pause(office: Office, request: Request) -> None:
 
 
 def reread(office: Office, request: Request) -> None:
-    office.restart_client(reread=True)
+    office.choose(must_reread=True)
 
 
 def fetch(office: Office, request: Request) -> None:
@@ -127,7 +133,7 @@ def fetch(office: Office, request: Request) -> None:
 
 def leave(office: Office, request: Request) -> None:
     _require_certainty(request)
-    office.leave(erase="erase" in request.form)
+    office.leave("erase" in request.form, remove_text=request.form.get("text") == "remove")
 
 
 def erase(office: Office, request: Request) -> str:
@@ -148,7 +154,8 @@ def _require_certainty(request: Request) -> None:
 
 def _choose_text(office: Office, **changes: Any) -> None:
     choices = replace(office.choices, **changes)
-    Exclusions(Path(choices.data), choices.exclude, to_read=False)  # refuses a bad pattern
+    for patterns in choices.patterns, choices.exclude:
+        Exclusions(Path(choices.data), patterns, to_read=False)  # refuses a bad one
     office.choose(**changes)
 
 
