@@ -11,6 +11,7 @@ from typing import Any, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from splitlap.client.enrol import CREDENTIALS_FILE
 from splitlap.client.news import Announced, News, Progress, Scored, Unreachable
 from splitlap.client.policy import describe_job, give_consent, objection_to
 from splitlap.errors import UserError
@@ -41,6 +42,7 @@ class Standing(Struct, frozen=True):
     settings: Settings | None = None
     progress: Progress | None = None
     scores: tuple[tuple[float, Scored], ...] = ()  # with their times
+    loss_before: float | None = None
 
 
 class Office:
@@ -53,7 +55,8 @@ class Office:
         self.errands: dict[str, Errand] = {}  # the last of each command
         self.review: Review | None = None
         self.choices, self.standing = Choices(), Standing()
-        self.lost_choices = self.has_left = self._is_unreachable = self._wants_reread = False
+        self.lost_choices = self.has_left = self._is_unreachable = self._has_saved = False
+        self.has_removed = False
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
             self.choices = read_choices(home / CHOICES)
@@ -111,7 +114,7 @@ class Office:
         """Keeps the last one unless this is sound."""
         write_file(offered := self.home / "offered.invite", content)
         try:
-            role = read_invite(offered).role
+            new = read_invite(offered)
         except UserError as error:
             raise UserError(
                 f"{name} is not an invite, or it was damaged on the way. Choose the file ending in "
@@ -119,8 +122,15 @@ class Office:
             ) from error
         finally:
             offered.unlink()
-        if role != "client":
+        if new.role != "client":
             raise UserError(f"{name} invites a server. Ask the operator for your office's invite.")
+        if self.name and (self.folder / CREDENTIALS_FILE).exists():
+            old = read_invite(self.invite)
+            if (old.root, old.name) != (new.root, new.name):
+                raise UserError(
+                    f"{name} is for another office, or from another operator, so nothing was "
+                    f"changed. This computer takes part as {old.name}."
+                )
         write_file(self.invite, content)
         self.has_left = False
         self._stop("check", "leave")
@@ -131,25 +141,25 @@ class Office:
         """A running client starts again, so that nothing is sent under the earlier choices."""
         choices = replace(self.choices, **changes)
         if choices != self.choices:
-            write_choices(self.home / CHOICES, choices)
-            self.choices, self.lost_choices = choices, False
+            self._keep(choices)
             self.restart_client()
 
-    def restart_client(self, reread: bool = False) -> None:
+    def restart_client(self) -> None:
         self._stop("client")
-        self._wants_reread |= reread
-        self._is_unreachable = False
+        self._is_unreachable = self._has_saved = False
         if not self.choices.takes_part:
             return
         options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
         if self.choices.hours:
             options.append(f"--hours={self.choices.hours}")
-        if self._wants_reread:
+        if self.choices.must_reread:
             options.append("--reread")
         self._restart_at = time.monotonic() + RESTART_SECONDS
         self._begin("client", options, hear=self._hear)
 
     def keep_client_running(self) -> None:
+        if self.choices.must_reread and self._has_saved:  # so the client has done that
+            self._keep(replace(self.choices, must_reread=False))
         client = self.errands.get("client")
         is_due = not client or client.code not in (None, NEEDS_A_PERSON)
         if self.choices.takes_part and is_due and time.monotonic() >= self._restart_at:
@@ -176,16 +186,16 @@ class Office:
             number = job_number(settings.id)
             self._begin("fetch", [f"--job={number}", f"--out={self.models / f'job-{number}'}"])
 
-    def leave(self, erase: bool) -> None:
+    def leave(self, erase: bool, remove_text: bool) -> None:
         def finish() -> None:
-            self.has_left = True
+            self.has_left, self.has_removed = True, remove_text
             self.invite.unlink(missing_ok=True)
             if erase:
                 self._erase()
 
         self.choose(takes_part=False)
         self._stop("check", "fetch", "leave")
-        self._begin("leave", [], on_success=finish)
+        self._begin("leave", ["--remove-text"] if remove_text else [], on_success=finish)
 
     def erase(self) -> None:
         """Tells no server."""
@@ -197,14 +207,16 @@ class Office:
         self._stop(*self.errands)
 
     def _erase(self) -> None:
-        """Keeps the models, and the choices, which a new invite would need again."""
-        self.review, self.standing = None, Standing()
-        self.choices = replace(self.choices, has_started=False)
-        write_choices(self.home / CHOICES, self.choices)
-        for file in self.invite, self.home / STANDING:
+        """Keeps only the models. The choices too may name clients."""
+        self.review, self.choices, self.standing = None, Choices(), Standing()
+        for file in self.invite, *self.home.glob("page-*"):
             file.unlink(missing_ok=True)
         with suppress(FileNotFoundError):
             shutil.rmtree(self.folder)
+
+    def _keep(self, choices: Choices) -> None:
+        write_choices(self.home / CHOICES, choices)
+        self.choices, self.lost_choices = choices, False
 
     def _begin(self, command: str, options: list[str], **reactions: Any) -> None:
         options = [*options, *self.choices.node_options(), "--", str(self.invite)]
@@ -227,11 +239,14 @@ class Office:
                     is_same = standing.settings and standing.settings.id == settings.id
                     standing = replace(standing if is_same else Standing(), settings=settings)
                 case Progress():
-                    self._wants_reread = False
+                    self._has_saved = True
                     standing = replace(standing, progress=news)
                 case Scored():
-                    scores = (*standing.scores, (time.time(), news))
-                    standing = replace(standing, scores=scores[-KEPT_SCORES:])
+                    if news.loss_before is not None:
+                        standing = replace(standing, loss_before=news.loss_before)
+                    if news.loss is not None or news.fixed:
+                        scores = (*standing.scores, (time.time(), news))
+                        standing = replace(standing, scores=scores[-KEPT_SCORES:])
             if standing != self.standing:
                 self.standing = standing
                 with suppress(OSError):  # the client tells it all again

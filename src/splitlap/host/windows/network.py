@@ -11,10 +11,7 @@ from typing import Any
 assert sys.platform == "win32"
 
 MOST_HANDLES = 2**24
-WITHOUT_BBR = (
-    "Windows does not let a program choose BBR congestion control, so a link that loses packets "
-    "will be many times slower. See Slow uploads in docs/windows.md."
-)
+WITHOUT_BBR = ""  # no user can mend it, and an office braids its connections
 
 
 def run_loop(work: Coroutine[Any, Any, Any]) -> Any:
