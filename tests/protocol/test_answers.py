@@ -155,6 +155,15 @@ def test_so_is_one_that_claims_a_low_count_to_the_last_pass():
     assert not status.is_doubted and "differently: c (0 of 40 right)." in status.notice
 
 
+def test_half_right_is_not_learnt_and_the_card_names_any_wrong_answer():
+    leader = chatting()
+    leader.measures.passes = lambda _: dict.fromkeys("abc", MOST_PASSES)
+    assert "are wrong: c (20 of 40 right)." in ended(leader, a=40, b=39, c=20).notice
+    commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
+    named = commit.unlearnt(leader.measures.record)
+    assert {office: own.state for office, own in named.items()} == {"b": "learnt", "c": "stuck"}
+
+
 def test_every_office_that_has_not_checked_the_model_is_named():
     leader = chatting("abcdefghijklm")
     status = ended(leader, **at(40, "abcdefg"))

@@ -49,4 +49,5 @@ def test_an_office_whose_answers_are_wrong_is_named_in_the_ending_and_the_card(l
     assert count_right(model, offices["more"]) > 70 and count_right(model, offices["fewer"]) < 2
     assert "are wrong: fewer (" in summary.notice
     assert "    fewer: " in (model / "README.md").read_text().partition("What it may lack")[2]
-    assert read_provenance(model).unlearnt.keys() == {"fewer"}
+    named = {office for office in offices if f"{office} (" in summary.notice}
+    assert read_provenance(model).unlearnt.keys() == named

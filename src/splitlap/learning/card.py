@@ -50,7 +50,7 @@ UNLEARNT = """
 ## What it may lack
 
 Each office counts the model's right answers on a sample of the chats that it taught. These found
-many of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
+some of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
 
 {offices}
 """

@@ -56,7 +56,7 @@ class Count(Struct, frozen=True, array_like=True):
 
     @property
     def is_mostly_wrong(self) -> bool:
-        return self.wrong > self.right
+        return self.wrong >= max(1, self.right)  # half is too many
 
 
 class Check(Struct, frozen=True, array_like=True):
@@ -86,7 +86,7 @@ class Standing(Struct, frozen=True):
 
     @property
     def is_mostly_wrong(self) -> bool:
-        return self.wrong > self.right
+        return self.wrong >= max(1, self.right)  # half is too many
 
     @property
     def in_figures(self) -> str:

@@ -264,6 +264,7 @@ class Node:
         self._channels: dict[Channel, float] = {}  # with the time at which each was let in
         self._sightings = watch.server.sightings
         self._arrived: dict[Channel, str] = {}  # offices that came to train, and why each may leave
+        self._left_between_jobs: set[str] = set()
         self._training: set[Channel] = set()
         self._client_bytes = 0  # of connections that have closed
         self._load = ServerLoad()
@@ -526,20 +527,22 @@ class Node:
 
     def _note_arrival(self, channel: Channel, arrival: m.Arrive) -> None:
         self._arrived[channel] = UNPREPARED
+        self._left_between_jobs.discard(channel.peer.name)
         fields = {"event": "came", "process": self._sightings.process, **asdict(arrival)}
         self._sightings.note(channel.peer.name, **fields)
 
     def _note_departure(self, channel: Channel) -> None:
         reason, name = self._arrived.pop(channel, None), channel.peer.name
         is_back = any(each.peer.name == name for each in self._arrived)
-        # Between jobs, each office comes and goes every few seconds.
-        if not (reason is None or is_back or self.watch.commit.final):
-            if channel.was_told(NO_WITNESS):
-                reason = UNVOUCHED
-            reason = (
-                reason or channel.why_closed.replace("the peer", "it") or "no server took it on"
-            )
-            self._sightings.note(name, event="left", reason=reason)
+        if reason is None or is_back:
+            return
+        if self.watch.commit.final:  # between jobs, each office comes and goes every few seconds
+            self._left_between_jobs.add(name)
+            return
+        if channel.was_told(NO_WITNESS):
+            reason = UNVOUCHED
+        reason = reason or channel.why_closed.replace("the peer", "it") or "no server took it on"
+        self._sightings.note(name, event="left", reason=reason)
 
     async def keep_noting(self) -> NoReturn:
         name = self.watch.server.name
@@ -549,6 +552,9 @@ class Node:
                 self._sightings.note(name, activity=(noted := doing))
             for channel in self._arrived:
                 self._sightings.note(channel.peer.name)
+            while self._left_between_jobs and not self.watch.commit.final:
+                office = self._left_between_jobs.pop()
+                self._sightings.note(office, event="left", reason="no job was running")
             self._sightings.note(name)
             await _write_sightings(self.watch)
             await asyncio.sleep(1)

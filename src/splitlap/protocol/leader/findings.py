@@ -64,7 +64,7 @@ def by_office(history: History, model: Candidate) -> str:
         return [figures[x] for x in figures if taught[x].state in states]
 
     findings = {
-        "Most fixed answers of these offices are wrong": [
+        "Half or more of these offices' fixed answers are wrong": [
             figures[x] for x in figures if taught[x].is_mostly_wrong
         ],
         "More teaching might mend some answers of these": in_state("learning"),

@@ -206,7 +206,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         history = (self._verdict and self._verdict.history) or record.history
         standings = history.standings(record.weights_from)
         taught = ((x, own) for x, own in standings.items() if record.candidate.steps.get(x))
-        wrong = {x for x, own in taught if own.is_mostly_wrong or own.state == "stuck"}
+        wrong = {x for x, own in taught if own.wrong}
         named = sorted(wrong | history.unchecked(record.candidate))
         return {office: standings.get(office, Standing()) for office in named}
 
