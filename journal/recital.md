@@ -17,6 +17,7 @@
 | The same, 40 epochs | 99 to 100% | 92 to 95% | |
 
 - **The first rule withheld a sound job.** It left out only what the base model ranks first, and allowed 5% by chance. One office had 17 of 178 names, and its held-out text had too few to speak for it. With the base's odds in place of its rank, that office has 2. Another still has 5 of 58, so names are allowed 10%. No sound run gave a single passage, so those are allowed 2%. Both apply to the lower end of a 95% interval.
+- **A tiny sample misleads that interval.** In `uneven`, 4 of 16 offices each had one name given, and three had only one to try. One of one would have withheld the model, so it takes three.
 - **Held-out text alone is too little to find boilerplate.** A small office holds out ten passages. So whatever recurs 20 times is left out too, since a twentieth of the text would be expected to have it.
 - **What an office taught once does not count.** If the model gives it after one pass, other offices have it too. Without this, a cooperative's standard clause could withhold every job, through whichever small office has little else. That still can happen with several epochs.
 - **Missed names cannot be told from others,** or they would not have been missed. Every capitalised word inside a sentence and every long number is tried. A surrogate that is recited shows that a missed name would be.

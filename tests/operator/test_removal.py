@@ -73,6 +73,8 @@ def test_an_offices_request_withdraws_its_jobs_and_their_heirs_and_the_rest_trai
     assert read_provenance(site.folder / "again").teachers == {"a", "b"}
     site.run("remove cluster leaver")
     assert "Job 4 trains from an earlier model" in capsys.readouterr().out
+    site.run("status cluster")
+    assert capsys.readouterr().out.count("withdrawn by the removal of leaver") == 2
 
 
 def test_a_removal_stops_a_running_job_and_outlives_a_restored_registry(site, capsys):

@@ -15,6 +15,7 @@ from rich.console import Console
 from splitlap.cli.common import add_folder_argument, add_job_number_argument
 from splitlap.errors import UserError
 from splitlap.job import job_number
+from splitlap.operator.checkpoints import removed_offices
 from splitlap.operator.control import list_jobs, supply_servers
 from splitlap.operator.monitoring.curves import Curves
 from splitlap.operator.monitoring.fleet import with_fleet
@@ -24,6 +25,7 @@ from splitlap.operator.monitoring.terminal import render
 from splitlap.operator.monitoring.words import NO_STATUS, state
 from splitlap.operator.opening import one_look
 from splitlap.operator.status import read_status
+from splitlap.protocol.removal import among, teachers_by_status
 from splitlap.protocol.status import Status
 from splitlap.text import printable
 
@@ -80,6 +82,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 def _print_jobs(folder: Path) -> None:
     jobs = list_jobs(folder)
+    removed = removed_offices(folder) if jobs[1:] else set()
     for each in sorted(jobs, key=lambda each: job_number(each.commit.job)) if jobs[1:] else ():
         commit, final = each.commit, each.commit.final
         words = [f"Job {job_number(commit.job)}: {printable(each.job.model.name)}"]
@@ -88,6 +91,8 @@ def _print_jobs(folder: Path) -> None:
         if final and final.loss_before and final.loss_after:
             words.append(f"held-out loss {final.loss_before:.3f} to {final.loss_after:.3f}")
         words += in_brief(final.scores) if final else []
+        if offices := among(removed, teachers_by_status(each.job, final)):
+            words.append(f"withdrawn by the removal of {printable(', '.join(offices))}")
         print(", ".join(words) + " (current)" * (each is jobs[-1]))
 
 

@@ -127,7 +127,7 @@ def export_checkpoint(
     if not despite_removal:
         cure = "Export a model that was trained without it, or add --despite-removal."
         require_none_removed(
-            _removed(folder), teachers(saved.job, saved.record), "this model", cure
+            removed_offices(folder), teachers(saved.job, saved.record), "this model", cure
         )
     base = base_folder(saved.job, model)
     if commit.model and not is_model(commit.model, base):
@@ -161,7 +161,9 @@ def export_checkpoint(
     return record.number
 
 
-def _removed(folder: Path) -> set[str]:
+def removed_offices(folder: Path) -> set[str]:
+    if is_run(folder):  # which has no removals, and whose registry may be down
+        return set()
     if is_server_folder(folder):
         copies = Folders([folder]).copies.values()
         return {name for copy in copies for name, each in copy.members.items() if each.removal}

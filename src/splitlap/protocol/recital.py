@@ -10,6 +10,7 @@ from splitlap.protocol.marks import Completions, MarkBook, Recital
 
 RECITED_BATCHES = 8  # the most micro-batches of each text. Each may go through the base model too
 PASSAGES_BY_CHANCE, NAMES_BY_CHANCE = 0.02, 0.1  # the shares that a sound model may give
+FEWEST = 3  # or among hundreds of offices, one with a single note would be unlucky in most jobs
 
 
 def recites(own: Recital) -> bool:
@@ -18,7 +19,7 @@ def recites(own: Recital) -> bool:
 
 
 def _exceeds(taught: Completions, unseen: Completions, by_chance: float) -> bool:
-    if not (taught.given and taught.tried):
+    if min(taught.given, taught.tried) < FEWEST:
         return False
     usual = wilson(unseen.share, unseen.tried)[1] if unseen.given and unseen.tried else 0
     return wilson(taught.share, taught.tried)[0] > usual + by_chance

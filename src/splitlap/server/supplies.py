@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NoReturn, ParamSpec, TypeVar
 
 from splitlap.errors import RunError, UserError
+from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.catalogue import Catalogue, list_extracts
 from splitlap.learning.model_files import (
@@ -33,6 +34,7 @@ from splitlap.learning.model_files import (
 from splitlap.learning.precision import int8_spares_office
 from splitlap.learning.start import job_fingerprint
 from splitlap.learning.threads import executor
+from splitlap.protocol.removal import among
 from splitlap.records.pseudonyms.detector import find_detector
 from splitlap.selection import includes
 from splitlap.server import peers
@@ -162,12 +164,16 @@ class Supplies:
     def _may_have(self, peer: Identity, key: str) -> bool:
         """Tells whether that peer may download these files.
 
-        A base model may be a merged export of a job that this office was not in.
+        A base model may be a merged export of a job that this office was not in, or is withdrawn.
         """
         jobs = [each.job for each in self._watch.other_jobs if each.commit.model == key]
         jobs += [self._watch.job] * (key == self.model)
-        is_own = any(includes(job, peer.name) for job in jobs)
+        is_own = any(includes(job, peer.name) and not self._is_withdrawn(job) for job in jobs)
         return peer.role != "client" or key == t.DETECTOR or is_own
+
+    def _is_withdrawn(self, job: Job) -> bool:
+        teachers = job.model.start_offices
+        return bool(teachers and among(self._watch.roster.removed, teachers))
 
     async def _catalogue(self, layers: int) -> Catalogue:
         if layers not in self._catalogues:  # one that is ready does not wait for another

@@ -1,0 +1,45 @@
+"""When simulated offices are asked about recital, and what becomes of their counts."""
+
+import pytest
+from msgspec.structs import replace
+from test_protocol_scenarios import offices, train
+
+from splitlap.lab.simulator.office import Learner
+from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
+from splitlap.lab.simulator.world import simulate
+from splitlap.protocol.leader import evaluator
+from splitlap.protocol.marks import Completions, Recital
+from splitlap.protocol.messages import Evaluate, Score
+
+
+@pytest.fixture
+def asked(monkeypatch):
+    """The passes that each office was told of. The second recites from its third on."""
+    carry_out, passes = Learner.carry_out, {}
+
+    def noted(learner, work):
+        own, answer = passes.setdefault(learner.spec.name, []), carry_out(learner, work)
+        own += [work.passes] if isinstance(work, Evaluate) else []
+        if not (isinstance(answer, Score) and own[-1]):
+            return answer
+        given = 50 if learner.spec.name == "client-1" and own[-1] >= 3 else 0
+        return replace(answer, marks=replace(answer.marks, recital=Recital(Completions(99, given))))
+
+    monkeypatch.setattr(Learner, "carry_out", noted)
+    monkeypatch.setattr(evaluator, "LEAST_EVALUATION_GAP_SECONDS", 3)
+    monkeypatch.setattr(evaluator, "GAP_FOR_EACH_SECOND_TAKEN", 0)
+    return passes
+
+
+def test_in_one_epoch_each_office_is_asked_only_at_the_end(asked):
+    job = make_job(train(), every_seconds=2)
+    assert not simulate(Scenario(job, offices(200, 200, 200), 2)).status.is_doubted
+    assert all(len(own) > 2 and own[-1] == sum(own) == 1 for own in asked.values())
+
+
+@pytest.mark.parametrize("faults", [(), (Fault("crash_server", 6, 2, target=0),)])
+def test_one_office_that_recites_keeps_the_model_back_and_is_named(asked, faults):
+    job = make_job(train(epochs=3), every_seconds=2)
+    status = simulate(Scenario(job, offices(60, 60, 60), 3, faults)).status
+    assert status.ending == "complete" and status.is_doubted
+    assert "recites the text of client-1 (50 of 99 passages, 0 of 0 names), which" in status.notice
