@@ -10,7 +10,7 @@ from pathlib import Path
 import torch
 from altered_nodes import folder_of, with_known_gradients, with_no_deadlines
 
-from splitlap.server import lane_process, lanes
+from splitlap.server import lane_process, lanes, worker
 
 STRUCK = "struck"  # in a server's folder
 STRUCK_AT = 12  # gradients
@@ -27,6 +27,11 @@ def _set_up(words):
 
 def apart(words):
     return with_no_deadlines(_set_up(words))
+
+
+def apart_with_graphs(words):
+    worker.LARGEST_PASS["cuda"] = 1
+    return apart(words)
 
 
 def _struck(words, entry, blow):

@@ -18,13 +18,14 @@ def test_two_such_servers_in_lockstep_are_unsplit_training(lab):
     assert_equals_unsplit_training(lab, job, summary)
 
 
-def test_the_shared_blocks_part_of_a_gradient_reaches_its_merge(lab):
+def test_graphs_stay_there_and_the_shared_blocks_part_reaches_its_merge(lab):
     """The audit checks each step's and each merge's sum against its passes' checksums."""
     lab.model = lab.folder / "deep"
     write_builtin_model(lab.model, layers=4, width=32)
     lab.write_notes(offices=3, notes=14)
     job = lab.job(*CUTS, "train.batch=3", "train.max_lag=2")
-    summary = lab.complete(job, entry="lane_nodes:apart")
+    summary = lab.complete(job, entry="lane_nodes:apart_with_graphs")
+    assert any(each.get("kept_graph") for each in lab.events("server-*", "apply"))
     assert summary.loss_after < summary.loss_before - 0.1
     assert not lab.events("server-*", "expel") + lab.events("server-*", "decline")
 

@@ -13,16 +13,19 @@ from torch import Tensor
 MOST_PADDING = 1 / 8  # of the tokens that are run together
 
 
-def apart(run: Callable[[Tensor], Tensor], rows: Tensor, opens: Tensor | None) -> Tensor:
+def apart(
+    run: Callable[[Tensor], Tensor], rows: Tensor, opens: Tensor | None, free_padding: int = 0
+) -> Tensor:
     """`run` of [sequences, length, ...], where no place sees past the last one that `opens`.
 
     `run` must be causal, so that padding at a chat's end changes nothing before it.
+    `free_padding` is how many tokens cost less than one more call of it.
     """
     if opens is None or not opens[:, 1:].any():
         return run(rows)
     firsts, lengths = chats_in(opens)
     lengths, order = lengths.sort(descending=True, stable=True)
-    flat, sizes = rows.flatten(0, 1), list(_group_sizes(lengths.tolist()))
+    flat, sizes = rows.flatten(0, 1), list(_group_sizes(lengths.tolist(), free_padding))
     outputs, sources, done = [], torch.empty(len(flat), dtype=torch.long), 0
     for starts, own in zip(firsts[order].split(sizes), lengths.split(sizes), strict=True):
         steps, last = torch.arange(int(own[0])), own[:, None] - 1
@@ -58,11 +61,11 @@ def is_by_place(value: Any, length: int) -> bool:
     return not isinstance(value, Tensor) or (value.ndim < 4 and value.shape[:2] == (1, length))
 
 
-def _group_sizes(falling: list[int]) -> Iterator[int]:
+def _group_sizes(falling: list[int], free_padding: int = 0) -> Iterator[int]:
     """Chats of about one length are run together, padded to the longest."""
     longest, count, tokens = falling[0], 0, 0
     for length in falling:
-        if longest * (count + 1) > (1 + MOST_PADDING) * (tokens + length):
+        if longest * (count + 1) > (1 + MOST_PADDING) * (tokens + length) + free_padding:
             yield count
             longest, count, tokens = length, 0, 0
         count, tokens = count + 1, tokens + length

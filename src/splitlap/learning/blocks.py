@@ -159,6 +159,10 @@ class ServerBlock:
         twin._lower = {index: stack.twin() for index, stack in self._lower.items()}
         return twin
 
+    def allow_padding(self, tokens: int) -> None:
+        for stack in self._stack, *self._lower.values():
+            stack.free_padding = tokens
+
     def forward(
         self,
         weights: Tensor,

@@ -114,6 +114,8 @@ class Stack:
     With an empty layout it only runs forward, and loads as little as it can.
     """
 
+    free_padding = 0  # see `apart`
+
     def __init__(
         self,
         base: Base,
@@ -202,7 +204,7 @@ class Stack:
             lengths = chats_in(opens)[1].tolist()
             if fmean(lengths) >= SHORT_CHAT and (calls := self._calls_for_chats(lengths)):
                 return self._forward(hidden.flatten(0, 1)[None], calls, **how).view_as(hidden)
-        return apart(partial(self._forward, **how), hidden, opens)
+        return apart(partial(self._forward, **how), hidden, opens, self.free_padding)
 
     @cached_property
     def _keeps_chats_apart(self) -> bool:

@@ -1,5 +1,6 @@
 """A task's payloads as tensors."""
 
+from collections.abc import Callable
 from functools import cached_property
 
 import torch
@@ -14,9 +15,10 @@ from splitlap.wire.codec import Codec, output_kind
 
 
 class Batch:
-    """Trips of one cut and one length. A tensor has all their sequences, trip after trip.
+    """Trips of one cut. A tensor has all their sequences, trip after trip.
 
-    Each payload is decoded once, and only if the pass reads it.
+    Each payload is decoded once, and only if the pass reads it. A shorter trip is padded at its end
+    with places that have no loss, which changes nothing before them.
     """
 
     def __init__(self, task: Task, codec: Codec, device: str) -> None:
@@ -25,8 +27,12 @@ class Batch:
         self.cut = self.items[0].cut
         self.graph: Graph | None = self.items[0].graph  # which its forward pass kept
         payloads = [item.activation for item in self.items]
-        self.activations = codec.decode(1, payloads, device)
-        self.opens = codec.opens(payloads)  # whether a chat begins at each place. On the host
+        self._by_length: dict[int, list[int]] = {}  # the trips' places
+        for at, payload in enumerate(payloads):
+            self._by_length.setdefault(codec.length_of(1, payload), []).append(at)
+        self.activations = self.decode(codec, 1, payloads)
+        # Whether a chat begins at each place. On the host
+        self.opens = self._padded(lambda alike, _: codec.opens(alike), payloads)
         self._weights: Tensor | None = None
         if any(item.weight != 1 for item in self.items):
             each = self.activations.new_tensor([item.weight for item in self.items])
@@ -40,17 +46,17 @@ class Batch:
     def outputs(self) -> Tensor:
         """Tensor 2, exactly as the offices decoded it."""
         payloads = [item.output for item in self.items]
-        return self._codec.decode(output_kind(self.task.draft), payloads, self._device)
+        return self.decode(self._codec, output_kind(self.task.draft), payloads)
 
     @cached_property
     def gradients(self) -> Tensor:
         """Tensor 3."""
-        return self._codec.decode(3, [item.gradient for item in self.items], self._device)
+        return self.decode(self._codec, 3, [item.gradient for item in self.items])
 
     @cached_property
     def host_mask(self) -> Tensor:
         """Whether each token has a loss. Reading this one makes no GPU wait."""
-        return self._codec.decode_masks([item.mask for item in self.items], self.opens.shape[1])
+        return self._padded(self._codec.decode_masks, [item.mask for item in self.items])
 
     @cached_property
     def mask(self) -> Tensor:
@@ -61,8 +67,35 @@ class Batch:
         outputs = torch.zeros_like(self.activations)
         for own, item in zip(self.each(outputs), self.items, strict=True):
             if item.starting_output:
-                own[:] = codec.decode(2, [item.starting_output], self._device)
+                found = codec.decode(2, [item.starting_output], self._device)
+                own[:, : found.shape[1]] = found
         return outputs
+
+    def decode(self, codec: Codec, kind: int, payloads: list[bytes]) -> Tensor:
+        """Takes one for each trip."""
+        return self._padded(lambda alike, _: codec.decode(kind, alike, self._device), payloads)
+
+    def encode(self, codec: Codec, kind: int, tensor: Tensor) -> list[bytes]:
+        """Returns one payload for each trip, of its own length."""
+        if len(self._by_length) == 1:
+            return codec.encode(kind, tensor)
+        payloads = dict[int, bytes]()
+        for length, places in self._by_length.items():
+            alike = self.each(tensor)[places, :, :length].flatten(0, 1)
+            payloads.update(zip(places, codec.encode(kind, alike), strict=True))
+        return [payloads[at] for at in range(self.trips)]
+
+    def _padded(self, read: Callable[[list[bytes], int], Tensor], payloads: list[bytes]) -> Tensor:
+        """`read` is given payloads of one length, and that length."""
+        groups = self._by_length.items()
+        parts = [read([payloads[at] for at in places], length) for length, places in groups]
+        if len(parts) == 1:
+            return parts[0]
+        sequences = sum(map(len, parts))
+        whole = parts[0].new_zeros(sequences, max(self._by_length), *parts[0].shape[2:])
+        for (length, places), part in zip(groups, parts, strict=True):
+            self.each(whole)[places, :, :length] = torch.unflatten(part, 0, (len(places), -1))
+        return whole
 
     def each(self, tensor: Tensor) -> Tensor:
         """Views [sequences, ...] as [trips, sequences, ...]."""

@@ -108,8 +108,8 @@ class Lane:
     _block: ServerBlock | None = None
     _worker: Worker | None = None
 
-    def __init__(self, loaded: Loaded) -> None:
-        self._loaded = loaded
+    def __init__(self, loaded: Loaded, pads: bool = False) -> None:
+        self._loaded, self._pads = loaded, pads
 
     @property
     def peak_kib(self) -> int:
@@ -123,7 +123,9 @@ class Lane:
         self._block, device = self._loaded.block(folder, job), self._loaded.device
         kind = Worker if device == "cpu" else GpuWorker
         self._worker = kind(self._block, job, device)
-        if device == "cpu" or self._worker.values <= NARROW_VALUES:
+        if self._pads:
+            self._worker.pad_freely()
+        if device == "cpu" or self._pads or self._worker.values <= NARROW_VALUES:
             keep_freed_memory()
 
     def run(self, task: Task, weights: Tensor) -> Done:
@@ -182,9 +184,9 @@ class OpenSum:
         return self._lanes.fetch(held) if held else None
 
 
-def _lane_with(device: str, cores: int) -> Lane:
+def _lane_with(device: str, cores: int, pads: bool = False) -> Lane:
     use_cores(cores)
-    return Lane(Loaded(device))
+    return Lane(Loaded(device), pads)
 
 
 class Lanes:
@@ -197,7 +199,7 @@ class Lanes:
         self._processes: list[LaneProcess] = []
         self.apart: LaneProcess | None = None
         if is_apart:
-            lane = partial(_lane_with, device, cores if device == "cpu" else 1)
+            lane = partial(_lane_with, device, cores if device == "cpu" else 1, pads=True)
             self.apart = LaneProcess(lane, device, QUEUED_PASSES + 1, [])
             self._processes, self._shares_core = [self.apart], False
         elif device == "cpu" and cores > 1:
@@ -243,10 +245,11 @@ class Lanes:
             await asyncio.wrap_future(self._threads.submit(self._load, folder, job))
 
     def fitted(self, costs: Costs) -> Costs:
-        """A pass that waits for its turn may as well fill."""
+        """A pass that waits for its turn may as well fill, unless it keeps its one trip's graph."""
         if not self.apart:
             return costs
-        return replace(costs, pass_size=QUEUED_PASS_SIZE * costs.pass_size, is_queued=True)
+        size = 1 if costs.pass_size == 1 else QUEUED_PASS_SIZE * costs.pass_size
+        return replace(costs, pass_size=size, is_queued=True)
 
     def open_sum(self, size: int, job: Job) -> OpenSum:
         """Begins a generation. A correction other than the refresh needs each pass's gradient."""

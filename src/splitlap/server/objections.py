@@ -84,7 +84,7 @@ class Objections:
             is_examined = could_harm[index] or trip.item.examine
             if is_examined and not screen.fits(*trip.picked(tokens_to_fit(trip.learnt))):
                 return MISFIT
-            if not has_prompts(trip.learnt):
+            if not has_prompts(batch.each(batch.host_mask)[index]):
                 continue
             if not screen.each_fits(*trip.picked(longest_tokens(trip.sent, trip.learnt))):
                 return MISFIT

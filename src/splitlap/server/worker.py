@@ -163,6 +163,8 @@ class Backward(Struct, frozen=True):
 class Worker(Sizes):
     """Computes one lane's passes. Use it from one thread."""
 
+    _pads = False
+
     def __init__(self, block: ServerBlock, job: Job, device: str) -> None:
         super().__init__(job, block.width, device)
         self.block, self.job, self.device = block, job, device
@@ -173,6 +175,11 @@ class Worker(Sizes):
         share = PASS_VALUES[torch.device(device).type] / self.values
         self._rows_a_piece = math.ceil(share * job.train.micro_batch)
         self._rehearsal = Rehearsal(block, job) if job.model.rehearsal else None
+
+    def pad_freely(self) -> None:
+        """Runs trips and chats of unlike lengths together, where a run costs more than padding."""
+        self._pads = True
+        self.block.allow_padding(PASS_VALUES["cuda"] // self.block.width)
 
     def run(self, task: Task, weights: Tensor) -> Done:
         began, outcomes, gradient = time.monotonic(), dict[int, Outcome](), None
@@ -202,7 +209,8 @@ class Worker(Sizes):
         groups: dict[object, dict[int, Item]] = {}
         for at, item in enumerate(task.items):
             length = codec.length_of(1, item.activation)
-            groups.setdefault(at if length > self.shape[1] else (item.cut, length), {})[at] = item
+            kind = item.cut, self.shape[1] if self._pads else length
+            groups.setdefault(at if length > self.shape[1] else kind, {})[at] = item
         return [*groups.values()]
 
     def _codec_of(self, task: Task) -> Codec:
@@ -236,14 +244,15 @@ class Worker(Sizes):
         )
         draft = self.sends_drafts(has_room) or any(item.wants_draft for item in task.items)
         kind = output_kind(draft)
-        payloads = self.codec.encode(kind, outputs)
+        payloads = batch.encode(self.codec, kind, outputs)
         outcomes = [
             Outcome(each, "" if self.codec.check(kind, each) else OVERFLOW, draft)
             for each in payloads
         ]
         for item, outcome, own in zip(task.items, outcomes, batch.each(outputs), strict=True):
             if item.reference and not outcome.refusal:
-                (outcome.fine,) = self.held_out_codec.encode(2, own)
+                unpadded = own[:, : self.codec.length_of(1, item.activation)]
+                (outcome.fine,) = self.held_out_codec.encode(2, unpadded)
         if graph is not None:
             self._graph_bytes = graph.nbytes / length
             outcomes[0].graph, outcomes[0].graph_bytes = graph, graph.nbytes
@@ -253,12 +262,12 @@ class Worker(Sizes):
         batch = self._decode(task)
         outputs, _ = self.block.forward(weights, batch.activations, False, batch.cut, batch.opens)
         finite = outputs.nan_to_num(0, 0, 0).clamp_(-LARGEST_OUTPUT, LARGEST_OUTPUT)
-        return [Outcome(each) for each in self.held_out_codec.encode(2, finite)]
+        return [Outcome(each) for each in batch.encode(self.held_out_codec, 2, finite)]
 
     def _distil(self, task: Task, weights: Tensor) -> tuple[list[Outcome], Tensor | None]:
         """Returns the gradient of the divergence from the targets, on the tokens with a loss."""
         batch = self._decode(task)
-        targets = self.held_out_codec.decode(2, [item.output for item in task.items], self.device)
+        targets = batch.decode(self.held_out_codec, 2, [item.output for item in task.items])
         objective = Divergence(self.block.head, targets, batch.mask)
         backward, outcomes = self._backward(batch, objective, weights), [Outcome()] * batch.trips
         self._checksums += [(outcomes[0], each) for each in backward.checksums]
@@ -413,7 +422,7 @@ class Worker(Sizes):
     def _encode(
         self, batch: Batch, backward: Backward
     ) -> tuple[list[Outcome], Tensor | None] | str:
-        payloads = self.codec.encode(4, backward.returned)
+        payloads = batch.encode(self.codec, 4, backward.returned)
         if batch.task.screened and not all(self.codec.check(4, each) for each in payloads):
             return OVERFLOW
         paddings = batch.paddings(self.shape[1])
