@@ -21,7 +21,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import place
 from splitlap.protocol.marks import OfficeMarks, Preferences, TaughtScore
-from splitlap.records.chat_sample import chat_sample, repeated_answers
+from splitlap.records.chat_sample import answers_in, chat_sample, repeated_answers
 from splitlap.records.fixed_text import (
     FixedText,
     Scored,
@@ -92,7 +92,7 @@ class Scoring:
         self._held_out, self._test = Marker(head, "", figures), Marker(head, test.digest, figures)
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test) if is_due else None
-        repeated = repeated_answers(snapshot) if order.with_answers else ()
+        self._repeated = repeated = repeated_answers(snapshot) if order.with_answers else set()
         self._taught, self._answers = Marker(head), Marker(head, "", figures, repeated)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
@@ -110,8 +110,9 @@ class Scoring:
             yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
             yield self._test, test.batch(index)
-        if self.order.with_answers:
-            yield from ((self._answers, each) for each in chat_sample(snapshot, CHECKED_BATCHES))
+        for each in chat_sample(snapshot, CHECKED_BATCHES) if self.order.with_answers else ():
+            if self._repeated.intersection(answers_in(each)) or not self._answers.shows_free_form:
+                yield self._answers, each
         if self.recital:
             yield from self.recital.batches()
 

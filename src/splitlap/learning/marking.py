@@ -19,6 +19,7 @@ from splitlap.protocol.scores import ABSURD_NATS
 
 SURELY_FIRST = math.log(2)  # with a lower loss, a token has most of the odds
 NEAR_TOKENS = 6  # a fee or a label fits, and hardly a sentence; see journal/verdict-by-office.md
+PLAIN_MISSES = 8  # in a row: of answers of which half are fixed, one sample in 256 begins so
 NEAR_SHARE = 1 / 3  # of its tokens: a free-form answer has about half wrong
 
 
@@ -79,6 +80,13 @@ class Marker:
                 self._repeats_missed += 1
             elif is_near(wrong[places].tolist(), [each in self._figures for each in tokens]):
                 self._near_misses += 1
+
+    @property
+    def shows_free_form(self) -> bool:
+        """Tells whether so many answers are neither right nor near that more would add nothing."""
+        exact = self._exact.totals()
+        has_fixed = self._near_misses or self._repeats_missed
+        return bool(exact and exact.n >= PLAIN_MISSES and not (exact.x or has_fixed))
 
     def marks(self) -> Marks | None:
         """None if nothing was scored, or the numbers overflowed."""

@@ -41,6 +41,12 @@ def repeated_answers(snapshot: Snapshot) -> set[tuple[int, ...]]:
     return {answer for answer, count in counts.items() if count > 1}
 
 
+def answers_in(scored: Scored) -> Iterator[tuple[int, ...]]:
+    for labels in scored.batch[1]:
+        runs = np.split(labels, np.flatnonzero(np.diff(labels == IGNORED_LABEL)) + 1)
+        yield from (tuple(each.tolist()) for each in runs if each[0] != IGNORED_LABEL)
+
+
 def _examples(snapshot: Snapshot) -> Iterator[Tokens]:
     """Gives each example that still has an answer, in an order that no job's seed changes."""
     bounds: list[tuple[int, int]] = []
