@@ -45,3 +45,9 @@ A forgotten group can also end the job as diverged, where it used to end in doub
 **Rounds in the wait.** An office kept over half of its rounds for the end, so one stood idle with none of its eight answers right, and then left. It now keeps two, or one if most are wrong.
 
 **A slip on the way.** The score at rest first also fired before any training, while one office waited for the rest. The base model was then scored by that one alone.
+
+## A laggard's steps
+
+A crew with little of the text had that share of the batch, and so as many steps as the whole job. That was tuned on jobs of about 130 steps. A night's job has 4,000, and each waits 2.4 s for the exchange.
+So an office with a hundredth of the text that came last would have added 2.7 hours at least. It now has no more steps than a job of its own size, by the rule that rounds already had: 400 steps, or 16 minutes of exchanges.
+A job of about 128 steps is unchanged. This is arithmetic, and what a long job's laggard then learns was not measured.

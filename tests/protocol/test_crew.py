@@ -23,6 +23,7 @@ from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.crew import Crew
 from splitlap.protocol.leader.effects import Finish, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
@@ -712,6 +713,14 @@ def test_a_small_crew_has_as_many_steps_as_the_whole_job(versions):
     away = (Fault("crash", 1.5, 150, 2),)
     simulate(Scenario(make_job(train(batch=32)), offices(800, 800, 50, rtt=0.01), 2, away))
     assert sum(each.trained == named(2) for each in versions()) >= 45
+
+
+def test_a_laggard_of_a_long_job_has_only_the_steps_of_a_job_of_its_size():
+    job = make_job(train(batch=128, sequence_length=512))
+    crew = Crew(job, Record(), Attendance(job, Record()))
+    crew.take({"late": (5_000, True)})
+    crew.follow({"late": (5_000, 5_000), "rest": (0, 495_000)}, 0, {"late"}, {"rest"}, (), {})
+    assert 5_000 / (128 * crew.batch_share) == pytest.approx(400)
 
 
 def test_with_plain_sgd_text_is_kept_back_for_even_a_small_laggard(versions):

@@ -2,7 +2,7 @@
 
 1. The rate is never cut. While any text is idle, its decay follows the crew's own progress.
 2. An answer is learnt by the steps that it reaches. So a crew with at most half of the text gets
-   that share of the batch, and as many steps as the whole job.
+   that share of the batch, but no more steps than a job of its own size: each costs an exchange.
 3. Anchors stand in for the idle: the absent, the finished, and those down to their reserve.
    A merge is too rare a step for them to check in time. So while the idle have taught much, the
    offices' layers keep the job's batch and decay. Nobody waits for anchors that are lost.
@@ -15,6 +15,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
+from math import sqrt
 
 from msgspec.structs import replace
 
@@ -24,15 +25,22 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.shard.session import PLAN_SLACK
 from splitlap.protocol.tier_messages import Pace
 from splitlap.protocol.turns import LITTLE, Turns
+from splitlap.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
 
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
 MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach
 FAR_BEHIND = 2.2  # times the job's share of work left. The reserve keeps large offices within 2
 
 
+def own_share(job: Job, trips: int, least: float) -> float:
+    """Returns the share of the batch for so many trips on their own: `least` of it, or more."""
+    alone = min(BATCH_TOKENS * sqrt(trips / trip_tokens(job)), trips / FEWEST_VERSIONS)
+    return min(1, max(least, alone / (job.train.batch or 1)))
+
+
 class Crew:
     def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
-        train = job.train
+        self._job, train = job, job.train
         self._attendance, self._has_limit = attendance, train.has_limit
         self._is_sum = train.optimizer == "sgd"  # whose weights are the plain sum of the gradients
         self.has_anchors = train.has_anchors
@@ -155,7 +163,7 @@ class Crew:
         self.progress = progress if idle else None
         by_chance = sum(sizes[x] for x in finished.intersection(idle) - self._overtaken)
         is_whole = self._is_sum or text > rest - by_chance * (not self._overtaken)
-        self.batch_share = 1 if is_whole else text / (text + rest)
+        self.batch_share = 1 if is_whole else own_share(self._job, text, text / (text + rest))
 
         # One that left near its start has taught little, and must not hold the model back there.
         def stake(size: int, steps: int) -> float:

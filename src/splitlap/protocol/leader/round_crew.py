@@ -10,14 +10,13 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping
-from math import sqrt
 
 from splitlap.job import Job
 from splitlap.protocol.leader.attendance import Attendance
-from splitlap.protocol.leader.crew import Crew
+from splitlap.protocol.leader.crew import Crew, own_share
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import RoundBook
-from splitlap.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
+from splitlap.recipe import FEWEST_VERSIONS
 
 LEAST_RATE = 1 / 5  # of the job's
 
@@ -30,8 +29,8 @@ def lag_of_round(job: Job, book: RoundBook) -> int:
 
 
 def _batch(job: Job, trips: int, pupils: int) -> float:
-    usual = min(BATCH_TOKENS * sqrt(trips / trip_tokens(job)), trips / FEWEST_VERSIONS)
-    return min(max(pupils, usual), job.train.batch or 1)
+    whole = job.train.batch or 1
+    return whole * own_share(job, trips, pupils / whole)
 
 
 class RoundCrew(Crew):
@@ -40,7 +39,6 @@ class RoundCrew(Crew):
         book = start.history.rounds
         self._sizes = {office: len(book.chats_of(office)) for office in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
-        self._job = job
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
         standings = start.history.standings(start.weights_from)
         wrong = [own.wrong / (own.right or 1) for x, own in standings.items() if x in self.pupils]
