@@ -716,7 +716,7 @@ def test_a_small_crew_has_as_many_steps_as_the_whole_job(versions):
 
 
 def test_a_laggard_of_a_long_job_has_only_the_steps_of_a_job_of_its_size():
-    job = make_job(train(batch=128, sequence_length=512))
+    job = make_job(replace(train(batch=128), sequence_length=512))
     crew = Crew(job, Record(), Attendance(job, Record()))
     crew.take({"late": (5_000, True)})
     crew.follow({"late": (5_000, 5_000), "rest": (0, 495_000)}, 0, {"late"}, {"rest"}, (), {})
