@@ -103,6 +103,13 @@ def test_a_learns_at_the_offices_only_in_a_long_job():
     assert not chosen("train.max_tokens=2000000", offices=7, servers=1).model.learns_a
 
 
+def test_a_stays_fixed_while_the_rank_can_still_grow():
+    keys = "model.client_layers=3", "train.max_tokens=60_000_000"
+    jobs = (with_settings(Job(Model("any", lora_rank=rank)), keys) for rank in (None, 16))
+    free, low = (derived(job, facts_of()).model for job in jobs)
+    assert (free.rank, free.learns_a, low.learns_a) == (64, False, True)
+
+
 @pytest.mark.parametrize("assistant", [False, True])
 def test_a_long_job_gets_a_high_rank_or_if_it_sets_a_low_one_deep_cuts(assistant):
     facts = replace(facts_of(), assistant=assistant)

@@ -250,10 +250,16 @@ def _learns_a(job: Job, facts: Facts) -> bool:
 
 
 def suits_a(job: Job, facts: Facts, trips: float) -> bool:
-    """Whether A would step often enough at the offices to pay for twice their upload."""
+    """Whether A would step often enough at the offices to pay for twice their upload.
+
+    Twice the rank with a fixed A learns more for that, so A learns only in a job that would gain
+    from a higher rank and cannot have it.
+    """
     hides = job.model.adapter == "lora" and job.train.optimizer != "sgd"
-    steps = trips * trip_tokens(job) / job.tokens_to_hide(NEURONS * facts.width)
-    return hides and steps >= FEWEST_STEPS_OF_A
+    tokens, rank = trips * trip_tokens(job), job.model.rank
+    steps = tokens / job.tokens_to_hide(NEURONS * facts.width)
+    doubled = useful_share(tokens, 2 * rank, facts) / slowness(2 * rank, job, facts)
+    return hides and steps >= FEWEST_STEPS_OF_A and doubled > useful_share(tokens, rank, facts)
 
 
 def _weight_scale(job: Job, facts: Facts) -> float | None:
