@@ -2,7 +2,9 @@
 
 import os
 import re
-from collections.abc import Iterable
+import unicodedata
+from collections.abc import Iterable, Sequence
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,11 +13,13 @@ import psutil
 from splitlap.errors import UserError
 from splitlap.records.exclusions import QUOTE
 from splitlap.records.folder import CLUTTER, SYSTEM_FOLDERS
-from splitlap.storage.lookout import hangs
+from splitlap.storage.lookout import hangs, real_path
 from splitlap.text import printable
 
 # What a pattern would take for a wildcard, for padding or for a slip.
-SIGNS = re.compile(r"(?P<unwritable>[\\\x00-\x1f\x85\u2028\u2029\ufeff])" rf"|[*?\[]|{QUOTE}|\s$")
+SIGNS = re.compile(
+    r"(?P<unwritable>[\\\x00-\x1f\x85\u2028\u2029\ufeff\ufffd])" rf"|[*?\[]|{QUOTE}|\s$"
+)
 
 
 class Entry(NamedTuple):
@@ -56,6 +60,31 @@ def typed_path(text: str) -> Path:
     if not path.is_absolute():
         raise UserError(f"Give the whole path of the folder, such as {Path.home() / 'Documents'}.")
     return Path(os.path.abspath(path))
+
+
+def carried_over(paths: Sequence[str], old: Path, new: Path) -> tuple[str, ...]:
+    """Adds their names in a new folder, which may be the old one by another path, or its copy."""
+    found, real_new = list(paths), real_path(new)
+    real_folder = cache(real_path)
+    for path in map(Path, paths):
+        for each, folder in (path, old), (real_folder(path.parent) / path.name, real_new):
+            if folder in each.parents:
+                twin = new / each.relative_to(folder)
+                if "\ufffd" in str(twin) or os.path.lexists(twin):
+                    found.append(str(twin))
+    return tuple(dict.fromkeys(found))
+
+
+def in_any_case(pattern: str) -> str:
+    """Whoever types *privileged* means PRIVILEGED too. An exception stays as narrow as it is."""
+
+    def widened(part: re.Match[str]) -> str:
+        cases = {each for each in (part[0].lower(), part[0].upper()) if len(each) == 1}
+        return f"[{''.join(sorted({part[0], *cases}))}]" if len(cases) > 1 else part[0]
+
+    if pattern.startswith("!"):
+        return pattern
+    return re.sub(r"\\.|\[[^]]+]|.", widened, unicodedata.normalize("NFC", pattern))
 
 
 def patterns_for(paths: Iterable[str], data: Path) -> list[str]:

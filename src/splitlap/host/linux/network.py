@@ -10,7 +10,7 @@ from typing import Any
 # A Python built on old headers, as conda's is, lacks the names.
 TCP_INFO, TCP_NOTSENT_LOWAT, SO_MAX_PACING_RATE = 11, 25, 47
 WITHOUT_BBR = (
-    "BBR congestion control is not available, so a link that loses packets will be many times "
+    "BBR congestion control is not available, so a link that loses packets may be many times "
     "slower. On Linux, run `modprobe tcp_bbr` and add bbr to the sysctl "
     "net.ipv4.tcp_allowed_congestion_control."
 )
