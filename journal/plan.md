@@ -169,3 +169,18 @@ The second reason cannot be mended from another machine. `plan` still gives 13 h
 A server is also timed with all its lanes busy, by the same code in `plan` and in a job. The rented ones then reported 0.047 and 0.051 s a layer, which is what their passes took.
 
 **Moves stay out of the miniature.** With them an epoch of 50,000 trips made 21.7 trips a second, and 25.6 in its middle. Near an end the loads drift apart, and each move holds the data plan's clock for half a minute, which scaling turns into hours.
+
+## Chats, absences, a stated GPU, and what machines need
+
+The main job has chats and absent offices, and `plan` knew of neither. It also could not say what to rent.
+
+| | how it is counted | left out |
+|---|---|---|
+| Absences | Anchors lengthen every pass by the leader's own `passes_a_version`. The job is also no shorter than its slowest office's time over its share of presence. | Offices that come and go in the model. Its miniature would scale each gap up with it. |
+| A round | The model runs again on the chats alone, at the round's batch and lag, with anchors for all other text. It used to take lockstep's pace. | Who needs one, its regrouping and its scoring. |
+| A GPU | The stated speed, or the loop's time for a trip if that is longer. Steps take only their exchange. | Everything that only a GPU can show. |
+| Needs | The timed process, the budget and the adapter's copies, by arithmetic. Traffic is the model's. | The detector of names, and the installed program. |
+
+On two cores of a busy machine, phi-1_5 with a billion tokens, 3% chats and a quarter away took 6 minutes and 8.9 GB to plan. It gave 38.6 hours at rank 128, 77 minutes a round, and 21 GB and 4 TB each way for a server. No real run has checked these.
+
+There are still three estimates of a job's time. `recipe.py`'s and `cut.py`'s now share the servers' duty, and the worth of a rank. Joining them whole would move every job's window and merges, which were tuned on the first. The model is too slow to run for each rank and cut.
