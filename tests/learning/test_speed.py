@@ -55,3 +55,14 @@ def test_a_server_reports_int8_only_if_an_office_would_get_it_at_every_cut(
         assert bool(measure_server(tmp_path, job, torch.get_num_threads()).int8) == all(each)
         found.add(frozenset(each))
     assert {frozenset([False]), frozenset([True])} <= found
+
+
+def test_a_probe_is_not_run_again_until_the_models_files_change(tmp_path, monkeypatch):
+    monkeypatch.setattr(precision, "NARROWEST_FOR_16_BITS", 0)
+    layers_run, job = [], job_for(write_model(tmp_path, "llama"))
+    first = precision.is_delicate(tmp_path, job, lambda: layers_run.append(1))
+    assert precision.is_delicate(tmp_path, job, pytest.fail) == first and layers_run
+    layers_run.clear()
+    write_model(tmp_path, "phi")
+    precision.is_delicate(tmp_path, job, lambda: layers_run.append(1))
+    assert layers_run

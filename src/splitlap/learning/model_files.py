@@ -222,11 +222,11 @@ class Unwritten:
 
     def __init__(self, folder: Path) -> None:
         files = [folder / "config.json", *weight_files(folder)]
-        self._stamps = {path: _stamp(path) for path in files}
+        self.stamps = {path: _stamp(path) for path in files}
 
     def require(self) -> None:
         """Call it after computing, and before the result counts. A mapping outlives a removal."""
-        for path, stamp in self._stamps.items():
+        for path, stamp in self.stamps.items():
             if _stamp(path) not in (stamp, None):
                 raise RunError(
                     f"{path} was written while this node was using it. Make sure that it is the "

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Collection
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +15,7 @@ from splitlap.learning.base import Base, projections
 from splitlap.learning.catalogue import kept_catalogue
 from splitlap.learning.kernels import wide
 from splitlap.learning.layout import Layout
+from splitlap.learning.model_files import Unwritten
 from splitlap.learning.stack import Stack, Stem
 
 NARROWEST_FOR_16_BITS = 512  # in a narrower layer the casts cost what the products save
@@ -29,6 +30,7 @@ LARGEST_DIVERGENCE = 0.003
 LOUD = 2  # a layer's largest change to a token, over the length of a typical token
 MIXED_ALLOWANCE = 3  # times the divergence: about a point of gain, for a third off each trip
 PROBE_TOKENS, COMMON_TOKENS = 32, 2000
+PROBED_CUTS = 5  # about. They only choose a cut: each block then probes its own
 
 Interrupt = Callable[[], None] | None  # is called before each layer of a probe, and may raise
 
@@ -98,7 +100,7 @@ def int8_spares_office(
 ) -> bool:
     """Runs the int8 probe for an office with that many layers. No, if this machine cannot.
 
-    With `fewest`, it must pass at every cut from that one up.
+    With `fewest`, it must pass at a spread of cuts from that one up.
     """
     is_shallow = layers <= 1 + base.job.model.frozen_layers
     if is_shallow or base.width < NARROWEST_FOR_16_BITS or not _has_kernel(base, torch.int8):
@@ -116,6 +118,19 @@ def is_delicate(folder: Path, job: Job, interrupt: Interrupt = None) -> bool:
     return not probe.spares_layers(torch.bfloat16)
 
 
+class _Found(NamedTuple):
+    """By layer."""
+
+    outputs: dict[int, Tensor]  # in fp32
+    errors: dict[tuple[int, torch.dtype], float]
+
+
+@lru_cache(maxsize=1)
+def _found_in(*_model_and_probe: object) -> _Found:
+    """A server probes while it waits for the offices, and need not again while they wait for it."""
+    return _Found({}, {})
+
+
 class _Probe:
     """Runs a few tokens through the base model, one layer at a time, and rounds those in `span`."""
 
@@ -128,20 +143,31 @@ class _Probe:
         vocabulary = min(COMMON_TOKENS, base.head.out_features)
         tokens = torch.randint(vocabulary, size, generator=torch.Generator().manual_seed(0))
         self._inputs = stem.embed(tokens).to(device)
+        self._found = _found_in(frozenset(Unwritten(base.folder).stamps.items()), size, device)
 
     @cached_property
     def _exact(self) -> list[Tensor]:
-        return self._states(range(self._span.stop), torch.float32, self._inputs)
+        states = [self._inputs]
+        for index in range(self._span.stop):
+            if index not in self._found.outputs:
+                layer = range(index, index + 1)
+                self._found.outputs[index] = self._run(layer, torch.float32, states[-1])
+            states.append(self._found.outputs[index])
+        return states
 
     def spares_layers(self, dtype: torch.dtype) -> bool:
         """Those below the span too: made-up tokens show up only some of a model's sharp layers."""
-        for index, (inputs, outputs) in enumerate(pairwise(self._exact)):
+        errors = (self._error(index, dtype) for index in range(self._span.stop))
+        return all(each <= LARGEST_LAYER_ERROR for each in errors)
+
+    def _error(self, index: int, dtype: torch.dtype) -> float:
+        if (index, dtype) not in self._found.errors:
+            inputs, outputs = self._exact[index : index + 2]
             error = self._run(range(index, index + 1), dtype, inputs) - outputs
             # The median, because one token often carries activations a thousand times the others'.
             typical = (error.norm(dim=-1) / (outputs - inputs).norm(dim=-1)).median()
-            if not typical <= LARGEST_LAYER_ERROR:
-                return False
-        return True
+            self._found.errors[index, dtype] = float(typical)
+        return self._found.errors[index, dtype]
 
     def loud_layers(self) -> frozenset[int]:
         def is_loud(inputs: Tensor, outputs: Tensor) -> bool:
@@ -154,12 +180,13 @@ class _Probe:
     def spares_predictions(
         self, dtype: torch.dtype, fewest: int | None = None, in_int16: Collection[int] = ()
     ) -> bool:
-        """Rounds the span's layers, and with `fewest` also each start of it that has so many.
+        """Rounds the span's layers, and with `fewest` also starts of it that have so many.
 
         The two blocks share the allowance, by their layers.
         """
         layers, start = len(self._base.layers), self._span.start
-        counts = range(fewest or len(self._span), len(self._span) + 1)
+        most = len(self._span)
+        counts = [*range(fewest or most, most, max(1, most // PROBED_CUTS)), most]
         states = self._states(self._span, dtype, self._exact[start], in_int16)
         hidden = self._exact[start + counts[0]]
         for count, stop in pairwise([*counts, layers - start]):

@@ -22,6 +22,7 @@ from splitlap.profiles import Box, Layer, Speed
 
 CPU = torch.device("cpu")
 TRIALS = 3  # the quickest counts, since the first warms up and others may share the machine
+LONGEST_TIMING_SECONDS = 2  # then it makes no more, since the whole job waits for the slowest box
 
 
 def made_up_tokens(job: Job, block: ClientBlock) -> Tensor:
@@ -108,6 +109,8 @@ def _timed(work: Callable[[], object]) -> tuple[float, float]:
         work()
         seconds.append(time.perf_counter() - began)
         used.append(min(torch.get_num_threads(), (time.process_time() - spent) / seconds[-1]))
+        if sum(seconds) > LONGEST_TIMING_SECONDS:
+            break
     return min(seconds), max(used)
 
 
