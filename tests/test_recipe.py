@@ -7,7 +7,7 @@ import pytest
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
-from splitlap.learning.step_size import share_for_padding
+from splitlap.learning.step_size import share_for_lag, share_for_padding
 from splitlap.profiles import Facts, OfficeProfile, Speed
 from splitlap.recipe import resolve
 
@@ -267,7 +267,14 @@ def test_above_its_floor_soaps_rate_is_cut_by_the_share_of_padding(padding):
 @pytest.mark.parametrize(("trips", "lags"), [(6000, [6, 2, 0]), (2e6, [6, 3, 3])])
 def test_a_higher_rate_bears_less_lag_unless_the_job_is_long(trips, lags):
     rates = (f"train.learning_rate={x}" for x in (4e-4, 1.2e-3, 3e-3))
-    assert [resolved("train.steady_boost=1", x, trips=trips).train.max_lag for x in rates] == lags
+    keys = "train.steady_boost=1", "model.lora_rank=16"
+    assert [resolved(*keys, x, trips=trips).train.max_lag for x in rates] == lags
+
+
+def test_a_lag_cuts_a_derived_rate_by_as_much_at_any_rank():
+    jobs = (resolved(f"model.lora_rank={rank}") for rank in (32, 64, 128))
+    low, *higher = (share_for_lag(job, 1) for job in jobs)
+    assert low < 1 and higher == pytest.approx([low, low], rel=0.05)
 
 
 def test_only_a_large_models_gradients_may_lag():
@@ -296,6 +303,6 @@ def test_an_office_of_chats_costs_the_others_no_lag():
 
 
 def test_a_short_time_limit_gets_no_lag_though_the_servers_were_not_timed():
-    slow = "train.batch=4", "train.learning_rate=1e-3", "train.steady_boost=1"
+    slow = "train.batch=4", "train.learning_rate=1e-3", "train.steady_boost=1", "model.lora_rank=16"
     jobs = [resolved(*slow, f"train.max_seconds={n}", offices=24) for n in (120, 3600)]
     assert [job.train.max_lag for job in jobs] == [0, 2]

@@ -60,7 +60,7 @@ UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a deca
 UNCORRECTED_AGE = (
     2  # versions: gradients any older diverge at the whole rate, if nothing mends them
 )
-LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md
+LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md and rank.md
 LAG_HEADROOM = 2  # the longest lag over that mean
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
 AMPLE_LAG, AMPLE_VERSIONS = 3, 512  # the lag that keeps unequal servers busy; versions for each
@@ -279,9 +279,13 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
     if job.train.optimizer != "soap" or job.model.adapter == "full":
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
-    higher = max(1, job.model.rank / RATE_RANK)
     batch_noise = noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE * calm(job) / longer ** (1 / 3) / sqrt(higher) / batch_noise)
+    return float(RATE * calm(job) / longer ** (1 / 3) / _reach(job) / batch_noise)
+
+
+def _reach(job: Job) -> float:
+    """Returns how many times further a step of one rate moves the model, for its rank."""
+    return sqrt(max(1, job.model.rank / RATE_RANK))
 
 
 def calm(job: Job) -> float:
@@ -309,7 +313,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
 
 def harmless_lag(job: Job) -> float:
     rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
-    return LAGGED_RATE / rate
+    return LAGGED_RATE / rate / _reach(job)
 
 
 def noise(tokens: float) -> float:
