@@ -39,3 +39,13 @@ element's children, so each cell cost as much as its table had rows. The latest 
 | 50,000 | Stopped after more than 280 | 30.2 |
 
 The text is the same as before, and for the longest the same as from HTML.
+
+## Using all of a box's cores
+
+The largest office needed 4.2 hours for 250 MB, on 2.7 of its four cores. It [trains on the parts that are ready](training-on-parts.md), so that bounds the job only if its text is needed sooner.
+The detector's products are near their ceiling, and its tags may not change. So the waits were what was left.
+
+- A window went through 12 layers in about 200 calls, each of which queued for the interpreter. It is now one call.
+- The rules that replace a part's names are Python on one core, about 13 s a megabyte, while the others stood idle. Those now search the next part meanwhile. They do not during the first part, after which the office times its box.
+
+A thread that read the next part by itself was rejected: Windows has no read that leaves a file's position alone.

@@ -59,3 +59,25 @@ The third ran after the last office had come, and now runs while they are awaite
 
 This is arithmetic. A job has about 17 scorings at the least, and each has 3,200 forward passes of 0.4 trips. That is 1.1% of the main job's two million trips.
 More come only at gaps of 30 times a scoring's length, and held-out passes then get at most every other turn, which bounds them near 1.5%. Nothing was changed.
+
+## Again, with an assistant at rank 128
+
+One run on 16 servers with 400 offices took 138 s to its first trip, and 100 s to stop.
+
+| to the first trip | seconds | cause |
+|---|---|---|
+| The job is decided | 85 | Offices shared machines, 28 on 8 cores, and their median took 62 s to time itself. The one with its own cores took 24. |
+| The first generation | 28 | 20 of them were the wait for four servers that lost half of their cores' time to their hosts. Letting those in later cost 40 s. |
+| The first trip | 25 | The offices loaded, fetched the block and scored the base. |
+
+| processor seconds, phi-1_5, one run each | before | after |
+|---|---|---|
+| A server's probe of the cuts: now about five of them | 13.2 | 7.7 |
+| Its probe for tensor 1's bits, which now shares the exact states | 5.4 | 3.2 |
+| Its loading, which no longer repeats either | 10.8 | 4.6 |
+
+A box now makes no more trials once they have taken 2 s. Servers that miss a start because they are loading wait up to 30 s and join together: three that came 7 s apart cost the simulator one regrouping, in place of three.
+
+**The stop.** I took the eight held-out micro-batches for its cause, and bounded a scoring at 524,288 tokens. That helps a job at its defaults, but the benchmark had set one already.
+With sleeping passes and 75 offices, 59 of a stop's 77 s were scoring, and most of that the 16 micro-batches on which each office counts its right answers. All were free-form, so they showed nothing. An office now ends that check after eight answers that are neither right nor near, unless it teaches one more than once.
+Offices with many fixed answers still send up to 16. In the real run half of the offices had scored after 14 s, and the last after 41. Lending held-out passes would shorten that tail, and is still not built.
