@@ -112,6 +112,22 @@ def test_state_reloads_on_another_number_of_servers():
     torch.testing.assert_close(resumed, train(1, job, GRADIENTS)[0])
 
 
+def test_the_state_of_one_version_is_gathered_after_the_tier_has_stepped_on():
+    def work(collective):
+        replica = Replica(
+            LAYOUT, make_job(optimizer="soap"), collective, torch.ones(LAYOUT.size), None
+        )
+        states = []
+        for gradients in GRADIENTS[:2]:
+            replica.accumulate(gradients[collective.rank], 128, 1)
+            replica.step(batch=3, progress=0)
+            states.append((replica.own_part(), replica.optimizer_state()))
+        return replica.gathered_beside(states[0][0], None), states[0][1]
+
+    for later, then in on_tier(3, work):
+        torch.testing.assert_close(later, then, rtol=0, atol=0)
+
+
 def test_a_short_version_steps_short_and_an_empty_one_not_at_all():
     def work(collective):
         start = torch.zeros(LAYOUT.size)

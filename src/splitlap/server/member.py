@@ -772,11 +772,20 @@ class Member:
     def _server_at_merge(self, keeping: Keeping) -> Taken:
         """Takes the server block as it is now. Steps replace it, so it is not copied."""
         server = self.replica
-        return server.weights, self._state(server) if keeping.gathers else server.unstepped_state()
+        if not keeping.gathers:
+            return server.weights, server.unstepped_state()
+        return server.weights, server.own_part() if self._gathers_beside else self._state(server)
+
+    @property
+    def _gathers_beside(self) -> bool:
+        """Whether steps go on while the moments cross. Release 0.4.0 gathers them between steps."""
+        return self._begin.upgraded and len(self._begin.members) > 1
 
     def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | None:
         (weights, above), shared, unstepped = server.result(), self._shared.result(), None
         if keeping.gathers:
+            if self._gathers_beside:
+                above = self.replica.gathered_beside(above, self._room)
             self._gathered = above, self._state(shared.replica)
         elif shared.replica.holds_sums and not keeping.may_exchange:
             return None

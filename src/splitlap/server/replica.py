@@ -279,7 +279,15 @@ class Replica:
 
     def optimizer_state(self, room: Room | None = None) -> dict[str, Tensor]:
         """Gathers the whole block's state on every server. All of them must call it together."""
-        return self._gather_state(self._optimizer.state() | self._own_state(), room)
+        return self._gather_state(self.own_part(), room, self._collective)
+
+    def own_part(self) -> dict[str, Tensor]:
+        """Copies this server's part of the state."""
+        return self._optimizer.state() | self._own_state()
+
+    def gathered_beside(self, part: dict[str, Tensor], room: Room | None) -> dict[str, Tensor]:
+        """Gathers every server's `own_part` on the thread that merges, while steps go on."""
+        return self._gather_state(part, room, self._collective.twin)
 
     def unstepped_state(self) -> dict[str, Tensor]:
         """Gathers the state without the moments: the sums that the ledger counts already.
@@ -289,7 +297,7 @@ class Replica:
         state = self._optimizer.gathered() | self._own_state()
         if self.has_stepped:
             state[STEPPED] = torch.tensor(1)
-        return self._gather_state(state, None) if self.holds_sums else state
+        return self._gather_state(state, None, self._collective) if self.holds_sums else state
 
     def _own_state(self) -> dict[str, Tensor]:
         state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}
@@ -305,14 +313,18 @@ class Replica:
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}
         return state
 
-    def _gather_state(self, state: dict[str, Tensor], room: Room | None) -> dict[str, Tensor]:
-        if self._collective.size > 1:
+    def _gather_state(
+        self, state: dict[str, Tensor], room: Room | None, group: Collective
+    ) -> dict[str, Tensor]:
+        if group.size > 1:
             file = np.frombuffer(to_file(state), np.uint8)
             own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's
-            sizes = self._gather(torch.tensor([len(own)]), [1] * len(self._sizes)).tolist()
+            sizes = group.exchange(
+                [torch.tensor([len(own)])] * group.size, [1] * group.size
+            ).tolist()
             into = torch.frombuffer(room.allocate(sum(sizes)), dtype=own.dtype) if room else None
             with self.stopwatch.timing("state"):
-                parts = self._collective.exchange([own] * len(sizes), sizes, into).split(sizes)
+                parts = group.exchange([own] * len(sizes), sizes, into).split(sizes)
             for part in parts:
                 state |= read_sealed(cast(bytes, part.cpu().numpy().data))
         return state
