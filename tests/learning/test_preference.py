@@ -198,6 +198,24 @@ def test_an_answer_that_is_rated_bad_is_learnt_from_no_log_that_has_it_too(tmp_p
     assert [*office.text.report.skipped["rows.jsonl"]] == [RATED_ELSEWHERE]
 
 
+@pytest.mark.parametrize("length", [48, 160])
+def test_a_reread_erases_a_pair_whole_and_turns_a_changed_rating_round(tmp_path, length):
+    office = Office(tmp_path, ROWS, f"train.prose_length={length}")
+    rows = [*ROWS[5:20], *(x | {"label": True} for x in ROWS[20:60]), *ROWS[60:]]
+    (tmp_path / "data/rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    places = tmp_path / "data", tmp_path / "node", office.folder, office.job, 1
+    text = open_snapshot(*places, privacy=KEEP_NAMES, reread="changes")
+    assert (office.text.feedback_counts(), text.feedback_counts()) == ((20, 20, 20), (15, 40, 0))
+    assert (text.per_epoch, text.manifest.chats) == (
+        office.text.per_epoch,
+        office.text.manifest.chats,
+    )
+    office.learner.snapshot = office.text = text
+    for seq in text.account(1).due(1):
+        weights = [each for each in office.there(seq)[0].weights if each is not None]
+        assert all(x == -weights[at - 1] for at, x in enumerate(weights) if x < 0)
+
+
 def test_a_server_that_takes_no_feedback_is_sent_no_bad_answer(tmp_path):
     office = Office(tmp_path, ROWS[:60])
     office.learner.carry_out(m.Welcome(1, 1, 0, None, office.text.account(1)))

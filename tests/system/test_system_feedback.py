@@ -3,10 +3,14 @@
 import json
 from random import Random
 
+import pytest
 import torch
 from peft import PeftModel
+from test_system_loans import CUTS, lent
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from splitlap.lab.faults.plan import Fault, FaultPlan
+from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model_files import resolve_model
 from splitlap.operator.status import read_status
 from splitlap.storage.files import write_file
@@ -91,3 +95,26 @@ def test_the_reference_of_a_later_job_is_its_starting_adapter(lab):
     assert margin(first) > margin(lab.out / "model") > margin(first, False)
     held_out = read_status(lab.out).scores.feedback
     assert held_out.pairs_right == held_out.pairs > 0
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        (*CUTS, "train.max_lag=2"),
+        ("train.mode=sync", "model.adapter=full", "train.micro_batch=2", "wire.codec=fp32"),
+    ],
+)
+def test_feedback_counts_once_through_lent_passes_and_deaths(lab, settings):
+    lab.model = lab.folder / "deep"
+    write_builtin_model(lab.model, layers=4, width=32)
+    lab.write_notes(3, 2)
+    for office in range(3):
+        rows = [{"prompt": x, "completion": RASH, "label": False} for x in questions(office, 10)]
+        write(lab, f"client-{office}", rows + pairs(office + 3, 30))
+    lengths = "train.prose_length=64", "train.sequence_length=256"  # so a pair is a long trip
+    job = lab.job(*lengths, "local.servers=3", "train.batch=3", *settings)
+    deaths = (Fault(kind="kill", target=x, on="commit") for x in ("leader", "client-1"))
+    summary = lab.complete(job, FaultPlan(fault=tuple(deaths)), "lenders:start")
+    assert lent(lab) and summary.scores.feedback.pairs
+    assert not lab.events("server-*", "expel")
+    assert not [x for x in lab.events("server-*", "drop") if x["reason"] == "invalid"]
