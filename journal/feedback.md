@@ -1,0 +1,52 @@
+# Feedback: DPO and KTO across the split
+
+**The problem.** Once an assistant is in use, people rate and correct it. `rejected` and `label: false` were dropped, and `chosen` was learnt as a fixed answer.
+
+**The design.** The gradient of either loss is each answer's cross-entropy gradient times one signed number. So the office sends its usual tensor 3 and that number. The refresh, the drafts and every check of screening then work as they are, and only the number needs a new bound. The number is as old as the trip, which K bounds.
+
+## The reference
+
+| option | why not, or why |
+|---|---|
+| Score all feedback on the starting model before training | A late office, a reread and a lost disk each need it again, and nothing could train meanwhile. |
+| The starting server block on today's tensor 1 | It saves an upload, but is not the starting model, so the offices' layers could drift for free. |
+| The server computes the loss, from the row that tensor 3 implies | It would be exact and never stale, but the loss is to stay at the office. |
+| **A second tensor 1 in the same trip** | It keeps no state, so every fault path is that of a plain trip. |
+
+On SmolLM2-135M-Instruct the reference pass took 4.2 s of CPU for 27 trips whose own passes took 16.4 s. A later epoch computes it again. A cache at the office would save that, and is not built.
+
+**A draft cannot give the number.** At the start every reward should be 0. Over 30 pairs:
+
+| tensor 2 | an answer's error in nats: mean, deviation | a pair's margin: deviation |
+|---|---|---|
+| The draft, at 2 bits | -4.8, 3.3 | 4.0 |
+| **8 bits, beside the draft** | 0.0, 0.4 | 0.5 |
+
+At β = 0.1 what is left moves a weight by 2%. Tensor 3 is still made from the draft.
+
+## In the snapshot
+
+A rated answer's tokens have no ordinary loss, and carry their sign in other bits. So held-out loss, the count of right answers, rounds and `evaluate` all take them for text that is only read, with no rule of their own. The one place that needed a rule was the split, which took each short rated answer for a fact that must not be held out. Before that was seen, a job held out no feedback at all.
+
+To leave an answer out takes only a doubt, but to move the model away from it takes more. So `liked: false`, `approved: false`, `flagged` and a score of -0.5 still only leave it out.
+
+## Bad ratings alone ruined the model
+
+150 ratings of one bad answer, pythia-14m, three epochs. The optimizer scales up a gradient that fades, and the cheapest way to avoid an English sentence is to stop writing English. One run each; changes are in nats.
+
+| | the bad answer | three sound answers | loss on a sentence of prose |
+|---|---|---|---|
+| KTO | -156 | -37 to -76 | +2.56 |
+| No weight once the margin passes 2/β | -120 | -16 to -51 | +1.54 |
+| Plus the divergence from the start on its tokens, at 0.25 | -28 | -4 to -9 | +0.99 |
+| **The same at 1** | -21 | -3 to -7 | +0.58 |
+
+For scale, a like job of good ratings alone cost that sentence 1.21. The server has the starting outputs anyway, and tells a lone bad answer by its weight, which nothing cancels. So this needed no message. It is not in the published KTO, and neither is a reference point of 0, which spares a pass on mismatched answers.
+
+## Against TRL
+
+`python -m benchmarks feedback`. The feedback is made up: 400 pairs on real sentences, with four kinds of fault and a tenth of the labels flipped. KTO has the same answers as 800 single ratings. TRL 1.21 has the pooled rows, rank 16, a batch of 8 and a rate of 5e-4, which was not tuned. splitlap has its defaults, eight uneven offices and shaped links. Stock `transformers` then scores 300 new pairs.
+
+RESULTS
+
+**The task is too easy to tell the two apart by accuracy.** A job of prose alone gets 60%. What the table does show is that the split does no more harm to prose than TRL, and that holding lone bad answers costs no accuracy.
