@@ -34,4 +34,4 @@ In the 10-epoch run the loss rose, and the job went back to a checkpoint that di
 
 A forward pass is a quarter of a trip. So a job of one epoch pays about a quarter of a trip for each office, once: under 2% if offices average 13 micro-batches, and about 0.01% for a billion tokens at 400 offices. That is a count, and no job was timed with and without it.
 
-In a sample of the system tests, which train tiny models hard, offices made 259 checks. All counts were 0.
+In a sample of the system tests, which train tiny models hard, offices made 259 checks. All counts were 0. The benchmarks `uneven` and `late` were each run once on real opinions, and neither model was withheld.
