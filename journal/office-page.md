@@ -36,3 +36,16 @@ sessions and a router for 21 addresses, and Werkzeug's own server is not meant f
 
 A pattern starts at the folder, so choosing the folder above would have made `/Sealed` match nothing
 and taught the sealed files. The page keeps whole paths, and derives the patterns at each start.
+
+A second reader then found three more ways to teach what the manager meant to keep out:
+
+- The page's own example, `*privileged*`, left `Privileged advice.txt` in. A typed pattern now ignores case.
+- The same folder by a link, or after a move, lost every exclusion. Each now carries over if the new folder has that name.
+- Choosing another folder during a job went on teaching the old one. It now pauses, and rereads on carrying on.
+
+With 50,000 files, a folder's list took 1 s, the check 88 s with real names kept, and a search of all the text 0.5 s.
+
+## Starting it
+
+On Linux the shortcut and the start at sign-in are two desktop entries, which only `--add-shortcut`
+writes: a box with no desktop, or a trial, should be left as it was. No desktop has run them.

@@ -24,6 +24,7 @@ from splitlap.page.errands import Errand
 from splitlap.page.folders import patterns_for
 from splitlap.page.guard import Guard
 from splitlap.page.office import CHOICES, Office
+from splitlap.page.shortcut import add_shortcuts
 from splitlap.page.views import VIEWS, key_of
 from splitlap.protocol.messages import Settings
 from splitlap.records.exclusions import Exclusions
@@ -247,10 +248,11 @@ def test_consent_is_only_to_the_job_that_was_shown(page):
     hear = page.office.errands["client"].hear
     hear(Announced(longer := replace(SETTINGS, job=replace(SETTINGS.job, train=Train(epochs=9)))))
     assert "has changed" in page.post("start", job=describe_job(SETTINGS)).text
-    assert "waiting for your consent" in page.get("overview").text
+    assert "waiting for your consent" in page.get("overview").text and not page.office.has_work
     page.post("start", job=describe_job(longer))
     hear(Progress(1, 4, 0.5))
     assert page.office.state == "teaching" and "25%" in page.get("overview").text
+    assert page.office.has_work
     hear(Announced(replace(longer, id="2-abcdef")))
     assert page.office.state == "consent" and "25%" not in page.get("overview").text
 
@@ -282,6 +284,14 @@ def test_a_name_is_found_across_lines_and_passages(page):
     )
     page.checked(*(Passage(each, False) for each in texts))
     assert page.office.review.passages.holding("marcus whitfield") == [0, 2, 4]
+
+
+def test_the_shortcuts_open_the_same_home_whatever_its_name(tmp_path, monkeypatch):
+    for name in "XDG_DATA_HOME", "XDG_CONFIG_HOME":
+        monkeypatch.setenv(name, str(tmp_path))
+    menu, start = (each.read_text() for each in add_shortcuts(Path('/srv/"A" $1 100%')))
+    assert menu.endswith(r'"page" "--home=/srv/\\"A\\" \\$1 100%%"' + "\n")
+    assert start == menu.replace('%%"', '%%" "--no-browser"')
 
 
 def test_a_commands_refusal_comes_back_as_its_message(tmp_path):

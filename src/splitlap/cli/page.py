@@ -6,6 +6,7 @@ from pathlib import Path
 from splitlap import host
 from splitlap.cli.common import clean_up_on_sigterm
 from splitlap.page.serving import serve
+from splitlap.page.shortcut import add_shortcuts
 from splitlap.server.allocator import allocator_environment
 
 
@@ -18,10 +19,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="where the invite, the settings and the models are kept (default: ~/splitlap-office)",
     )
     parser.add_argument("--no-browser", action="store_true", help="do not open the page")
+    # Gains an office that carries on after a restart. Off, since it changes the user's desktop.
+    # Give it once on the box that will stay in the office: journal/office-page.md.
+    parser.add_argument(
+        "--add-shortcut",
+        action="store_true",
+        help="also put it in the desktop's menu, and start it at each sign-in",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
     clean_up_on_sigterm()
+    if arguments.add_shortcut:
+        print("Wrote {} and {}.".format(*add_shortcuts(arguments.home.absolute())))
     variables = allocator_environment() if host.HAS_GNU_RUNTIME else {}
     serve(arguments.home.absolute(), variables, opens_browser=not arguments.no_browser)
     return 0

@@ -66,6 +66,7 @@ __all__ = [
     "share_one_heap",
     "spare_seconds",
     "stat",
+    "stay_awake",
     "sync",
     "tcp_info",
     "trim_heap",

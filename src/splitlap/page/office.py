@@ -102,6 +102,12 @@ class Office:
             return "preparing" if client.activity else "waiting"
         return "taught" if progress.saved >= progress.total else "teaching"
 
+    @property
+    def has_work(self) -> bool:
+        """Also outside its hours, since a box that slept then would not wake for them."""
+        is_in_job = self.state in ("resting", "preparing", "waiting", "teaching", "taught")
+        return is_in_job or self.is_running("check") or self.is_running("fetch")
+
     def is_running(self, command: str) -> bool:
         errand = self.errands.get(command)
         return bool(errand and errand.is_running)

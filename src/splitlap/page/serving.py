@@ -44,6 +44,7 @@ def serve(home: Path, variables: Mapping[str, str], opens_browser: bool) -> None
         while True:
             with office.lock, suppress(OSError):  # a full disk may have room later
                 office.keep_client_running()
+            host.stay_awake(office.has_work)
             time.sleep(1)
 
 

@@ -51,3 +51,7 @@ def share_one_heap() -> None:
     Else each generation's new threads take other heaps, and every heap keeps its own peak.
     """
     ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
+
+
+def stay_awake(is_wanted: bool) -> None:
+    """Keeps an idle box from sleeping, where that is its habit, while the calling thread lives."""

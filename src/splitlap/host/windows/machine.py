@@ -1,5 +1,6 @@
 """Windows' allocator has none of glibc's settings."""
 
+import ctypes
 import mmap
 import platform
 import sys
@@ -7,6 +8,7 @@ import uuid
 from typing import Any
 
 import psutil
+import win32con
 
 assert sys.platform == "win32"
 
@@ -40,3 +42,9 @@ def trim_heap() -> None:
 
 def share_one_heap() -> None:
     pass
+
+
+def stay_awake(is_wanted: bool) -> None:
+    """The screen still turns off and locks."""
+    flags = win32con.ES_SYSTEM_REQUIRED if is_wanted else 0
+    ctypes.WinDLL("kernel32").SetThreadExecutionState(ctypes.c_uint(win32con.ES_CONTINUOUS | flags))
