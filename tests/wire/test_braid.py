@@ -65,6 +65,14 @@ async def test_messages_arrive_whole_and_in_order_through_a_proxy():
 
 
 @on_both_loops
+async def test_a_timing_of_the_link_begins_with_the_strands_open(monkeypatch):
+    monkeypatch.setattr(braid_module, "DIAL_TRIPS", 10**9)
+    async with pair(silence=300) as (near, far):
+        await near.prepare_for_bulk()
+        assert len(near._stream.transport._strands) == len(far._stream.transport.strands) > 1
+
+
+@on_both_loops
 async def test_strands_that_break_or_fall_silent_lose_nothing():
     async with braided() as (near, far, braid):
         first, second, third = braid._strands[:3]

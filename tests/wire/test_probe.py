@@ -18,6 +18,9 @@ class RampingLink:
         self.now = self.free_at = 0.0
         self.sent, self.arrivals = 0, deque()
 
+    async def prepare_for_bulk(self):
+        pass
+
     def send(self, _):
         start = max(self.now, self.free_at)
         found = PROBE_BYTES / self.rtt * GROWTH ** (start / self.rtt)

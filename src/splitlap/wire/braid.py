@@ -20,6 +20,7 @@ from splitlap.wire.tls import ChannelClosed, TlsStream
 
 LEAST_RTT = 0.005  # with less, TCP wins back what a lost packet cost before the next is lost
 BULK_BYTES = 64 * 1024  # a connection that sends less in a second needs no strands
+DIAL_TRIPS = 5  # round trips: three, a proxy's, and one to spare
 REST_SECONDS = 60.0  # after strands have gained nothing, or could not be opened
 IDLE_SECONDS = 120.0  # then a strand is closed, before a firewall forgets it
 DEAD_SECONDS = 8.0
@@ -82,8 +83,16 @@ class Braid(Beneath):
         self._unsent += data
         self._next_pump = self._next_pump or self._loop.call_soon(self._pump)
         if len(self._unsent) > UNSENT_BYTES or self._window.is_useless:
-            self._is_held = True
-            self._stream.pause_writing()
+            self._hold()
+
+    async def open_strands(self) -> None:
+        self._dial()
+        if self._dialling:
+            await asyncio.wait(self._dialling, timeout=2 * DIAL_TRIPS * self._stream.handshake_rtt)
+
+    def resume_writing(self) -> None:
+        if not self._is_held:
+            self._stream.resume_writing()
 
     def abort(self) -> None:
         """The last words go by a strand, and the end of the connection must not pass them."""
@@ -109,8 +118,11 @@ class Braid(Beneath):
         if now > self._bulk_since + 1:
             self._bulk_since, self._bulk = now, 0
         self._bulk += size
-        if self._bulk >= BULK_BYTES:
+        if self._bulk >= BULK_BYTES and not self._dialling:
             self._dial()
+            if self._dialling:  # what the socket took meanwhile would hold up all behind it
+                self._hold()
+                self._loop.call_later(DIAL_TRIPS * self._stream.handshake_rtt, self._release)
 
     def _dial(self) -> None:
         if (
@@ -260,7 +272,11 @@ class Braid(Beneath):
         self.write(unsent)
         self._release()
 
+    def _hold(self) -> None:
+        self._is_held = True
+        self._stream.pause_writing()
+
     def _release(self) -> None:
-        if self._is_held and not self._transport.get_write_buffer_size():
-            self._is_held = False
+        was_held, self._is_held = self._is_held, False
+        if was_held and not (self._has_ended or self._transport.get_write_buffer_size()):
             self._stream.resume_writing()

@@ -21,6 +21,7 @@ import msgspec
 from websockets.frames import Close, CloseCode, Frame, Opcode
 from websockets.protocol import Protocol, State
 
+from splitlap.wire.braid import Braid
 from splitlap.wire.credentials import Identity
 from splitlap.wire.meter import LinkMeter
 from splitlap.wire.pipe import Pipe
@@ -180,6 +181,11 @@ class Channel:
             self._pump()
         elif not self._next_pump:
             self._next_pump = self._loop.call_soon(self._pump_now)
+
+    async def prepare_for_bulk(self) -> None:
+        """A timing of the link would otherwise include the opening of a braid's strands."""
+        if isinstance(braid := self._stream.transport, Braid):
+            await braid.open_strands()
 
     async def send_and_wait(self, message: msgspec.Struct) -> None:
         """Returns once the message has left the queue, so that a long series needs no memory."""

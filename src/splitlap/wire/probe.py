@@ -50,6 +50,8 @@ async def measure_mbps(
     More is put in flight until it queues, and all of it is waited for, since the link's next
     message would wait behind it. A link that soon carries `most_bytes` may be faster than found.
     """
+    if upload:
+        await channel.prepare_for_bulk()
     probe = m.Probe(os.urandom(PROBE_BYTES * upload), PROBE_BYTES * download)
     unqueued = 3 * channel.rtt + _QUEUE_SECONDS  # one of them for a lost packet
     sent, arrivals, window, has_time = list[float](), list[float](), _FIRST_IN_FLIGHT, True
