@@ -8,12 +8,13 @@ import uuid
 from typing import Any
 
 import psutil
-import win32con
 
 assert sys.platform == "win32"
 
 HAS_GNU_RUNTIME = False
 COMPILES_KERNELS = False
+
+ES_CONTINUOUS, ES_SYSTEM_REQUIRED = 0x8000_0000, 0x1
 
 
 def cores() -> set[int]:
@@ -46,5 +47,5 @@ def share_one_heap() -> None:
 
 def stay_awake(is_wanted: bool) -> None:
     """The screen still turns off and locks."""
-    flags = win32con.ES_SYSTEM_REQUIRED if is_wanted else 0
-    ctypes.WinDLL("kernel32").SetThreadExecutionState(ctypes.c_uint(win32con.ES_CONTINUOUS | flags))
+    flags = ES_SYSTEM_REQUIRED if is_wanted else 0
+    ctypes.WinDLL("kernel32").SetThreadExecutionState(ctypes.c_uint(ES_CONTINUOUS | flags))
