@@ -56,5 +56,9 @@ This is arithmetic: 16 servers at 1.4 s a trip, and 2.4 s a step at rank 64. Non
 
 A round of 256 steps or more now has the job's lag. That may halve each step, so it is as long as one of 128 without. Its answers were not measured.
 
+A run at the real size then showed that a regrouping takes 40 to 55 s at rank 128, which each round adds.
+It also withheld its model for three small offices at "0 of 1 right". Each did have one short answer, by a slip in the scenario's chats. But one free-form answer in three can be near by chance, and among 400 offices some will be.
+So one wrong answer is still named, and gets rounds at the end, but it no longer withholds the model, leaves the job incomplete, or stops the main pass for an early round.
+
 **What still binds.** An office with one wrong answer sends all of its chats. Under a deadline that is within the last tenth, but large offices then crowd out small ones that need several rounds.
 The cure is for an office to send only the micro-batches that it got wrong when it last taught them. That needs a record at the office, and numbers that a round may skip. It was not built.

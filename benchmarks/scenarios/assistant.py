@@ -100,13 +100,17 @@ def _deal(
     for number, count in enumerate(counts):
         share = CHAT_SHARE if (number + 1) % ONLY_CHATS_EVERY else 1
         own = [pieces.pop() for _ in range(count)]
-        rows = [_chat(x, characters) if draws.random() < share else {"text": x} for x in own]
+        # A text's short last piece would give a short answer, which would be taken for a fact.
+        rows = [
+            _chat(x) if draws.random() < share and len(x) == characters else {"text": x}
+            for x in own
+        ]
         (folder := out / f"client-{number}").mkdir(parents=True)
         write_file(folder / "notes.jsonl", msgspec.json.Encoder().encode_lines(rows))
 
 
-def _chat(piece: str, characters: int) -> dict[str, Any]:
-    asked = round(QUESTION_SHARE * characters)
-    answer = piece[asked : asked + round(ANSWER_SHARE * characters)].strip() or "No."
+def _chat(piece: str) -> dict[str, Any]:
+    asked = round(QUESTION_SHARE * len(piece))
+    answer = piece[asked : asked + round(ANSWER_SHARE * len(piece))]
     turns = ("user", f"What follows? {piece[:asked]}"), ("assistant", answer)
     return {"messages": [{"role": role, "content": content} for role, content in turns]}

@@ -264,3 +264,10 @@ def test_a_test_folder_decides_whether_a_model_is_worse_than_its_start(
     for each in history, history.handing_over(1, last(1, "abc")):
         chosen = hand_over(each, last(1, "abc"))
         assert (chosen.is_doubted or chosen.is_ruin) == is_withheld
+
+
+@pytest.mark.parametrize(("near", "withholds"), [(1, False), (2, True)])
+def test_one_near_miss_gets_a_round_but_withholds_no_model(near, withholds):
+    history = History(checks={"a": (Check(1, 1, Count(3, 0, near)),)})
+    assert history.standings(1)["a"].wants_round
+    assert history.mendable(1) == (("a",) if withholds else ())

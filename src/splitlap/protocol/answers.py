@@ -89,6 +89,11 @@ class Standing(Struct, frozen=True):
         return self.wrong >= max(1, self.right)  # half is too many
 
     @property
+    def is_clearly_unlearnt(self) -> bool:
+        """Whether the whole job should stop for it. One free-form answer may be near by chance."""
+        return self.is_mostly_wrong and self.wrong > 1
+
+    @property
     def in_figures(self) -> str:
         return f"{self.right:,} of {self.right + self.wrong:,} right"
 

@@ -28,7 +28,7 @@ class CheckBook(Ranking, frozen=True):
     def mendable(self, weights_from: int) -> tuple[str, ...]:
         """Names those with most of their fixed answers wrong, if more teaching may mend that."""
         barred, standings = {*self.without_rounds, *self.departed}, self.standings(weights_from)
-        wanting = (x for x, own in standings.items() if own.is_mostly_wrong and own.wants_round)
+        wanting = (x for x, own in standings.items() if own.is_clearly_unlearnt and own.wants_round)
         return tuple(sorted(x for x in wanting if x not in barred))
 
     def gaining_answers(self, weights_from: int) -> set[str]:

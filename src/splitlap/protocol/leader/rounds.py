@@ -116,7 +116,7 @@ class Rounds:
     def lacks_a_pupil(self) -> bool:
         """Whether an office with most of its answers wrong wants a round."""
         standings = self._evaluator.standings()
-        return any(standings[office].is_mostly_wrong for office in self._wanting())
+        return any(standings[office].is_clearly_unlearnt for office in self._wanting())
 
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
@@ -173,7 +173,7 @@ class Rounds:
             return set()
         standings, calls = self._evaluator.standings(), self._book.calls
         here = self._wanting() & self._directory.owners.keys()
-        unlearnt = (office for office in here if standings[office].is_mostly_wrong)
+        unlearnt = (office for office in here if standings[office].is_clearly_unlearnt)
         return {x for x in unlearnt if self._rounds_left(x) > 1 + calls.get(x, 0)}
 
     def _rounds_left(self, office: str) -> int:
