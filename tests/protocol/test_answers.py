@@ -155,6 +155,15 @@ def test_so_is_one_that_claims_a_low_count_to_the_last_pass():
     assert not status.is_doubted and "differently: c (0 of 40 right)." in status.notice
 
 
+def test_half_right_is_not_learnt_and_the_card_names_any_wrong_answer():
+    leader = chatting()
+    leader.measures.passes = lambda _: dict.fromkeys("abc", MOST_PASSES)
+    assert "are wrong: c (20 of 40 right)." in ended(leader, a=40, b=39, c=20).notice
+    commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
+    named = commit.unlearnt(leader.measures.record)
+    assert {office: own.state for office, own in named.items()} == {"b": "learnt", "c": "stuck"}
+
+
 def test_every_office_that_has_not_checked_the_model_is_named():
     leader = chatting("abcdefghijklm")
     status = ended(leader, **at(40, "abcdefg"))
@@ -255,3 +264,10 @@ def test_a_test_folder_decides_whether_a_model_is_worse_than_its_start(
     for each in history, history.handing_over(1, last(1, "abc")):
         chosen = hand_over(each, last(1, "abc"))
         assert (chosen.is_doubted or chosen.is_ruin) == is_withheld
+
+
+@pytest.mark.parametrize(("near", "withholds"), [(1, False), (2, True)])
+def test_one_near_miss_gets_a_round_but_withholds_no_model(near, withholds):
+    history = History(checks={"a": (Check(1, 1, Count(3, 0, near)),)})
+    assert history.standings(1)["a"].wants_round
+    assert history.mendable(1) == (("a",) if withholds else ())

@@ -56,7 +56,7 @@ class Count(Struct, frozen=True, array_like=True):
 
     @property
     def is_mostly_wrong(self) -> bool:
-        return self.wrong > self.right
+        return self.wrong >= max(1, self.right)  # half is too many
 
 
 class Check(Struct, frozen=True, array_like=True):
@@ -86,7 +86,12 @@ class Standing(Struct, frozen=True):
 
     @property
     def is_mostly_wrong(self) -> bool:
-        return self.wrong > self.right
+        return self.wrong >= max(1, self.right)  # half is too many
+
+    @property
+    def is_clearly_unlearnt(self) -> bool:
+        """Whether the whole job should stop for it. One free-form answer may be near by chance."""
+        return self.is_mostly_wrong and self.wrong > 1
 
     @property
     def in_figures(self) -> str:
