@@ -1,5 +1,6 @@
 """Windows' allocator has none of glibc's settings."""
 
+import ctypes
 import mmap
 import platform
 import sys
@@ -12,6 +13,8 @@ assert sys.platform == "win32"
 
 HAS_GNU_RUNTIME = False
 COMPILES_KERNELS = False
+
+ES_CONTINUOUS, ES_SYSTEM_REQUIRED = 0x8000_0000, 0x1
 
 
 def cores() -> set[int]:
@@ -40,3 +43,9 @@ def trim_heap() -> None:
 
 def share_one_heap() -> None:
     pass
+
+
+def stay_awake(is_wanted: bool) -> None:
+    """The screen still turns off and locks."""
+    flags = ES_SYSTEM_REQUIRED if is_wanted else 0
+    ctypes.WinDLL("kernel32").SetThreadExecutionState(ctypes.c_uint(ES_CONTINUOUS | flags))
