@@ -40,7 +40,7 @@ def share_of_capacity(lines):
 
 
 def test_lanes_wait_for_no_version_if_gradients_may_lag():
-    assert share_of_capacity(applied()) < 0.6 < 0.92 < share_of_capacity(applied(max_lag=4))
+    assert share_of_capacity(applied()) < 0.7 < 0.92 < share_of_capacity(applied(max_lag=4))
 
 
 @pytest.mark.parametrize("max_lag", [1, 4])

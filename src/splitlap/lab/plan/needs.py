@@ -45,7 +45,7 @@ def office_needs(job: Job, base: Base, speed: Speed, trips: int, forecast: Forec
 
     cuts = [(each.layers, each.window) for each in job.model.cuts or ()]
     layers = [sum(each.numel() for each in layer.parameters()) for layer in base.layers]
-    ends = 2 * base.config.vocab_size * base.width
+    ends = 2 * base.config.get_text_config().vocab_size * base.width
     own = (ends + sum(layers[: job.model.cut])) / (ends + sum(layers))
     return Needs(
         memory=round(max(memory(*x) for x in cuts or [(job.model.cut, job.train.most_in_flight)])),
