@@ -206,6 +206,46 @@ def test_a_server_whose_steps_are_slow_too_costs_only_its_share_of_long_versions
     assert after > 0.95 * 2 / 3 * before
 
 
+def large_job(step_compute=0):
+    """A checkpoint of 1.2 GB, and versions of about 6 s."""
+    train = Train(sequence_length=TOKENS, window=2, batch=40, max_lag=2)
+    offices = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.2) for n in range(16))
+    sizes = {"block_bytes": 4 * 10**8, "step_compute": step_compute}
+    return World(Scenario(make_job(train), offices, 4, server_compute=0.3, **sizes))
+
+
+@pytest.mark.parametrize(("step_compute", "left"), [(0, 4), (2, 3)])
+def test_a_large_job_leaves_a_slow_server_out_only_if_the_others_wait_for_it(step_compute, left):
+    world = run(large_job(step_compute), 20)
+    world.tier.slow_down(members(world)[1], 10)
+    assert len(members(run(world, 300))) == left and not world.tier.rollbacks
+
+
+def test_large_checkpoints_are_far_apart_from_the_first_and_no_drain_waits_for_one():
+    world = run(large_job(), 20)
+    leader = world.tier.generation.leader
+    while leader.open is None:
+        world.clock.step()
+    assert world.clock.now > 120
+    world.tier.regroup()
+    while leader.open is not None:
+        assert leader.plan.admitting
+        world.clock.step()
+    assert run(world, world.clock.now + 60).tier.generation.number == 2
+
+
+@pytest.mark.parametrize(("checkpoint_bytes", "seconds"), [(10**6, 20), (15 * 10**8, 45)])
+def test_a_start_waits_for_a_loading_server_as_long_as_its_joining_would_take(
+    checkpoint_bytes, seconds
+):
+    view = f.View("abc", frozenset(), frozenset(), 3, 0, "", JOB, False, False, seen_at=99)
+    rules = Failover("a", "model", view, 0)
+    rules.checkpoint_bytes = checkpoint_bytes
+    rules.poll(0), rules.still_loading("c"), rules.elected("a", 0)
+    rules.joined("b", f.Join("model", False), 0)
+    assert f.Prepare() not in rules.poll(seconds - 1) and f.Prepare() in rules.poll(seconds)
+
+
 def test_servers_that_stand_down_in_turn_meet_once_the_network_heals():
     """Each rested after standing down, so the next found itself alone and stood down too."""
     cuts = [Fault("partition", 10, 20, number) for number in range(3)]

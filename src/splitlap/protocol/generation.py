@@ -20,6 +20,8 @@
 - After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
   a rolling restart, one regrouping lets one server go and takes the last one back. They wait as
   long after a start without servers that were still loading, so that those join together.
+- A large job's regrouping is dear. So its start waits as long for servers that are still loading,
+  and a slow server stays until the others have lost as much by waiting for it.
 - Nothing here gives up a download or a load, but the others may go on without its server.
 
 Feed it events, then call `poll` and carry out the effects in order.
@@ -68,7 +70,9 @@ STUCK_LEAVE_SECONDS = 10.0  # for a server that is restarting to show itself
 SCORES_AWAITED_SECONDS = 5.0  # by a server that leaves or joins
 LONGEST_UNSCORED_SECONDS = 300.0  # then a join waits, or joins could cut every scoring short
 AWAY_SECONDS = 30.0  # after it has left, for its revocation to arrive
-REGROUP_SECONDS = 5.0  # about what one costs the whole tier
+REGROUP_SECONDS = 5.0  # about what one costs the whole tier, if its checkpoint is small
+SAVES_A_REGROUPING = 3  # if it is large: the drain, the save, and the next start take about as long
+SAVED_BYTES_A_SECOND = 100e6  # a gigabit, or a common disk
 LONGEST_JOIN_GAP_SECONDS = 30.0
 TIMING_GAP_SECONDS = 20.0  # while it sits out as too slow
 LONGEST_SLOW_SECONDS = 1800.0  # then it is judged by real work again
@@ -93,6 +97,7 @@ class Failover(Core):
         self.phase: Phase = "resting"
         self.lineup, self.replication = Lineup(), Replication()
         self.probation, self.outage = self.lineup.probation, Outage()
+        self.checkpoint_bytes = 0  # the shell sets it, like `model` and `view`
         self._process = self._heartbeat_at = now
         self.leader: Leader | None = None  # its rules within the generation, once all have met
         self._due_at = now  # the end of a rest, or the next renewal of the lease
@@ -123,6 +128,7 @@ class Failover(Core):
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._joining_since = inf
+        self._held_up_seconds = 0.0  # of the whole tier's work, by slow servers
         self._unscored = (-inf, now)  # the last checkpoint scored, and when a later one began to be
         self._unreached_by: set[str] = set()
         self._loading: set[str] = set()
@@ -314,6 +320,8 @@ class Failover(Core):
             self._began_upgraded = upgraded
             self.leader, self._stalls = leader, Stalls(self.name, now)
             self._steer_at = self._accompanied_at = now
+            self._held_up_seconds = 0
+            leader.cadence.least_seconds = self.checkpoint_bytes / SAVED_BYTES_A_SECOND
 
     def members_renewed(self, asked_at: float) -> None:
         self.outage.leased_at = max(self.outage.leased_at, asked_at)
@@ -478,7 +486,10 @@ class Failover(Core):
         awaited = set(self.view.servers) - excused - self.lineup.linked
         could_come = self.view.alive - len(self._loading - self._together)
         outnumbered = 2 * len(self._together) < could_come
-        until = min(self._gather_until, self._warm_until)
+        until = self._gather_until
+        if awaited & self._loading:
+            until += max(0, self._regrouping_seconds - COLD_GATHER_SECONDS)
+        until = min(until, self._warm_until)
         missing = (awaited | {*self._gone} & {*self.view.servers}) - self._together
         if self._has_failed and len(missing) == 1 and not outnumbered:
             until = min(until, self._warm_until - WARM_GATHER_SECONDS + LAST_GATHER_SECONDS)
@@ -561,7 +572,9 @@ class Failover(Core):
             leader.request("stopped")
         else:
             leader.lift_stop()
-        if laggards := leader.laggards:
+        self._held_up_seconds += STEER_SECONDS * leader.placement.share_held_up(now)
+        has_repaid = REGROUP_SECONDS + self._held_up_seconds >= self._regrouping_seconds
+        if laggards := leader.laggards if has_repaid else []:
             self._leave_out(laggards, leader)
         if laggards or view.job != leader.job or view.upgraded != self._began_upgraded:
             self._regroup(leader)
@@ -570,7 +583,7 @@ class Failover(Core):
         loses_spare = self._needs_spares and bool(lineup.leaving)
         leader.puts_off_regrouping = self._cannot_save and not (is_left or loses_spare)
         if is_left or loses_spare or is_sick or lineup.must_go(now).keys() & self._members:
-            self._parting_since = min(self._parting_since, now)
+            self._parting_since, leader.has_deadline = min(self._parting_since, now), True
             self._regroup(leader)
         if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
             self._unscored = leader.history.latest_checkpoint, now
@@ -608,6 +621,12 @@ class Failover(Core):
         repaid = REGROUP_SECONDS * len(self._members) / max(1, newcomers)
         wait = min(repaid, LONGEST_JOIN_GAP_SECONDS)
         return newcomers > 0 and self.now - self._departure_at >= wait
+
+    @property
+    def _regrouping_seconds(self) -> float:
+        """What one costs the whole tier."""
+        save = self.checkpoint_bytes / SAVED_BYTES_A_SECOND
+        return max(REGROUP_SECONDS, SAVES_A_REGROUPING * save)
 
     def _note_save(self) -> None:
         if self.leader is not None and self.leader.cadence.took_seconds:

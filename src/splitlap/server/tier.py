@@ -97,6 +97,7 @@ class Tier:
 
     async def run(self, engine: Engine) -> None:
         """Runs generations until it is cancelled, or meets an error that no new one would mend."""
+        await asyncio.to_thread(engine.size_room, self.copies.room, self.watch.job)
         self._engine, self._rules.model = engine, engine.fingerprint
         engine.anchors = self.anchors
         self._poller, self.watch.is_loading = Poller(self._poll), False
@@ -186,6 +187,7 @@ class Tier:
 
     def _poll(self, now: float) -> None:
         self._rules.view = self._view()
+        self._rules.checkpoint_bytes = self.copies.room.checkpoint_bytes
         self._engine.anchors.keep_only(self.watch.offices)  # even while no generation runs
         for effect in self._rules.poll(now):
             self._carry_out(effect)

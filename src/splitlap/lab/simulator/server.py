@@ -74,6 +74,7 @@ class Server:
         self.process = self.machine.process
         self.term = Process(self.clock)  # runs what an `End` cancels
         self.rules = Failover(name, MODEL, tier.view(), self.clock.now)
+        self.rules.checkpoint_bytes = tier.scenario.checkpoint_bytes
         self.poller = Poller(self.process, 1e-4, self._poll)
         self.links: dict[str, End] = {}
         self.member: Member | None = None

@@ -85,6 +85,7 @@ class Cadence:
     closed_at: float  # of the last version
     began_at: float
     took_seconds: float = 0  # from the last cut to its commit
+    least_seconds: float = 0  # that one is taken to need for its size, before and after any has
     _usual_seconds: float = 0
 
     def note_commit(self, seconds: float) -> None:
@@ -125,4 +126,4 @@ class Cadence:
 
     @property
     def _interval(self) -> float:
-        return interval(self.settings, self._usual_seconds)
+        return interval(self.settings, max(self._usual_seconds, self.least_seconds))

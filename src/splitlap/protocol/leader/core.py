@@ -130,6 +130,7 @@ class Leader(Core):
         self._next_checkpoint = next_checkpoint
         self._requests: set[Request] = set()
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
+        self.has_deadline = False  # for a regrouping, since a member must go
         self.holds_sum = False  # the newest checkpoint has gradients that a last merge would step
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
@@ -455,8 +456,10 @@ class Leader(Core):
         batching, bound, now = self.batching, self.job.train.bound, self.now
         diverged = self.has_diverged
         # A regrouping has to wait for the scores anyway, so training goes on until they are in.
-        is_put_off = self._request == "regroup" and self.evaluator.scoring and not self._is_urgent
-        request = None if is_put_off else self._request
+        # Likewise for an open checkpoint, before whose commit it could not cut its own.
+        awaits_commit = self.open is not None and self.plan.admitting and not self.has_deadline
+        can_wait = awaits_commit or (self.evaluator.scoring and not self._is_urgent)
+        request = None if self._request == "regroup" and can_wait else self._request
         ending = "diverged" if diverged else self.measures.ending() or request or self._for_rounds()
         started = self.measures.started_at is not None
         has_work = self._has_new_work() or bool(self.measures.reread and self.open is None)
