@@ -14,8 +14,8 @@ class Standstill:
         self._version = self._checkpoint = self._saved_version = -1
         self._learnt_at = self._unsaved_since = inf
 
-    def notice(self, status: Status, due: Checkpoint, now: float) -> str:
-        """Takes each status that this server makes, in any generation."""
+    def notice(self, status: Status, due: Checkpoint, now: float, gap: float = 0) -> str:
+        """Takes each status that this server makes, and the `gap` that it leaves between cuts."""
         if status.ending:
             self._version = self._checkpoint = -1
             return ""
@@ -29,6 +29,7 @@ class Standstill:
         said = []
         if (seconds := now - self._learnt_at) > STILL_SECONDS:
             said.append(f"Nothing has been learnt for {duration(seconds)}.")
-        if (seconds := now - self._unsaved_since) > STILL_SECONDS + (due.every_seconds or 0):
+        patience = max(STILL_SECONDS + (due.every_seconds or 0), 1.5 * gap)
+        if (seconds := now - self._unsaved_since) > patience:
             said.append(f"Nothing has been saved for {duration(seconds)}.")
         return " ".join(said)

@@ -549,6 +549,7 @@ class Tier:
         while committer := self._committer:
             status = committer.status()
             status.notice = " ".join(filter(None, [self._rules.notice, status.notice]))
+            self.notices.cut_gap_seconds = committer.leader.cadence.gap_seconds
             self.notices.publish(status)
             await asyncio.sleep(committer.leader.measures.sweep_seconds)
 

@@ -336,13 +336,15 @@ class Notices:
     def __init__(self, watch: Watch) -> None:
         self.watch = watch
         self.status: Status | None = None  # only while leading
+        self.cut_gap_seconds = 0.0
         self._notice, self._said_at = "", float("-inf")
         self._standstill = Standstill()
 
     def publish(self, status: Status) -> None:
         status.time = time.time()
         self.say(status.notice)
-        still = self._standstill.notice(status, self.watch.job.checkpoint, time.monotonic())
+        due, gap = self.watch.job.checkpoint, self.cut_gap_seconds
+        still = self._standstill.notice(status, due, time.monotonic(), gap)
         status.notice = " ".join(filter(None, [still, status.notice]))
         self.status = status
         self.watch.publish(STATUS_FILE, status)

@@ -100,17 +100,17 @@ class Cadence:
         by_versions = versions is not None and version - self.cut_version >= versions
         if self._by_versions_only:
             return by_versions
-        by_time = now - self.cut_at >= min(self._interval, self._curve_interval)
+        by_time = now - self.cut_at >= min(self.gap_seconds, self._curve_interval)
         return has_work and (by_versions or for_a_score or by_time)
 
     def is_overdue(self, now: float) -> bool:
         """Tells whether a cut has waited too long for a version to fill."""
         if self._by_versions_only:
             return False
-        return now - self.cut_at >= 2 * self._interval and now - self.closed_at > self._interval
+        return now - self.cut_at >= 2 * self.gap_seconds and now - self.closed_at > self.gap_seconds
 
     def can_wait(self, now: float) -> bool:
-        return now - self.cut_at < self._interval + LONGEST_DELAY_SECONDS
+        return now - self.cut_at < self.gap_seconds + LONGEST_DELAY_SECONDS
 
     @property
     def _by_versions_only(self) -> bool:
@@ -125,5 +125,5 @@ class Cadence:
         return max(SHORTEST_CURVE_SECONDS, step, 10 * self._usual_seconds)
 
     @property
-    def _interval(self) -> float:
+    def gap_seconds(self) -> float:
         return interval(self.settings, max(self._usual_seconds, self.least_seconds))
