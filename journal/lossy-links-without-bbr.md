@@ -54,7 +54,24 @@ an endless CUBIC upload on a clean link of 10 Mbit/s.
 
 ## Result
 
-The table in `docs/links.md` has it.
+Three runs of each, alternately. C has 46 Mbit/s, 97 ms and 0.01%, and D 37 Mbit/s, 82 ms and 0.16%.
+
+| | A | B | C | D |
+|---|---|---|---|---|
+| BBR | 339, 349, 345 | 373, 376, 355 | 205, 204, 203 | 259, 257, 255 |
+| The braid | 422, 413, 396 | 409, 396, 400 | 216, 217, 202 | 309, 275, 264 |
+| Ratio of the medians | 1.20 | 1.07 | 1.06 | 1.07 |
+
+One earlier run shared its core with a build, and took 525, 500, 284 and 374.
+
+A clean link of 200 Mbit/s and 20 ms took 63 to 67 ms a step, against 50 on one CUBIC connection, with
+the core nearly full. Allowing a queue of 15 ms and a quarter of the pieces late, in place of 25 ms
+and 40%, gave 61. But B then took 413, 463 and 463, so that was undone.
+
+**The timing of a link reads low.** On A and B, BBR's found 26 and 37 Mbit/s, and the braid's 7 and
+30. Holding the first bytes until the strands were open made that 3 and 1.2, since the probe took
+the wait for a queue. With the strands opened before it begins, it finds 7 to 10, and 27. The rest
+was not traced. A job may so choose smaller uploads for an office that does not need them.
 
 ## Costs, and what is not known
 

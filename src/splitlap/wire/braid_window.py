@@ -11,8 +11,8 @@ from splitlap.wire.strands import MOST_STRANDS
 PIECE_BYTES = 13_900  # ten packets, which a new or idle connection may send at once
 SMALLEST_PIECE, USUAL_PIECES = 4150, 40
 FEWEST_PIECES, FIRST_PIECES = 2, 12
-QUEUE_SECONDS, QUEUE_SHARE = 0.015, 0.25  # of the round trip. The larger is allowed
-MOST_LATE = 0.25  # of the pieces. That takes 3% of the packets, as a full link with no queue loses
+QUEUE_SECONDS, QUEUE_SHARE = 0.025, 0.25  # of the round trip. The larger is allowed
+MOST_LATE = 0.4  # of the pieces. That takes 5% of the packets, as a full link with no queue loses
 SHRINK, GROW = 0.8, 1.25
 USELESS_ROUNDS = 8
 
