@@ -39,6 +39,9 @@ So it stays where half of the text or more is awaited, and where anchors cannot 
 - The model is scored when they can go no further, and the ending waits for them to score again.
 - That score clears an office whose anchors were lost later. Before, it had to teach again.
 
+**What is learnt,** in one run each on pythia-14m. `late`'s third, of code, at 6 offices: just under 97.0% of the gain with all present, where the target is 97%. Prose lost 0.018 of 0.251 nats, and code gained 0.012.
+With the reserve, earlier runs at 16 offices had 96.2 to 98.6%. `absences.py late` gave both offices 100% with no round, and prose 0.206 against 0.208 before.
+
 **Cost.** If every server restarts between the two groups, and a finished office neither holds text out nor has answers to count, the model is in doubt. The reserve would have let it teach again.
 A forgotten group can also end the job as diverged, where it used to end in doubt.
 
