@@ -128,6 +128,17 @@ def test_one_slow_report_stops_credit_only_while_the_server_has_work(open_trips,
     assert {server for server, plan in plans.items() if plan.most_credit == 0} == shut
 
 
+@pytest.mark.parametrize(("offices", "visits"), [(400, 16), (5000, 2)])
+def test_comings_and_goings_share_a_visit_to_thousands_of_offices(offices, visits) -> None:
+    leader, count = leader_with({"a": 0.01}, 0, 0), 0
+    leader.set_roster(frozenset(map(str, range(offices))))
+    for tick in range(16):
+        leader.measures.crew.is_outdated = True
+        leader.poll(tick / 16)
+        count += not leader.measures.crew.is_outdated
+    assert count == visits
+
+
 def test_an_office_that_has_just_moved_to_a_slow_server_moves_on_at_once() -> None:
     placement = leader_with({"a": 0.01, "b": 0.01, "c": 0.1}, 2, 0).placement
     owners = {server: server for server in "abc"}

@@ -48,6 +48,16 @@ def test_servers_that_keep_joining_cannot_cut_every_scoring_short():
     assert 6 < len(members(world)) < 15
 
 
+def test_a_generation_scores_nothing_before_its_first_office_is_back():
+    """That would mark its start as scored, and the real scoring would then hold up every save."""
+    world = slow_to_score(servers=16, rtt=6)
+    for server in members(world)[3:]:
+        world.tier.crash(server, 1000)
+    leader = run(world, world.clock.now + 10).tier.generation.leader
+    assert leader.generation == 2 and not leader.directory.answered
+    assert leader.history.latest_checkpoint < leader.measures.record.number
+
+
 def test_a_stop_gives_a_hung_office_three_rounds_in_all():
     """It had three for the base model, one to catch up and three for the last checkpoint."""
     World(draw(965)).run()

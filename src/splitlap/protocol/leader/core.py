@@ -58,6 +58,7 @@ from splitlap.protocol.shard.session import LARGE_SHARE
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
+CREW_GAP_SHARE = 1 / 8  # of what thousands of offices add to the gap between sweeps
 LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
@@ -138,7 +139,7 @@ class Leader(Core):
         self._work_at_cut = self._folded_at_cut = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
-        self._plan_at = self._swept_at = self._began_at = now
+        self._plan_at = self._swept_at = self._began_at = self._follow_at = now
         self._all_saved_at = now  # when a cut would last have had no whole step to save
 
     @property
@@ -402,6 +403,8 @@ class Leader(Core):
         self.measures.count_work()
 
     def _follow_crew(self) -> None:
+        """Visits every office. So among thousands, their comings and goings share a visit."""
+        self._follow_at = self.now + CREW_GAP_SHARE * (self.measures.sweep_seconds - 1)
         directory, anchoring = self.directory, self.anchoring
         present = {*directory.owners, *self._moving(), *directory.between_parts(self.now)}
         crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
@@ -474,7 +477,7 @@ class Leader(Core):
             self._finish("diverged")
             return
         admitting = started and not (ending or self.measures.reaches_limit())
-        if self.measures.crew.is_outdated:
+        if self.measures.crew.is_outdated and now >= self._follow_at:
             self._follow_crew()
         if batching.closing:
             self._send_plan(admitting, collecting=False)
