@@ -57,6 +57,16 @@ It is used from 17M weights, where bf16 takes half a second at a gigabit. On a q
 A server holds about ten copies of the adapter, three checkpoints, and a gradient for each pass. So a rank is derived only if 160 bytes for each of its weights fit beside the model and the budget.
 That is arithmetic with some slack. For phi-1_5 it asks 16 GiB for rank 64, and 24 for 128.
 
-## Not measured
+## On sixteen real servers
 
-No real tier has run rank 128. Its checkpoints' copies, and a salvage's, are eight times rank 16's: about 6 s to gather and 10 s for each copy at a gigabit, beside the steps.
+One slice at rank 128, on links of a gigabit, with four of the servers losing nearly half of their time to their hosts:
+
+| | |
+|---|---|
+| Trips that kept their graph | 98% |
+| A server's memory, at most | 15.2 GB, where `plan` says 21 |
+| A step's medians: summing, with the wait for the slowest server; SOAP; the changes | 2.2 s; 0.2 s; 1.4 s |
+| Gathering the moments for a checkpoint | 20 to 28 s |
+
+We had taken that gathering for 6 s, and for running beside the steps. It ran on their thread, and only the lag hid it. A server now copies its own part there, and the parts cross on the merges' connections. That was not timed on real servers.
+A regrouping took 40 to 55 s, much of it to save and fetch 1.2 GB. Leaving the momentum and the Gram matrices out of a checkpoint would save a quarter of its bytes, and was not built.

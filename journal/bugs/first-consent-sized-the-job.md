@@ -63,3 +63,5 @@ The rank stays if the budget has no room for the wider block, with plain SGD, wh
 **Also.** `train.expected_tokens` scales the gathered offices up to that size before anything is derived, which is the only way to get the right cut. Each server keeps the sizing in its copy of the registry, and puts it back if the registry's is lost or older.
 
 **Not tried.** Moving the cut of a running job. It changes which ledger a layer's gradients are in, what an office has downloaded, and what its anchors mean.
+
+It is no longer needed at the defaults. [The rank and the cut are now chosen together](../rank.md), so the cut is 2 at any size, and a wide model's rank grows too.
