@@ -42,7 +42,7 @@ Paces are `plan`'s model of 400 offices and sixteen unequal servers (`benchmarks
 | Rank 64, a lag of 3 | 2 | 12.8 | 0.13 | 12 |
 | **Rank 128** | 2 | 10.8, by its trip's time | 0.115 | 12 |
 
-The first row also had [the fault in the room for graphs](larger-adapter.md), which offices with only prose would not have met. Sixteen real servers made 11 trips a second at rank 128, between their regroupings.
+The first row also had [the fault in the room for graphs](larger-adapter.md), which offices with only prose would not have met. Sixteen real servers made 11 trips a second at rank 128, between their regroupings, and the release 10.7 on the same machines with all offices present. So there the gain is all in the tokens.
 
 So deep cuts are open to assistants now, but win only if the job sets a low rank. For three shapes from 1B to 8B weights, two speeds of server and 3M to 1B tokens, the derived cut was always 2.
 That also ends [a late office's wrong cut](bugs/first-consent-sized-the-job.md): a job that grows ends with the rank and the cut that it would have begun with.
@@ -79,7 +79,7 @@ So we meant to loosen the cap. phi-1_5 said the opposite. Mean training losses o
 | 64 | 2.06e-3 | 3.48 3.24 3.26 3.34 3.27 |
 | 128 | 1.24e-3, the cap as it was | 3.47 3.25 3.24 3.20 3.21 |
 
-The second passed the base model's loss at version 14, and the third drew away from version 16. Both were stopped. The cap now falls with the root of the rank above 32, as the rate does: 0.88e-3 at rank 64, and 0.63e-3 at 128.
+The second was 0.26 above the first at version 14, and never caught up, and the third drew away from version 16. Both were stopped. The cap now falls with the root of the rank above 32, as the rate does: 0.88e-3 at rank 64, and 0.63e-3 at 128.
 The scale models ran before that, at ranks that it does not touch, but for 64. **What the cap costs phi-1_5 over thousands of versions is not known.** A night's job steps at about 3.5e-4, where it would have 9e-4 with no lag. A run of that length, with and without the lag, is the next thing to do.
 
 Eight offices' chats on SmolLM2-135M-Instruct (`benchmarks.harness`, with no rounds) all gave every answer at rank 16 with no lag, and at rank 128 with every pass lagging by 1, under the earlier cap. Prose gained 0.107 and 0.129.
