@@ -50,3 +50,23 @@ The later commit also has survivors that keep their work. Its loops were busier,
 
 **A restarted server's late return.** We blamed the storm of handshakes. But a rollback begins a scoring, whose length grows with the offices, and a join waited for it.
 In the simulator, a server that was back at 28 s rejoined at 32 s with no scoring, and at 146 s with one that ended at 143 s.
+
+## With a third away, and with 64 real servers
+
+`many_offices` with `--paces 0.45 0.6`, a batch of 128, a window of 4 and a lag of 2, on 32 cores. Passes and steps sleep, and the adapter is tiny. Offices are away for 200 s in every 600.
+
+| offices, servers | trips/s | leader's loop | another's | etcd |
+|---|---|---|---|---|
+| 400, 16: four runs | 17.5 to 17.7 | 0.11 to 0.13 | 0.04 | 0.25 |
+| 400, 64: three runs | 65.1, 69.6, 70.0 | 0.33 | 0.07 | 0.94 |
+| 5,000, 16: one run | 17.4 | 0.61 | 0.17 | 0.44 |
+| In the 30 s after a third left, and in the next 30 | 16.9, 17.4 | 0.82 | 0.15 | 0.98, 0.56 |
+
+That job was young: the absent offices had taught a trip or none, so hardly an anchor ran. It shows what their number costs, and not what holding them does.
+
+**The leader's loop was nearly full.** In the simulator, 95% of its rules' time was `_follow_crew`, which visits every office, and ran whenever one came, left or stalled.
+Above a thousand offices those events now share a visit, at most half a second later. A version's close still has its own. The rules then took 0.04 of a core and not 0.27, with 5,000 offices and three leaving each second. The real processes were not run again.
+
+**Slow enrolment was partly the benchmark's.** Each light office collected the garbage of all the others in its process. Without that, 4,600 were invited and in after 92 s.
+
+**Left for more machines.** At rank 128 a step's bytes alone take 1.6 s at a gigabit, and 64 such servers would fill a version in 1.8 s. So they need a quicker network or a larger batch. That is arithmetic.
