@@ -24,8 +24,8 @@ The target was three times calm and 6 s, or about 14 s. **Pauses miss it.** On a
 The tier gave a frozen server up after 6 s, but its offices waited for 10. They now dial another server at 6 s, and move if that answers while theirs is still silent. That is the whole gain above.
 Moving sooner was not built: the tier outlives a shorter freeze, and all of that server's trips would be lost to it.
 
-What is left is not the regrouping, which takes under a second. An office first sends again what no merge had taken, about three trips here, and those are over 4 s of the tier's work.
-Sending the interrupted trips first would meet the target, and would only move the wait to trips that this measure does not count. A real cure would keep an office's gradients for trips whose server half was salvaged, but it holds only their sum.
+What is left is not the regrouping, which takes under a second. An office first sends again what no merge had taken, two or three trips here, and those are over 4 s of the tier's work.
+Sending the interrupted trips first might meet the target, but would only move the wait to trips that this measure does not count. A real cure would keep an office's gradients for trips whose server half was salvaged, but it holds only their sum.
 
 ## The real adapter's size
 
