@@ -44,9 +44,15 @@ Three times the rate needed 4, but cost prose twice as much, and eight times nee
 | Before | All three were cut off | 6 or more; 6 or more; 4 | 1,952; 2,006; 1,415 by then | not reached |
 | Now | 123; 87; 101 | 5; 2; 3 | 795; 347; 493 | 100%, all three |
 
-**Shifts shorter than a round are still very slow.** `groups` (seed 2) and `zones` (seed 1) were both stopped after about 20 minutes on two busy cores, with over 20 generations each. Their labels are noisy, so every round is in vain,
-and each shift of 30 s loses 15 waiting for the pupils that have gone. The last checkpoints of `zones` gave all six offices 100% in stock `transformers`. In `groups`, each office's last count was what it had before its rounds.
-In each run one office's count fell to none during other offices' rounds, and came back. So anchors can still lose an answer whose odds are only just ahead.
+**Shifts shorter than a round are still very slow.** These ran once each, on about two busy cores. Their labels are noisy, so every round is in vain, and each shift loses 15 s waiting for the pupils that have gone.
+
+| pattern | seconds | rounds an office | the worst office |
+|---|---|---|---|
+| `long-groups`, seed 2 | 429 | 2 | 100% |
+| `zones`, seed 1 | 1,170 | 2 to 6 | 100% |
+| `groups`, seed 2 | Stopped at 1,200 | 4 or 5 | Not asked. Each one's last count was what it had before its rounds |
+
+In each of the last two, one office's count fell to none during other offices' rounds, and came back. So anchors can still lose an answer whose odds are only just ahead.
 
 ## At the real size
 
