@@ -52,10 +52,13 @@ For scale, a like job of good ratings alone cost that sentence 1.21. The server 
 | TRL's DPO | 1 to 3 | 99.0 to 99.7% | 100% | -8 to -28 | -29 to -55 | -0.07 to -0.12 |
 | DPO, before any feedback was held out | 1 | 100% | 96.7% | +3 | -16 | -0.09 |
 | DPO | 2 | 100% | 93.7% | +6 | -14 | -0.12 |
+| DPO | 3 | 99.7% | 99.0% | +1 | -23 | -0.22 |
 | TRL's KTO | 1 to 3 | 100% | 95.0 to 96.7% | +16 to +17 | -48 to -54 | -0.25 to -0.38 |
 | KTO, before lone bad answers were held | 1 | 100% | 99.3% | +18 | -65 | -0.34 |
 | KTO | 1 | 100% | 87.7% | +12 | -30 | -0.05 |
+| KTO | 2 | 100% | 87.3% | +13 | -29 | -0.06 |
+| KTO | 3 | 100% | 86.7% | +13 | -29 | -0.05 |
 | Both kinds, among prose | 1 | 100% | 86.3% | +9 | -15 | +0.122 |
 | That prose alone | 1 | 60.3% | 51.7% | 0 | 0 | +0.114 |
 
-**The task is too easy to tell the two apart by accuracy.** A job of prose alone gets 60%. Feedback alone harms prose, by DPO about as much as in TRL. Holding lone bad answers spares most of KTO's harm and costs no accuracy, but fewer bad answers fall than in TRL. TRL's DPO lowers the good answers too, which may be its untuned rate. No other skill of the model was measured.
+**The task is too easy to tell the two apart by accuracy.** A job of prose alone gets 60%. Feedback alone harms prose, by DPO as much as in TRL in two seeds, and about twice as much in the third. Holding lone bad answers spares most of KTO's harm and costs no accuracy, but fewer bad answers fall than in TRL. TRL's DPO lowers the good answers too, which may be its untuned rate. No other skill of the model was measured.

@@ -22,6 +22,8 @@
 - **What an office taught once does not count.** If the model gives it after one pass, other offices have it too. Without this, a cooperative's standard clause could withhold every job, through whichever small office has little else. That still can happen with several epochs.
 - **Missed names cannot be told from others,** or they would not have been missed. Every capitalised word inside a sentence and every long number is tried. A surrogate that is recited shows that a missed name would be.
 
+**Near the line the verdict flickers.** At two offices of 14 notes and 40 epochs, one was found reciting at 8 of 33 names, and cleared later at 12 of 33. Neither gave a passage. The bound on held-out text is wide when that is one document. This is not mended, but the log now shows those counts.
+
 In the 10-epoch run the loss rose, and the job went back to a checkpoint that did not recite, which was handed over. So the check also runs on the way once text repeats, since that is when the best checkpoint is scored.
 
 ## What it costs

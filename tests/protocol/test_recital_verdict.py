@@ -10,6 +10,7 @@ from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.marks import Completions, Recital
 from splitlap.protocol.messages import Evaluate, Score
+from splitlap.protocol.recital import in_figures
 
 
 @pytest.fixture
@@ -43,3 +44,8 @@ def test_one_office_that_recites_keeps_the_model_back_and_is_named(asked, faults
     status = simulate(Scenario(job, offices(60, 60, 60), 3, faults)).status
     assert status.ending == "complete" and status.is_doubted
     assert "recites the text of client-1 (50 of 99 passages, 0 of 0 names), which" in status.notice
+
+
+def test_the_held_out_counts_that_decide_are_shown():
+    own = Recital(Completions(32, 0), Completions(33, 12), Completions(2, 0), Completions(3, 1))
+    assert in_figures(own).endswith("33 names; in held-out text, 0 of 2 passages, 1 of 3 names")

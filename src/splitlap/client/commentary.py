@@ -15,7 +15,7 @@ from splitlap.text import counted, printable
 PROGRESS_SECONDS = 60.0
 REPEAT_SECONDS = 300.0
 RECITES = (
-    "The model gives this office's prose word for word (%s). Unless the operator approves it, this "
+    "The model recites from this office's prose (%s). Unless the operator approves it, this "
     "checkpoint is handed to nobody."
 )
 _MOST_REMEMBERED = 100
@@ -39,7 +39,7 @@ def tell_score(order: Evaluate, score: Score) -> None:
     if (recital := score.marks.recital) and recites(recital):
         _log.warning(RECITES, in_figures(recital))
     elif recital:
-        _log.info("The model does not recite this office's prose (%s).", in_figures(recital))
+        _log.info("No recital of this office's prose was found (%s).", in_figures(recital))
     if (taught := Count.of(score.marks.answers)).answers:
         _log.info("%s", _how_far_learnt(taught))
     if when == "before training" and score.tokens:

@@ -26,7 +26,13 @@ def _exceeds(taught: Completions, unseen: Completions, by_chance: float) -> bool
 
 
 def in_figures(own: Recital) -> str:
-    kinds = ("passages", own.passages), ("names", own.names)
+    taught, unseen = _figures(own.passages, own.names), (own.unseen_passages, own.unseen_names)
+    is_compared = any(each.tried for each in unseen)
+    return f"{taught}; in held-out text, {_figures(*unseen)}" if is_compared else taught
+
+
+def _figures(passages: Completions, names: Completions) -> str:
+    kinds = ("passages", passages), ("names", names)
     return ", ".join(f"{each.given:,} of {each.tried:,} {kind}" for kind, each in kinds)
 
 
