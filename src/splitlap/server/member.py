@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, Future
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import cache, partial
 from statistics import fmean
@@ -59,6 +60,7 @@ from splitlap.wire.spliced import Spliced
 FROM_CLIENT: msgspec.msgpack.Decoder[m.Message] = msgspec.msgpack.Decoder(m.FromClient)
 LEDGER_BYTES = 2**20  # the ranges in a contribution
 MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' worth
+STEP_LULL_SECONDS = 0.08  # a step that takes longer is bound by its arithmetic
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
 Taken = tuple[Tensor, dict[str, Tensor]]  # a block's weights and state, as one step left them
@@ -565,7 +567,12 @@ class Member:
         before = self.replica.weights
         self.replica.accumulate(self._sum.take(), 0, 0)
         exchange_as_they_do(close, self.replica.sum_over_tier)
-        self.replica.step(close.batch, close.progress)
+        # Every backward pass waits for this step, and the step for nothing but the GIL.
+        is_urgent = len(self._begin.members) == 1 and not self.shard.pipeline.max_lag
+        with (
+            self.poller.held(STEP_LULL_SECONDS) if is_urgent and self.lanes.apart else nullcontext()
+        ):
+            self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
         return before
 

@@ -1,8 +1,10 @@
 """Drives a pure core from the event loop, and gathers the failures of the work that it starts."""
 
 import asyncio
+import threading
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 TICK_SECONDS = 0.05
@@ -59,6 +61,19 @@ class Poller:
         self._watched.add(future)
         future.add_done_callback(finished)
         return future
+
+    @contextmanager
+    def held(self, most_seconds: float) -> Iterator[None]:
+        """Keeps the loop still while another thread does this, or for that long.
+
+        Beside a busy loop, each call to torch waits many times as long for the GIL as it runs.
+        """
+        done = threading.Event()
+        self._loop.call_soon_threadsafe(done.wait, most_seconds)
+        try:
+            yield
+        finally:
+            done.set()
 
     async def failure(self) -> None:
         """Raises the first error of `poll`, or of anything spawned or watched."""
