@@ -21,9 +21,12 @@ A server with high odds gets heavier passes and not more, since a version withou
 | Release 0.4.0's defaults | 0.6 s | 8.98 | 76% | 91% | 15.0 s |
 | Lockstep, now | 2.4 s | 8.27 | 74% | 88% | 7.1 s |
 | A lag of 2, before this change | 0.6 s | 12.88 | 100% | 87% | 0.7 s |
-| **A lag of 2, now** | 2.4 s | **12.69** | 100% | **99%** | 0.5 s |
+| A lag of 2, now | 2.4 s | 12.69 | 100% | 99% | 0.5 s |
+| **That, with a hundredth of the epochs and an eighth of the text** | 2.4 s | **12.96** | 100% | **94%** | 0.6 s |
 
-That is 1.54x lockstep, against a target of 1.6x. The tier is at its capacity, so only a slower lockstep could meet it. So early in a job the absent have taught little, and their anchors weigh little.
+That is 1.54x lockstep, against a target of 1.6x. The tier is at its capacity, so only a slower lockstep could meet it. 
+In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last they weigh in full, with five or six, and that is now the scenario.
+A slice of `assistant` itself is as early in its job, so it understates what absences cost by about 5%.
 
 ## The reserve
 
@@ -42,3 +45,9 @@ A forgotten group can also end the job as diverged, where it used to end in doub
 **Rounds in the wait.** An office kept over half of its rounds for the end, so one stood idle with none of its eight answers right, and then left. It now keeps two, or one if most are wrong.
 
 **A slip on the way.** The score at rest first also fired before any training, while one office waited for the rest. The base model was then scored by that one alone.
+
+## A laggard's steps
+
+A crew with little of the text had that share of the batch, and so as many steps as the whole job. That was tuned on jobs of about 130 steps. A night's job has 4,000, and each waits 2.4 s for the exchange.
+So an office with a hundredth of the text that came last would have added 2.7 hours at least. It now has no more steps than a job of its own size, by the rule that rounds already had: 400 steps, or 16 minutes of exchanges.
+A job of about 128 steps is unchanged. This is arithmetic, and what a long job's laggard then learns was not measured.

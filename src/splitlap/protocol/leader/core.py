@@ -58,6 +58,7 @@ from splitlap.protocol.shard.session import LARGE_SHARE
 from splitlap.protocol.status import Ending
 
 PLAN_GAP_SECONDS = 0.01  # for each server
+CREW_GAP_SHARE = 1 / 8  # of what thousands of offices add to the gap between sweeps
 LATEST_SWEEP_SECONDS = 2  # after it was due; the rest of a gap was our own pause
 FIRST_MOVE_SECONDS = 3
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
@@ -130,6 +131,7 @@ class Leader(Core):
         self._next_checkpoint = next_checkpoint
         self._requests: set[Request] = set()
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
+        self.has_deadline = False  # for a regrouping, since a member must go
         self.holds_sum = False  # the newest checkpoint has gradients that a last merge would step
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
@@ -137,7 +139,7 @@ class Leader(Core):
         self._work_at_cut = self._folded_at_cut = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
-        self._plan_at = self._swept_at = self._began_at = now
+        self._plan_at = self._swept_at = self._began_at = self._follow_at = now
         self._all_saved_at = now  # when a cut would last have had no whole step to save
 
     @property
@@ -401,6 +403,8 @@ class Leader(Core):
         self.measures.count_work()
 
     def _follow_crew(self) -> None:
+        """Visits every office. So among thousands, their comings and goings share a visit."""
+        self._follow_at = self.now + CREW_GAP_SHARE * (self.measures.sweep_seconds - 1)
         directory, anchoring = self.directory, self.anchoring
         present = {*directory.owners, *self._moving(), *directory.between_parts(self.now)}
         crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
@@ -455,8 +459,10 @@ class Leader(Core):
         batching, bound, now = self.batching, self.job.train.bound, self.now
         diverged = self.has_diverged
         # A regrouping has to wait for the scores anyway, so training goes on until they are in.
-        is_put_off = self._request == "regroup" and self.evaluator.scoring and not self._is_urgent
-        request = None if is_put_off else self._request
+        # Likewise for an open checkpoint, before whose commit it could not cut its own.
+        awaits_commit = self.open is not None and self.plan.admitting and not self.has_deadline
+        can_wait = awaits_commit or (self.evaluator.scoring and not self._is_urgent)
+        request = None if self._request == "regroup" and can_wait else self._request
         ending = "diverged" if diverged else self.measures.ending() or request or self._for_rounds()
         started = self.measures.started_at is not None
         has_work = self._has_new_work() or bool(self.measures.reread and self.open is None)
@@ -471,7 +477,7 @@ class Leader(Core):
             self._finish("diverged")
             return
         admitting = started and not (ending or self.measures.reaches_limit())
-        if self.measures.crew.is_outdated:
+        if self.measures.crew.is_outdated and now >= self._follow_at:
             self._follow_crew()
         if batching.closing:
             self._send_plan(admitting, collecting=False)
