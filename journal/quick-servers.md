@@ -15,7 +15,17 @@ It gave the release 28.0 trips a second, as the first study had.
 
 It leaves out the GPU's own time, and the real size of the server block: its model has three layers. So a version's sum and weights, which cross to the lane's process, are 2 MB and not 52.
 
-RESULTS
+On an idle machine of 32 AMD cores, in alternate runs of 20 s. The server had four cores and its 100 offices four more, and the four rows ran side by side.
+
+| trips a second | release 0.4.0 | now |
+|---|---|---|
+| The lane in its own process | 28.0, 32.4, 35.0 | **162.9, 173.1, 164.7** |
+| That, but the step does not hold the loop | | 150.2, 147.0, 150.2 |
+| That, on shaped links of 20 to 50 Mbit/s | 26.5, 29.3, 34.0 | 138.2, 143.0, 148.3 |
+| The lane in the server's process, as is still the default | 30.1, 37.1, 36.1 | 32.2, 36.1, 33.2 |
+
+So all of the gain needs the process: without it the lane is 96% busy queuing for the GIL, whatever the loop saves. With it the loop takes 4.6 to 4.9 ms a trip, against 12 to 15, and is 80% busy. The lane is 86% busy. At most 55% of the budget was held.
+These are at rank 16 with a merge in every version, as the first study was. With rank 64 and a merge in every version, one crowded run made 63, where rank 16 made 84 to 97.
 
 ## What each change gained
 
@@ -49,7 +59,7 @@ OpenSSL's buffers never shrink, so bytes still go through them 64 KiB at a time.
 A shard now counts at most every 5 ms for each 40 sessions at work, and looks only at trips that are old enough to matter. Tallies fell from 19% of the loop's time with the GIL to 9% of its whole time. Those two are not quite alike.
 
 **Filling passes.** We chose no timer. A pass that is not full waits for the last of its kind to end, so a forward and a backward pass alternate, and each takes what has gathered. An idle lane never waits.
-Backward passes had 5 trips in the server's process, and have 12 to 15.
+Backward passes have 6 trips in the server's process, and 23 in their own. The rule's own gain was not separated from that of the larger limit.
 
 **Chats and lengths.** A run of the layers costs the host 45 ms, and a pass made one for each length of trip and of chat. In its own process a lane pads them together, until the padding passes 4,096 tokens. For passes of 20 trips, with three chats in a trip of chats:
 
@@ -61,7 +71,7 @@ Backward passes had 5 trips in the server's process, and have 12 to 15.
 
 Trips of different cuts still run apart, since a shared layer's gradient is evened for each trip. A GPU counts as taking no time, so no job derives such cuts for one.
 
-**The step.** Alone, SOAP's calls take about 15 ms. Beside the busy loop they took 240, while every backward pass waited. With the loop held still they take 50. It is held only on a lone server with no lag, and for 80 ms at most.
+**The step.** Beside the busy loop SOAP's calls took 240 ms, while every backward pass waited. With the loop held still they take 50. That gained 10%. It is held only on a lone server with no lag, and for 80 ms at most.
 
 ## Where the gradient goes
 
@@ -76,15 +86,29 @@ So the server starts again, as after a hang, and the tier salvages or rolls back
 
 ## Not built
 
-- **Kept graphs for passes of several trips.** By arithmetic a trip's graph is about 1 GB in bf16, and an office answers after about a second. At 150 trips a second that is more than an H200 holds, and without a lag a version is over before the answer comes. Gradients also return singly, so a graph would have to be cut by trip. It could save a third of the passes' arithmetic for the trips that fit. Time a GPU first.
+- **Kept graphs for passes of several trips.** By our estimate a trip's graph is about 1 GB in bf16, and an office answers after about a second. At 150 trips a second that is more than an H200 holds, and without a lag a version is over before the answer comes. Gradients also return singly, so a graph would have to be cut by trip. It could save a third of the passes' arithmetic for the trips that fit. Time a GPU first.
 - **A batched step** is in `benchmarks/quick_servers/batched_step.py`, for `gpu_speed` to time. Its change differs from today's by 8e-7. It is slower on a processor.
 - **Reading only when enough has come** (`SO_RCVLOWAT`). A real link brings a tensor in packets, and the stream shaper in pieces of 43 KB. A busy loop reads more at a time by itself, but that was not measured with real packets.
 
 ## The tier
 
-TIER
+Four servers whose passes sleep 6 ms a trip, and 400 offices at skew 0.7 on shaped links. The largest has 35 Mbit/s, 190 ms and 0.5% loss, and sleeps 0.17 s a trip for its computing. Steps sleep 50 ms, which is a guess.
+The keys are derived: rank 128, a window of 18, a lag of 4, and a merge in every sixth version. Two runs of 40 s each, on 16 idle cores:
+
+| | the largest office's uplink | hours for a billion tokens |
+|---|---|---|
+| Overlapped | 95%, 96% | 8.7, 8.7 |
+| Lockstep, with its derived window | 56%, 56% | 14.6, 14.3 |
+
+**That is 1.7x lockstep's pace, and the target was 4x.** The link binds, and lockstep already keeps it 56% busy, since the largest office sends its share of a batch at once. No overlap can then give over 1.8x.
+Predicted uploads would halve the bytes, but the recipe rightly refuses them: their coding would make the box the limit, at 0.30 s a trip against the link's 0.25.
+
+Nothing had to be mended for this. At a quarter of the width and of the links' rates (`--narrow`), release 0.4.0 also kept that link 99% busy, at its rank of 16.
+A real server block at rank 128 sends 22 times as much between servers in each step, which this leaves out.
 
 **A wrong first reading.** The first runs gave the largest office 9 to 12% of its link, and 80 hours. Small offices may run ahead of the data plan by a share of their text, which in a billion tokens is some 50,000 trips, and they filled the tier. That lasts minutes, and then they wait for the largest.
 The benchmark now derives the keys for a billion tokens and sends a hundredth of them.
 
 It did show an open weakness. A server admits work by its lanes' pace. Where the steps or the processors bind instead, gradients queue for K versions, and the oldest go first. The largest office's trips then took 10 to 34 s.
+We tried admitting by the versions' own pace while gradients wait for slots. In one narrow run each, the worst ten seconds had trips of 11.6 s with it and 6.1 without, and the tier made 110 trips a second against 140. It was taken out.
+Both of those runs sent the whole billion, and that link was 93% and 98% busy after 40 s.

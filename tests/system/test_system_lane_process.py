@@ -10,11 +10,12 @@ from test_system_survivors import assert_each_counts_once
 from splitlap.learning.builtin import write_builtin_model
 
 
-def test_two_such_servers_in_lockstep_are_unsplit_training(lab):
+@pytest.mark.parametrize("servers", [1, 2])
+def test_such_servers_in_lockstep_are_unsplit_training(lab, servers):
     lab.write_notes(offices=3, notes=6)
-    job = lab.job(*EXACT, "train.window=3", "train.batch=9")
+    job = lab.job(*EXACT, "train.window=3", "train.batch=9", f"local.servers={servers}")
     summary = lab.complete(job, entry="lane_nodes:apart")
-    assert all(lab.events(f"server-{index}", "apply") for index in range(2))
+    assert all(lab.events(f"server-{index}", "apply") for index in range(servers))
     assert_equals_unsplit_training(lab, job, summary)
 
 
