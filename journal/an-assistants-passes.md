@@ -5,6 +5,15 @@ A trip of a 1.3B model is nearly all of a CPU tier's time. Earlier work had tune
 
 A trip of the real phi-1_5 at rank 64, cut at 2, took 9.6 s before and 6.2 s after the first three changes below, one run each. Its int8 products alone would take 3.2 s.
 
+| the real phi-1_5 at rank 128, with all changes: s, the better of two, side by side | prose before | after | three chats before | after |
+|---|---|---|---|---|
+| A server's trip | 11.0 | 8.1 | 12.2 | 7.2 |
+| An anchor | 13.9 | 9.5 | 12.4 | 7.1 |
+| A scored pass | 4.3 | 4.2 | 4.5 | 2.8 |
+| An office's trip | 0.8 | **1.5** | 1.2 | 1.1 |
+
+Prose cannot cost more than chats, so the machine was busier in the first half of that run. No quiet machine was free.
+
 | change | what it gains by itself |
 |---|---|
 | [The adapter in bytes](pair-in-bytes.md) | A layer at rank 64: 365 to 308 ms |

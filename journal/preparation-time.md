@@ -49,3 +49,6 @@ The detector's products are near their ceiling, and its tags may not change. So 
 - The rules that replace a part's names are Python on one core, about 13 s a megabyte, while the others stood idle. Those now search the next part meanwhile. They do not during the first part, after which the office times its box.
 
 A thread that read the next part by itself was rejected: Windows has no read that leaves a file's position alone.
+
+`benchmarks.pseudonyms.preparation` on three shared cores, with 1.5 MB of opinions and a first part of 150 kB, in turn: 0.0158 and 0.0157 MB/s before, 0.0189 and 0.0183 after, with the same snapshot. That is 1.18 times, and **misses the 0.04 that was the target**.
+The two changes were not timed apart. The detector's products are over half of what is left, so more needs fewer of them, and so other tags.
