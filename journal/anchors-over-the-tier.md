@@ -23,9 +23,10 @@ A server with high odds gets heavier passes and not more, since a version withou
 | A lag of 2, before this change | 0.6 s | 12.88 | 100% | 87% | 0.7 s |
 | A lag of 2, now | 2.4 s | 12.69 | 100% | 99% | 0.5 s |
 | **That, with a hundredth of the epochs and an eighth of the text** | 2.4 s | **12.96** | 100% | **94%** | 0.6 s |
+| Lockstep, on that text | 2.4 s | 7.26 | 64% | 82% | 7.4 s |
 
-That is 1.54x lockstep, against a target of 1.6x. The tier is at its capacity, so only a slower lockstep could meet it. 
-In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last they weigh in full, with five or six, and that is now the scenario.
+The two pairs give 1.54x and 1.78x lockstep, against a target of 1.6x. The tier is at its capacity in both, so that figure is lockstep's own, and why it varied was not looked into. 
+In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last two they weigh in full, with five or six, and that is now the scenario.
 A slice of `assistant` itself is as early in its job, so it understates what absences cost by about 5%.
 
 ## The reserve
