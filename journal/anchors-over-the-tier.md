@@ -23,9 +23,10 @@ A server with high odds gets heavier passes and not more, since a version withou
 | A lag of 2, before this change | 0.6 s | 12.88 | 100% | 87% | 0.7 s |
 | A lag of 2, now | 2.4 s | 12.69 | 100% | 99% | 0.5 s |
 | **That, with a hundredth of the epochs and an eighth of the text** | 2.4 s | **12.96** | 100% | **94%** | 0.6 s |
+| Lockstep, on that text | 2.4 s | 7.26 | 64% | 82% | 7.4 s |
 
-That is 1.54x lockstep, against a target of 1.6x. The tier is at its capacity, so only a slower lockstep could meet it. 
-In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last they weigh in full, with five or six, and that is now the scenario.
+The two pairs give 1.54x and 1.78x lockstep, against a target of 1.6x. The tier is at its capacity in both, so that figure is lockstep's own, and why it varied was not looked into. 
+In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last two they weigh in full, with five or six, and that is now the scenario.
 A slice of `assistant` itself is as early in its job, so it understates what absences cost by about 5%.
 
 ## The reserve
@@ -38,6 +39,9 @@ So it stays where half of the text or more is awaited, and where anchors cannot 
 - The rate decays by the progress of those at work whenever any text is idle. It had to be a quarter of theirs, so 15% on holiday would have left an undecayed model.
 - The model is scored when they can go no further, and the ending waits for them to score again.
 - That score clears an office whose anchors were lost later. Before, it had to teach again.
+
+**What is learnt,** in one run each on pythia-14m. `late`'s third, of code, at 6 offices: just under 97.0% of the gain with all present, where the target is 97%. Prose lost 0.018 of 0.251 nats, and code gained 0.012.
+With the reserve, earlier runs at 16 offices had 96.2 to 98.6%. `absences.py late` gave both offices 100% with no round, and prose 0.206 against 0.208 before.
 
 **Cost.** If every server restarts between the two groups, and a finished office neither holds text out nor has answers to count, the model is in doubt. The reserve would have let it teach again.
 A forgotten group can also end the job as diverged, where it used to end in doubt.
