@@ -13,6 +13,7 @@ from splitlap.wire.tls import ChannelClosed, TlsStream
 
 MOST_STRANDS = 96
 MOST_AHEAD = 2**22  # bytes beyond those that the server has read
+MOST_UNREAD_ACKS = 2**14  # bytes, beyond what the socket holds
 HEAD = struct.Struct("!QH")  # a piece's offset in the connection's bytes, and its size
 # One for each piece, in order: how many of those bytes the server has read, and its clock as
 # the piece began to arrive. The rest may have been paced, which is no sign of a queue.
@@ -104,7 +105,7 @@ class Unbraid(Beneath):
             del unread[:end]
             self._deliver()
             is_excess = self._held > MOST_AHEAD or len(self._pieces) > MOST_AHEAD // 16
-            if is_excess or not strand.writable:
+            if is_excess or strand.transport.get_write_buffer_size() > MOST_UNREAD_ACKS:
                 self._stream.close(ChannelClosed("the peer misuses its strands"))
             strand.write(ACK.pack(self._stream.bytes_received, began))
             began, arriving.since = now, None
