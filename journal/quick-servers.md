@@ -61,6 +61,8 @@ A shard now counts at most every 5 ms for each 40 sessions at work, and looks on
 **Filling passes.** We chose no timer. A pass that is not full waits for the last of its kind to end, so a forward and a backward pass alternate, and each takes what has gathered. An idle lane never waits.
 Backward passes have 6 trips in the server's process, and 23 in their own. The rule's own gain was not separated from that of the larger limit.
 
+In the simulator, 471 of 474 further seeds with queued passes kept every promise. Three with loans, and passes of 16 slow trips, missed its bound on a trip's time: 24 to 29 s. Such scenarios miss it as often with no queue (5 and 2 of 52, against 3).
+
 **Chats and lengths.** A run of the layers costs the host 45 ms, and a pass made one for each length of trip and of chat. In its own process a lane pads them together, until the padding passes 4,096 tokens. For passes of 20 trips, with three chats in a trip of chats:
 
 | trips of chats | runs of the layers, before and after | tokens computed for each one sent |
