@@ -34,3 +34,8 @@ A figure is the mean probability of the 32 right answers, in one run. Those mark
 
 The last three were not kept. They cost prose, and weaken the rule that [keeps one-word answers from ruining it](bugs/merge-multiplies.md).
 With today's rules one of SmolLM2's 32 answers still had a probability under 0.1 there, so the margin is thin.
+
+## With the verdict by office and a frozen first layer
+
+At b3cae5ef, with `hours` and at defaults, which derived no lag, on eight shared cores: all 16 offices gave 100% in stock `transformers`. The model was handed over with no notice, and the audit was clean.
+Training took about 27 minutes, and the wait for sleeping offices' scores 4 more. No office needed a round. It has not run with `train.max_lag = 2`, nor since the rank, the reserve and the passes changed.

@@ -87,3 +87,7 @@ Both pass with their fixes. The other 1,998 were not run again after those, or a
 
 `test_system_rogues.py` timed out. The leader's suspects lasted one generation, and each round is one, so an office that was paused as faulty was awaited again after every round, while its own wait before dialling doubled. Seven rounds took over 300 s.
 The rounds' book now carries the suspects, with what is left of their wait, from one round to the next. Ten runs of that test, with seven rounds each, took 27 to 32 s.
+
+## Three seeds of four patterns
+
+At b3cae5ef, on real nodes with pythia-14m, `late`, `early`, `resumed` and `restart` of `benchmarks.studies.absences` gave every office 100% in three seeds each, and were handed over. Prose gained 0.200 to 0.212, so the rounds cost it under 1%.
