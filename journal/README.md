@@ -4,6 +4,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## The main job, and how it is measured
 
+- [The assistant's job at its real size](assistant-at-real-size.md)
 - [The main job at its real size](real-size.md)
 - [Measuring the main job](main-job.md)
 - [The main job by the deployment route](deployed-job.md)
@@ -27,6 +28,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Versions, credit and placement
 
+- [What a quarter of the offices cost by leaving](anchors-over-the-tier.md)
+- [Servers as quick as a GPU's](quick-servers.md)
 - [The split](split.md)
 - [Staleness: what to do with a late gradient](staleness.md)
 - [No lane waits for a version](version-waits.md)
@@ -51,6 +54,9 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## What is learnt
 
+- [Rank comes first](rank.md)
+- [Why rounds took so long](cheaper-rounds.md)
+- [Feedback: DPO and KTO across the split](feedback.md)
 - [The recipe: SOAP, a decaying rate, and keys that are derived together](recipe.md)
 - [The long job's recipe and its deep cuts on phi-1_5](recipe-on-phi.md)
 - [A recipe that has been scored for a long job](long-jobs.md)
@@ -80,6 +86,9 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Passes, models and memory
 
+- [A real assistant's passes](an-assistants-passes.md)
+- [The adapter's products in bytes](pair-in-bytes.md)
+- [Making the step fit a larger adapter](larger-adapter.md)
 - [A wide model's passes on processors](cpu-passes.md)
 - [Using a server's cores: threads in one pass, or a pass on each core](lanes.md)
 - [One crew for all of a server's passes](crew.md)
@@ -100,6 +109,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## The wire
 
+- [Lossy links without BBR](lossy-links-without-bbr.md)
 - [The codec: how many bits, and at what cost in time](codec.md)
 - [Smaller uploads: predicted rows and a trellis code](predicted-rows.md)
 - [Trips of a few lengths, and chats of several rows](trip-lengths.md)
@@ -110,6 +120,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Faults and storage
 
+- [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [The ledger: two sets, one session, one commit](ledger.md)
 - [Failover in the pure core, and the stalls that it removed](failover.md)
 - [A server's loss: roll everyone back, or carry on](server-loss.md)
@@ -132,6 +143,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Scores and exports
 
+- [The check for recital before release](recital.md)
+- [Removing an office's text](removal.md)
 - [When a job counts as ruined](divergence.md)
 - [A rise over the starting model: forgetting or damage?](forgetting-or-damage.md)
 - [A table of scores](table-of-scores.md)
@@ -169,6 +182,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Running a cluster
 
+- [A page for the office's manager](office-page.md)
+- [One download for Windows](windows-installer.md)
 - [Following the deployment page](deployment.md)
 - [Credentials and the channel](credentials.md)
 - [A key for etcd for each server](etcd-keys.md)

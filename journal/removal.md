@@ -27,3 +27,7 @@ No job records its parent. But each entry of `start_taught` has the digest of th
 The retraining keeps the last job's derived keys, since a stored job does not say which keys were derived.
 
 `tests/operator/test_removal.py` has a chain of three jobs, a running job, and a restored registry.
+
+## A copy with no card
+
+A tester copied only `peft`'s two files from a withdrawn export, and `submit` started from them. Each export's note now has the digest of its weights and its teachers, and a start with those weights inherits them. A copy that was saved again in another way is still not known.

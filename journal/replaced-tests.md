@@ -257,7 +257,7 @@ No promise gained an exception. *Fresh* and *accepted* now also cover anchors. T
 | Simulator's default model | It has a frozen first layer, as new jobs do. | Few seeds now have one layer. With the old model, 344 seeds pass. |
 | Other changed tests | Names, mocks and imports follow the code. | As strict. |
 
-These changed after that check, and have not been checked independently.
+These changed after that check. A second tester read their diffs at b3cae5ef. It found `test_spreading`, `test_reasons` and `test_scoring_memory` as strict, and these **looser:** `test_crew`'s restarts and very small pilot (expected failures where cases passed), its `versions` fixture (held means ordered, not drawn), and `test_system_answer_verdict` (the state is no longer asserted).
 
 | test | what it is now |
 |---|---|
@@ -268,3 +268,31 @@ These changed after that check, and have not been checked independently.
 | `test_tiny_laggard` | It is 0.4.0's again, with its expected failure. |
 | `test_system_answer_verdict` (new in this release) | Its model could learn both offices' wordings, so once nobody lost. Both now ask the same questions. With only one question, both offices counted a near tie as right in one run of four. So the loser is checked against stock `transformers` in a job with no rounds, and a job with rounds need only end and name one of the two. |
 | `test_reasons`, `test_scoring_memory` | Their stand-ins follow the code, with the same assertions. |
+
+## With the higher rank, feedback, and no reserve for a majority
+
+A tester who wrote none of these read their diffs at a622571d, and ran some of the old forms.
+
+| test | why it changed | the check |
+|---|---|---|
+| `test_absent_offices`, a late office | A majority no longer keeps text back. It is now three tests. | About as strict. The old case lost its assertion of mixing, and sync mode. |
+| `test_crew`, five tests of restarts and lost anchors | The job would end before their faults, so the lone office now has half of the text. | **Narrower workload.** Seed 11's expected failure went with it, and `test_a_very_small_pilot_sends_its_lost_anchors_again` keeps that bug. One against three was then put back in one of them. |
+| `test_crew`, two groups, the last release, and scores | Where the mock's anchors hold nothing, a job may end as diverged. | Found looser than needed. They again require a doubt exactly when the model forgot. |
+| `test_offices_that_wait_for_each_others_anchors_send_their_own` | Seed 281 has no recall now, and its model is withheld where it was handed over. | Seeds 312 and 439 are stricter. **281 is a regression,** kept as an expected failure. |
+| `test_crew`, no room for anchors, `by_turns`, an anchor that is too old; `test_tight_budget` | Fewer anchors, and a score from an office's own end clears it. | **Slightly looser:** more seeds, or a sum over four. |
+| `test_crew`, not unchecked, and anchors' share of passes | | Stricter. |
+| `test_salvage`, a large job's deaths | The first is now salvaged. | Stricter on rollback. It lost its check of the moments' freshness. |
+| `test_salvage`, one version in eight, and the simulator's check | The eighth is now of the whole job, as the promise words it, and not of its versions so far. | **Looser** in that, and stricter in that every death must be salvaged. |
+| `test_lone_answers` | Fixed. | Stricter. `test_families` and `test_earlier_jobs` keep their assertions, but bypass the new rule. |
+| `test_system_epochs`, too little text | It asserted that more epochs cure it, which was the leak. | Right, but it no longer shows the notice clearing. |
+
+These have had no independent check. None but the first two is a fault test.
+
+| test | what it is now |
+|---|---|
+| `test_wire_fuzz`, a bad frame | It is one byte over the new largest frame. |
+| `test_lanes`, a gradient crosses a pipe | That pipe is gone. `test_lane_process` checks the same through a real process. |
+| `test_lag`, lanes wait for no version | Its control, with no lag, now reaches 64% of capacity, so that bound is 70% and not 60%. The cause was not traced. The lag's own bar is unchanged. |
+| `test_kernels`, `test_blocks` | The adapter is in int8 too, so two tolerances grew: from 1.5 to 3%, and from 8 to 10%. |
+| `test_system_answer_verdict` | The card must name the same offices as the ending. |
+| `test_protocol_graphs`, `test_cut`, `test_recipe`, `test_evaluate`, and the tests of rated rows | They follow the new rules for room, cuts, bits, recital and feedback. |

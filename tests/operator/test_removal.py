@@ -58,6 +58,8 @@ def test_an_offices_request_withdraws_its_jobs_and_their_heirs_and_the_rest_trai
             assert "'leaver'" in refused(capsys, f"{command} --job {job}")
     for start in "start_from=taught", "start_from=heir", "start_from=fetched", "name=merged":
         assert "'leaver'" in refused(capsys, f"submit cluster job.toml --set model.{start}")
+    shutil.copytree("taught", "bare", ignore=lambda _, x: [n for n in x if "adapter_" not in n])
+    assert "'leaver'" in refused(capsys, "submit cluster job.toml --set model.start_from=bare")
     assert "removed" in refused(capsys, "invite cluster leaver --replace")
     site.run(f"fetch {as_office('a')} --out x --job 1")
     site.run("export cluster --out on-purpose --despite-removal")
@@ -75,6 +77,8 @@ def test_an_offices_request_withdraws_its_jobs_and_their_heirs_and_the_rest_trai
     assert "Job 4 trains from an earlier model" in capsys.readouterr().out
     site.run("status cluster")
     assert capsys.readouterr().out.count("withdrawn by the removal of leaver") == 2
+    site.run("remove cluster a --no-retrain")
+    assert "Job 2: it took part, and the job started from" in capsys.readouterr().out
 
 
 def test_a_removal_stops_a_running_job_and_outlives_a_restored_registry(site, capsys):

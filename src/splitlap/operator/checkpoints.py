@@ -157,7 +157,8 @@ def export_checkpoint(
         earlier=tuple(sorted(inherited(saved.job))),
     )
     if not is_server_folder(folder):
-        note_export(cluster_folder(folder), job_number(commit.job), record.number, out)
+        names = teachers(saved.job, record)
+        note_export(cluster_folder(folder), job_number(commit.job), record.number, out, names)
     return record.number
 
 

@@ -14,7 +14,7 @@ from splitlap.learning.model_files import base_folder, has_digest, is_model, rel
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
-from splitlap.operator.lineage import require_none_removed
+from splitlap.operator.lineage import require_none_removed, with_noted_teachers
 from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
 from splitlap.operator.serials import give, last_serial
 from splitlap.protocol.lifecycle.commands import (
@@ -115,6 +115,8 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
     model = job_fingerprint(job, base)
     with commanding(folder) as cluster:
         require_matched(job, (roster := cluster.roster.read()).clients)
+        if read_rollout(cluster.shared).is_upgraded:  # or its nodes would refuse the key
+            job = with_noted_teachers(cluster.folder, job)
         cure = "Start from an earlier one that `splitlap export` wrote, or from the base model."
         require_none_removed(cluster.removed(), inherited(job), "the job's starting model", cure)
         _require_room_for_anchors(job, base, roster)

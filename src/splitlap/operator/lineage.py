@@ -1,17 +1,20 @@
 """What each office has taught a checkpoint and its ancestors, and where exports have gone."""
 
+import hashlib
 import time
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import SHORT_DIGEST, UNNAMED, Job, Taught
+from splitlap.learning.model_files import ADAPTER_FILES
 from splitlap.protocol.ledger import ADDED_FROM, Account, Record, all_numbers
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.removal import among
+from splitlap.protocol.removal import among, inherited
 
 EXPORTS_FILE = "exports.jsonl"  # in a cluster's folder
 
@@ -21,12 +24,15 @@ class Export(msgspec.Struct, frozen=True):
     checkpoint: int
     folder: str
     at: float
+    weights: str = ""  # the digest of its adapter's, by which a copy with no card is known
+    teachers: tuple[str, ...] = ()
 
 
-def note_export(cluster: Path, job: int, checkpoint: int, out: Path) -> None:
+def note_export(cluster: Path, job: int, checkpoint: int, out: Path, teachers: set[str]) -> None:
     """Whoever may only read the cluster's folder can still export."""
     shown = str(out.resolve()).encode(errors="backslashreplace").decode()
-    line = msgspec.json.encode(Export(job, checkpoint, shown, time.time()))
+    export = Export(job, checkpoint, shown, time.time(), _weights(out), tuple(sorted(teachers)))
+    line = msgspec.json.encode(export)
     with suppress(OSError), (cluster / EXPORTS_FILE).open("ab") as file:
         file.write(b"\n" + line)  # after a line that a full disk has cut short, too
 
@@ -38,6 +44,23 @@ def noted_exports(cluster: Path) -> list[Export]:
             with suppress(msgspec.DecodeError):
                 exports.append(msgspec.json.decode(line, type=Export))
     return exports
+
+
+def with_noted_teachers(cluster: Path, job: Job) -> Job:
+    """Notes who taught its starting adapter, if that has the weights of an export."""
+    weights = job.model.start_from and _weights(Path(job.model.start_from))
+    alike = (each for each in noted_exports(cluster) if weights and each.weights == weights)
+    if not (names := {name for each in alike for name in each.teachers} - inherited(job)):
+        return job
+    names.update(job.model.start_offices or ())
+    return replace(job, model=replace(job.model, start_offices=tuple(sorted(names))))
+
+
+def _weights(folder: Path) -> str:
+    """A merged model has no adapter, and so no digest."""
+    with suppress(FileNotFoundError), (folder / ADAPTER_FILES[1]).open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+    return ""
 
 
 def require_none_removed(removed: Collection[str], names: set[str], model: str, cure: str) -> None:

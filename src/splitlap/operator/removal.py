@@ -18,7 +18,7 @@ from splitlap.operator.delivery import given_folder
 from splitlap.operator.lineage import Export, noted_exports
 from splitlap.operator.opening import commanding, is_run, require_current
 from splitlap.operator.status import read_status
-from splitlap.protocol.removal import among, inherited, teachers_by_status
+from splitlap.protocol.removal import among, inherited
 from splitlap.selection import included, includes
 from splitlap.storage.jobs import KeptJob, all_jobs
 from splitlap.storage.rollout import read_rollout
@@ -32,6 +32,7 @@ TO_SUBMIT = "`splitlap submit` a job that starts from a model which it did not t
 class Withdrawn(NamedTuple):
     kept: KeptJob
     is_inherited: bool  # through the model that it started from
+    took_part: bool
     recipients: int  # offices that may have fetched its model
 
     @property
@@ -69,11 +70,12 @@ def withdraw(folder: Path, office: str) -> Findings:
         holdings.revoke(cluster, office)
         roster, jobs = cluster.refresh(), all_jobs(cluster.shared)
     offices = [name for name, each in roster.members.items() if each.role == "client" and each.key]
-    found = [
-        Withdrawn(each, _inherits(each.job, [office]), len(included(each.job, offices) - {office}))
-        for each in sorted(jobs, key=lambda each: job_number(each.commit.job))
-        if _has_taught(folder, each, office)
-    ]
+    found = []
+    for each in sorted(jobs, key=lambda each: job_number(each.commit.job)):
+        is_inherited, took_part = _inherits(each.job, [office]), _took_part(folder, each, office)
+        if is_inherited or took_part:
+            recipients = len(included(each.job, offices) - {office})
+            found.append(Withdrawn(each, is_inherited, took_part, recipients))
     exports = [x for x in noted_exports(folder) if any(x.job == each.number for each in found)]
     return Findings(office, roster.removed[office], found, exports, jobs[-1])
 
@@ -82,14 +84,12 @@ def _inherits(job: Job, removed: Collection[str]) -> bool:
     return bool(among(removed, inherited(job)))
 
 
-def _has_taught(folder: Path, kept: KeptJob, office: str) -> bool:
-    if _inherits(kept.job, [office]):
-        return True
+def _took_part(folder: Path, kept: KeptJob, office: str) -> bool:
     if not kept.commit.checkpoints and not kept.commit.running:
         return False
     status = read_status(folder, job_number(kept.commit.job))
     if status and status.clients:
-        return office in teachers_by_status(kept.job, status)
+        return any(each.name == office and each.micro_batches for each in status.clients)
     return includes(kept.job, office)  # no server can tell
 
 

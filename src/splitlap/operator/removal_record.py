@@ -40,7 +40,11 @@ def in_words(findings: Findings, now: float) -> str:
 
 
 def _job(withdrawn: Withdrawn) -> str:
-    how = "started from a model that it taught" if withdrawn.is_inherited else "it took part"
+    ways = {
+        "it took part": withdrawn.took_part,
+        "started from a model that it taught": withdrawn.is_inherited,
+    }
+    how = ", and the job ".join(way for way, is_so in ways.items() if is_so)
     has_model = withdrawn.kept.commit.final and withdrawn.kept.commit.checkpoints
     others = counted(withdrawn.recipients, "other office")
     fetched = f"Up to {others} may have fetched it." if has_model else "It has no finished model."
