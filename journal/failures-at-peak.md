@@ -52,6 +52,9 @@ So the cost is now weighed. A regrouping took about 45 s there: a drain, a save 
 - No drain begins while a checkpoint is open. One had stood still for 26 s until the earlier commit.
 - Cuts are spaced by that estimate too. Each generation had measured its saves afresh, and so made its first two 35 s apart.
 
+**The estimate is too low at rank 64.** The next run on those machines had that rank, no server sat out, and no checkpoint held the steps up for long. But the start waited only its usual 20 s, for a server that needed about 33,
+and its joining cost about 40 s. A save of 0.6 GB took 18 s there, and 44 to 51 s beside busy lanes. A regrouping's time should be measured and kept in the registry, which is not built.
+
 The first seconds are as before. With real processes, three servers kept 53 to 55% of their pace over the 27 s after a follower slowed, and 45 to 50% after the leader did. Its share is 30%.
 
 | tried | result |
