@@ -24,9 +24,10 @@ A server with high odds gets heavier passes and not more, since a version withou
 | A lag of 2, now | 2.4 s | 12.69 | 100% | 99% | 0.5 s |
 | **That, with a hundredth of the epochs and an eighth of the text** | 2.4 s | **12.96** | 100% | **94%** | 0.6 s |
 | Lockstep, on that text | 2.4 s | 7.26 | 64% | 82% | 7.4 s |
+| Release 0.4.0's defaults, on that text | 0.6 s | 9.57 | 73% | 36% | 39.2 s |
 
 The two pairs give 1.54x and 1.78x lockstep, against a target of 1.6x. The tier is at its capacity in both, so that figure is lockstep's own, and why it varied was not looked into. 
-In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last two they weigh in full, with five or six, and that is now the scenario.
+In the first four rows the absent had taught so little that their anchors hardly weighed: under one pass a version. In the last three they weigh in full, with five or six at a lag of 2, and that is now the scenario.
 A slice of `assistant` itself is as early in its job, so it understates what absences cost by about 5%.
 
 ## The reserve
