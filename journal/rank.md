@@ -78,8 +78,9 @@ So we meant to loosen the cap. phi-1_5 said the opposite. Mean training losses o
 | 64 | 1.03e-3 | 3.50 3.32 3.29 3.20 3.14 3.17 3.10 3.11 3.04 3.04 2.99 3.02 |
 | 64 | 2.06e-3 | 3.48 3.24 3.26 3.34 3.27 |
 | 128 | 1.24e-3, the cap as it was | 3.47 3.25 3.24 3.20 3.21 |
+| 128 | 0.63e-3, the cap as it is | 3.50 3.33 3.31 3.21 3.14 3.17 3.10 |
 
-The second was 0.26 above the first at version 14, and never caught up, and the third drew away from version 16. Both were stopped. The cap now falls with the root of the rank above 32, as the rate does: 0.88e-3 at rank 64, and 0.63e-3 at 128.
+The second was 0.26 above the first at version 14, and never caught up, and the third drew away from version 16. Both were stopped, and so was the fourth, which followed the first for its 28 versions. The cap now falls with the root of the rank above 32, as the rate does: 0.88e-3 at rank 64, and 0.63e-3 at 128.
 The scale models ran before that, at ranks that it does not touch, but for 64. **What the cap costs phi-1_5 over thousands of versions is not known.** A night's job steps at about 3.5e-4, where it would have 9e-4 with no lag. A run of that length, with and without the lag, is the next thing to do.
 
 Eight offices' chats on SmolLM2-135M-Instruct (`benchmarks.harness`, with no rounds) all gave every answer at rank 16 with no lag, and at rank 128 with every pass lagging by 1, under the earlier cap. Prose gained 0.107 and 0.129.

@@ -74,6 +74,12 @@ def test_absences_cost_busy_servers_their_anchors_and_a_slow_office_its_hours():
         assert absent.bottleneck == present.bottleneck
 
 
+def test_in_lockstep_an_office_that_is_away_misses_versions():
+    inputs = {"machines": replace(INSTANT, step=2), "work": (50,) * 4}
+    present, absent = (expect("train.mode=sync", **inputs, away=x) for x in (0, 0.5))
+    assert absent.seconds > 1.8 * present.seconds
+
+
 def test_a_tight_bound_slows_small_batches():
     result = expect("train.batch=1", "train.max_staleness=5")
     assert result.seconds == pytest.approx(2400 * 0.2 / 6, rel=0.02)  # K + 1 out at a time

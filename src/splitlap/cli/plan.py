@@ -105,7 +105,7 @@ def run(arguments: argparse.Namespace) -> int:
         console.print("The servers' speed is as stated, and their optimizer's time is left out.")
     when = "in those hours" if arguments.hours else "all day"
     if arguments.away:
-        when += f", but for {arguments.away:.0%} of the time"
+        when += f", less the {arguments.away:.0%} of the time that it is away"
     console.print(
         f"Measured on this machine, with cores for {server}an office: {plan.timed_office_cores}. "
         f"Each office is taken to have a box of its own, and to be on {when}."

@@ -225,9 +225,12 @@ def forecast(
         traffic.append(Traffic(name, office.link, round(tokens), round(up), round(down)))
     seconds = max(busiest, seconds + busy * scored * machines.forward.of(1) / lanes)
     alone = [scale * each.done * _pace(model, each) for each in model.offices]
-    if away and max(alone) / (1 - away) > seconds:  # an office cannot make up for its absences
-        seconds, bottleneck = max(alone) / (1 - away), max(stages, key=stages.__getitem__)
-    versions = scale * model.leader.version
+    versions, needed = scale * model.leader.version, max(alone)
+    if not job.train.bound:  # an office sends at most a window in each version
+        windows = max(each.done / each.core.train.most_in_flight for each in model.offices)
+        needed = max(needed, seconds * min(1, windows / max(1, model.leader.version)))
+    if away and needed / (1 - away) > seconds:  # an office cannot make up for its absences
+        seconds, bottleneck = needed / (1 - away), max(stages, key=stages.__getitem__)
     if job.train.max_seconds and seconds > job.train.max_seconds:
         traffic = [each.scaled(job.train.max_seconds / seconds) for each in traffic]
         merge_bytes *= job.train.max_seconds / seconds
