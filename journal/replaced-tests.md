@@ -286,7 +286,7 @@ A tester who wrote none of these read their diffs at a622571d, and ran some of t
 | `test_lone_answers` | Fixed. | Stricter. `test_families` and `test_earlier_jobs` keep their assertions, but bypass the new rule. |
 | `test_system_epochs`, too little text | It asserted that more epochs cure it, which was the leak. | Right, but it no longer shows the notice clearing. |
 
-These have had no independent check. None but the first two is a fault test.
+These have had no independent check. Only the first two and the last concern faults.
 
 | test | what it is now |
 |---|---|
@@ -296,3 +296,4 @@ These have had no independent check. None but the first two is a fault test.
 | `test_kernels`, `test_blocks` | The adapter is in int8 too, so two tolerances grew: from 1.5 to 3%, and from 8 to 10%. |
 | `test_system_answer_verdict` | The card must name the same offices as the ending. |
 | `test_protocol_graphs`, `test_cut`, `test_recipe`, `test_evaluate`, and the tests of rated rows | They follow the new rules for room, cuts, bits, recital and feedback. |
+| `taking_turns`, the clock of the shifts' tests | It hung once: the tier regrouped just after dusk, and dawn waited for that generation to start, which needs an office. Dawn now breaks whenever nobody is awake. Faults and assertions are unchanged. |

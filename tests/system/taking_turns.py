@@ -44,6 +44,7 @@ def start(words, regroups=False):
         is_asking = leader.evaluator.scoring or leader.anchoring.asked
         is_busy = leader.open or is_asking
         is_idle = leader.measures.started_at and leader.batching.is_idle(leader.plan.admitting)
+        is_idle = is_idle or not awake()  # a generation that begins between shifts never starts
         if is_busy or not is_idle or leader.finished or set(leader.directory.owners) != awake():
             busy_at[0] = now
         elif now - busy_at[0] > IDLE_SECONDS:
