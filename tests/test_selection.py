@@ -7,7 +7,7 @@ import pytest
 
 from splitlap.errors import UserError
 from splitlap.job import Clients, Job, Model, with_settings
-from splitlap.selection import among, included, includes, require_matched
+from splitlap.job.selection import among, included, includes, require_matched
 
 ALL = Job(Model("base"))
 OFFICES = dict.fromkeys(["leeds-1", "leeds-2", "Leeds", "york [old]"])

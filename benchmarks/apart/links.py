@@ -40,7 +40,7 @@ class StreamLinks(StreamNetwork):
     def host(self, name: str) -> str:
         return self._servers[name]
 
-    def can_cut(self, name: str) -> bool:
+    def can_save(self, name: str) -> bool:
         return role(name) == "client"
 
     def _fault(self, name: str, action: str) -> None:

@@ -5,11 +5,11 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from splitlap.cut import choose_cut
 from splitlap.job import Job
 from splitlap.learning.base import Base
-from splitlap.profiles import OfficeProfile, Speed
-from splitlap.recipe import resolve
+from splitlap.planning.cuts import choose_cut
+from splitlap.planning.profiles import OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import Snapshot, open_snapshot
 from splitlap.server.gathering import gathered_facts

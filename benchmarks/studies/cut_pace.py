@@ -17,13 +17,13 @@ from msgspec import convert, structs
 
 from benchmarks.runs import events
 from benchmarks.slices import last_office_pace
-from splitlap.cut import MERGING_SECONDS, choose_cut
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import draw_links
 from splitlap.lab.plan import model as plan
-from splitlap.profiles import Facts, Layer, OfficeProfile, Speed
+from splitlap.planning.cuts import MERGING_SECONDS, choose_cut
+from splitlap.planning.profiles import Facts, Layer, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.protocol.shard.admission import Costs
-from splitlap.recipe import resolve
 
 MIB, LAYERS, LEARNT_A_RANK, TRIPS = 2**20, 24, 18432, 10**9 // 512
 TENSOR_BYTES, SERVER_GRAPH_BYTES = MIB // 2, 24 * MIB

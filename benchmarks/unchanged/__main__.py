@@ -18,14 +18,18 @@ from tempfile import TemporaryDirectory
 from benchmarks.unchanged.probes import PROBES
 
 ROOT = Path(__file__).parents[2]
+PARTS = "src", "simulator"
 
 
-def source_of(version: str, scratch: Path) -> Path:
+def source_of(version: str, scratch: Path) -> str:
+    """Returns the search path of that version's product and simulator."""
     if Path(version, "src/splitlap").is_dir():
-        return Path(version, "src").resolve()
-    archive = subprocess.check_output(["git", "-C", ROOT, "archive", version, "src"])
-    subprocess.run(["tar", "-x", "-C", scratch], input=archive, check=True)
-    return scratch / "src"
+        for part in PARTS:
+            (scratch / part).symlink_to(Path(version, part).resolve())
+    else:
+        archive = subprocess.check_output(["git", "-C", ROOT, "archive", version, *PARTS])
+        subprocess.run(["tar", "-x", "-C", scratch], input=archive, check=True)
+    return f"{scratch / 'src'}{os.pathsep}{scratch}"
 
 
 def digests_of(version: str, probes: list[str]) -> dict[str, str]:

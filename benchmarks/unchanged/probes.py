@@ -46,11 +46,11 @@ PASS_JOBS = {
 
 def simulator() -> Results:
     """Every node's event log, under each kind of fault."""
-    from splitlap.lab.simulator.absences import simulate_absences
-    from splitlap.lab.simulator.deaths import simulate_deaths
-    from splitlap.lab.simulator.membership import simulate_membership
-    from splitlap.lab.simulator.scenario import draw, draw_with_lag, draw_with_loans
-    from splitlap.lab.simulator.world import simulate
+    from simulator.absences import simulate_absences
+    from simulator.deaths import simulate_deaths
+    from simulator.membership import simulate_membership
+    from simulator.scenario import draw, draw_with_lag, draw_with_loans
+    from simulator.world import simulate
 
     for seed in range(SEEDS):
         for drawn in draw, draw_with_lag, draw_with_loans:

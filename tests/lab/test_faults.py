@@ -31,7 +31,7 @@ class RecordingNetwork(Network):
     def __init__(self):
         self.actions = []
 
-    def can_cut(self, name):
+    def can_save(self, name):
         return name.startswith("client")
 
     def _fault(self, name, action):
@@ -249,7 +249,7 @@ def test_the_draw_follows_its_seed_and_suits_the_run():
 
     def draw(seed):
         plan = FaultPlan(seed=seed, random=Draw(count=200, seconds=60))
-        return draw_faults(plan, roles, RecordingNetwork().can_cut)
+        return draw_faults(plan, roles, RecordingNetwork().can_save)
 
     assert draw(1) == draw(1) != draw(2)
     on_servers = {fault.kind for fault in draw(1) if fault.target != "client"}

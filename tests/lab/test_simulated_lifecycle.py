@@ -6,9 +6,9 @@ from collections import Counter
 
 import pytest
 
-from splitlap.lab.simulator.lifecycle.operator import Operator
-from splitlap.lab.simulator.lifecycle.referee import Broken
-from splitlap.lab.simulator.lifecycle.world import simulate
+from simulator.lifecycle.operator import Operator
+from simulator.lifecycle.referee import Broken
+from simulator.lifecycle.world import simulate
 from splitlap.protocol.handover import hand_over
 from splitlap.protocol.lifecycle import backups, commands, orders, recovery, retention, witness
 from splitlap.protocol.lifecycle.progress import Progress

@@ -12,9 +12,9 @@ from tiny_models import relative_error
 from splitlap.job import Job, Model, OwnCut, continued, with_settings
 from splitlap.learning.answer_weights import answer_weights, prominence
 from splitlap.learning.blocks import ServerBlock
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.protocol import client as c
-from splitlap.recipe import resolve
 from splitlap.server.worker import Item, Task, Worker
 
 

@@ -9,8 +9,8 @@ from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.model import initial_weights
 from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.learning.soap import Soap
-from splitlap.profiles import Facts, OfficeProfile, Speed
-from splitlap.recipe import resolve
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 
 BATCH, VERSIONS, LENGTH = 64, 57, 64
 UNSET = Job(model=Model(name="any"), train=Train(sequence_length=LENGTH))

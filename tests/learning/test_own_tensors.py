@@ -20,7 +20,7 @@ from splitlap.learning.base import Base, open_weights
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.export import export
 from splitlap.learning.model_files import fingerprint
-from splitlap.profiles import Layer, Speed
+from splitlap.planning.profiles import Layer, Speed
 from splitlap.server.supplies import Supplies
 from splitlap.storage.commit import Commit
 from splitlap.storage.profiles import note_server

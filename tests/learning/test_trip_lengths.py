@@ -12,10 +12,10 @@ from splitlap.client.learner import Learner
 from splitlap.job import Job, Model, with_settings
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.learning.layout import Learnt
-from splitlap.lengths import trip_lengths, trip_scale
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.lengths import trip_lengths, trip_scale
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.protocol import client as c
-from splitlap.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.server.worker import Item, Sizes, Task, Worker

@@ -9,8 +9,8 @@ from splitlap.job import Job, Model, continued, with_settings
 from splitlap.learning.base import Base
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.step_size import Pace, Sums, step_size
-from splitlap.profiles import OfficeProfile, Speed
-from splitlap.recipe import resolve
+from splitlap.planning.profiles import OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.server.gathering import gathered_facts
 
 

@@ -6,9 +6,9 @@ import tracemalloc
 import msgspec
 import pytest
 
+from simulator.scenario import draw
+from simulator.world import simulate
 from splitlap.job import Job, Model, Train
-from splitlap.lab.simulator.scenario import draw
-from splitlap.lab.simulator.world import simulate
 from splitlap.operator.audit import audit_events
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges

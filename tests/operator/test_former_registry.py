@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from ports import reserved_address
 from test_recovery import JOB, S0, S1, cluster, commit, look, lose, recovered, write  # noqa: F401
 
+from simulator.lifecycle import operator
+from simulator.lifecycle.world import simulate
 from splitlap.errors import UserError
 from splitlap.lab.etcd import LocalEtcd
-from splitlap.lab.simulator.lifecycle import operator
-from splitlap.lab.simulator.lifecycle.world import simulate
 from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.recovery import recover

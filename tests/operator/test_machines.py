@@ -25,7 +25,7 @@ from splitlap.operator import control
 from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.monitoring.words import state
 from splitlap.operator.status import read_status
-from splitlap.profiles import OfficeProfile
+from splitlap.planning.profiles import OfficeProfile
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import ServerLoad, ServerStatus, Status
 from splitlap.server import absentees, peers

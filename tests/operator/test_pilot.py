@@ -11,11 +11,11 @@ from splitlap.cli.main import main
 from splitlap.client.dialler import FROM_SERVER, OfficeOptions
 from splitlap.client.requests import ask_folder, ask_weights, open_dialler
 from splitlap.errors import RunError, UserError
+from splitlap.job.selection import NOT_INCLUDED
 from splitlap.lab.notes import write_case_notes
 from splitlap.operator.checkpoints import last_commit
 from splitlap.operator.status import read_status
 from splitlap.protocol import messages as m
-from splitlap.selection import NOT_INCLUDED
 
 # ruff: noqa: F811 (the fixtures are imported)
 WEIGHTS = "adapter_model.safetensors"

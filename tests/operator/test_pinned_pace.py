@@ -7,12 +7,12 @@ import pytest
 from test_deployment import launcher, site  # noqa: F401
 
 from splitlap.operator.cluster import Cluster
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
+from splitlap.planning.sizing import sizing_of
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.ranges import Ranges
-from splitlap.recipe import resolve
 from splitlap.server import resizing
-from splitlap.sizing import sizing_of
 from splitlap.storage.commit import read_job
 from splitlap.storage.profiles import store_resolved
 

@@ -23,13 +23,13 @@ from splitlap.operator.cluster import Cluster, init_cluster
 from splitlap.operator.delivery import keep_start
 from splitlap.operator.serials import last_serial
 from splitlap.operator.status import _record_once, read_status
-from splitlap.profiles import Box, Layer, OfficeProfile, Speed
+from splitlap.planning.profiles import Box, Layer, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.lifecycle.commands import Close, End, Open, Save, Score
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.status import Status
-from splitlap.recipe import resolve
 from splitlap.server.enrol import open_server
 from splitlap.server.gathering import Gathering, gathered_facts
 from splitlap.server.watch import GenerationOver, Watch

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
 
+from simulator.connection import Connection
+from simulator.scenario import Fault, Scenario, make_job
+from simulator.world import World, simulate
 from splitlap.job import Clients, Model
-from splitlap.lab.simulator.connection import Connection
-from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
-from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import MOST_POINTS, Candidate, History, Sums
 from splitlap.protocol.leader.attendance import Attendance

@@ -12,14 +12,14 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
+from simulator import generation
+from simulator.absences import WithSpares, simulate_absences
+from simulator.connection import Connection
+from simulator.office import Learner
+from simulator.referee import Referee, Violation
+from simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
+from simulator.world import Result, World, simulate
 from splitlap.job import Model
-from splitlap.lab.simulator import generation
-from splitlap.lab.simulator.absences import WithSpares, simulate_absences
-from splitlap.lab.simulator.connection import Connection
-from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.referee import Referee, Violation
-from splitlap.lab.simulator.scenario import AMPLE_TRIPS, TOKENS, Fault, Scenario, make_job
-from splitlap.lab.simulator.world import Result, World, simulate
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
@@ -131,8 +131,8 @@ class Bowls:
             for name in held:
                 change[axis] = max(0, change[axis := 1 if name in self.day else 2])
             self.weights = self.weights + 0.1 * close.trips * change
-        if close.cut:
-            self.saved[close.cut] = self.weights
+        if close.barrier:
+            self.saved[close.barrier] = self.weights
 
 
 def named(*numbers):

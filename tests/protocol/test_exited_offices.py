@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from test_verdicts import at, scored, train
 
-from splitlap.lab.simulator.scenario import make_job
+from simulator.scenario import make_job
 from splitlap.protocol.evaluation import History, Sums
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account, Record

@@ -5,11 +5,11 @@ from itertools import pairwise
 
 import pytest
 
+from simulator import tier
+from simulator.referee import Violation
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, draw, make_job
+from simulator.world import World
 from splitlap.job import Train
-from splitlap.lab.simulator import tier
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, draw, make_job
-from splitlap.lab.simulator.world import World
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import replication
 from splitlap.protocol.generation import Failover

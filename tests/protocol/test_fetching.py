@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from splitlap.job import Clients, Job, Model
+from splitlap.job.selection import NOT_INCLUDED
 from splitlap.protocol.lifecycle.fetching import DIVERGED, UNAPPROVED, UNFINISHED, refusal
 from splitlap.protocol.lifecycle.orders import Orders
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict
 from splitlap.protocol.status import Status
-from splitlap.selection import NOT_INCLUDED
 
 MODEL = Reference(1, 1, "a" * 64)
 ENDED = Commit(checkpoints=(Kept(MODEL, ()),), final=Status(mode="async", ending="complete"))

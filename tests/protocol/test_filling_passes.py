@@ -6,8 +6,7 @@ from statistics import fmean
 import pytest
 from test_simulator_seeds import check
 
-from splitlap.job import Train
-from splitlap.lab.simulator.scenario import (
+from simulator.scenario import (
     TOKENS,
     TRIP_BYTES,
     OfficeSpec,
@@ -17,7 +16,8 @@ from splitlap.lab.simulator.scenario import (
     draw_with_loans,
     make_job,
 )
-from splitlap.lab.simulator.world import simulate
+from simulator.world import simulate
+from splitlap.job import Train
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.core import Shard
 from splitlap.protocol.shard.pipeline import Pass

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 from test_verdicts import Claim, Confirm, hello, train
 
+from simulator.scenario import make_job
 from splitlap.job import Clients
-from splitlap.lab.simulator.scenario import make_job
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.effects import KeepScores
 from splitlap.protocol.ledger import Record

@@ -6,7 +6,7 @@ from test_held_checkpoints import end, score_last
 from test_protocol_scenarios import hello, train
 from test_verdicts import at, evaluate, leader_with, scored, train_up_to
 
-from splitlap.lab.simulator.scenario import make_job
+from simulator.scenario import make_job
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.handover import hand_over
 from splitlap.protocol.leader.effects import Finish

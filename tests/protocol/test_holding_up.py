@@ -4,8 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from splitlap.job import Checkpoint, Train
-from splitlap.lab.simulator.scenario import (
+from simulator.scenario import (
     TOKENS,
     TRIP_BYTES,
     Fault,
@@ -13,7 +12,8 @@ from splitlap.lab.simulator.scenario import (
     Scenario,
     make_job,
 )
-from splitlap.lab.simulator.world import World
+from simulator.world import World
+from splitlap.job import Checkpoint, Train
 from splitlap.protocol.leader.checkpointing import Cadence
 from splitlap.protocol.shard.admission import Budget, Costs
 

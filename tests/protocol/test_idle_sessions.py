@@ -4,8 +4,8 @@ from random import Random
 
 import pytest
 
-from splitlap.lab.simulator.scenario import draw
-from splitlap.lab.simulator.world import World
+from simulator.scenario import draw
+from simulator.world import World
 from splitlap.protocol.shard.idle import Idle
 from splitlap.protocol.shard.line import Line
 

@@ -6,10 +6,10 @@ import pytest
 from test_failover import members, run, world_of
 from test_verdicts import hello, train
 
-from splitlap.lab.simulator.lobby import Lobby
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import draw, make_job
-from splitlap.lab.simulator.world import World
+from simulator.lobby import Lobby
+from simulator.referee import Violation
+from simulator.scenario import draw, make_job
+from simulator.world import World
 from splitlap.protocol import regrouping
 from splitlap.protocol.client import Client
 from splitlap.protocol.leader.core import Leader

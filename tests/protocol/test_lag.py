@@ -7,9 +7,8 @@ from statistics import fmean
 import pytest
 from test_protocol_graphs import COSTS
 
-from splitlap.job import Train
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import (
+from simulator.referee import Violation
+from simulator.scenario import (
     TOKENS,
     Fault,
     OfficeSpec,
@@ -17,7 +16,8 @@ from splitlap.lab.simulator.scenario import (
     draw_with_lag,
     make_job,
 )
-from splitlap.lab.simulator.world import simulate
+from simulator.world import simulate
+from splitlap.job import Train
 from splitlap.protocol.leader import core as leader
 from splitlap.protocol.shard.pipeline import Pipeline
 

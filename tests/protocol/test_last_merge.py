@@ -3,9 +3,9 @@
 import pytest
 from test_protocol_scenarios import offices, train
 
+from simulator.scenario import Fault, Scenario, make_job
+from simulator.world import simulate
 from splitlap.job import with_settings
-from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
 from splitlap.protocol.leader.core import Leader
 
 

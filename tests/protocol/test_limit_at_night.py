@@ -3,9 +3,9 @@
 import pytest
 from test_crew import WEEK, offices, train
 
+from simulator.scenario import Fault, Scenario, make_job
+from simulator.world import World
 from splitlap.job import with_settings
-from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
-from splitlap.lab.simulator.world import World
 
 
 def ended(small, *faults, grace=WEEK):

@@ -9,10 +9,10 @@ import pytest
 from msgspec import structs
 from test_protocol_graphs import COSTS
 
+from simulator.referee import Violation
+from simulator.scenario import TOKENS, OfficeSpec, Scenario, draw_with_loans, make_job
+from simulator.world import World, simulate
 from splitlap.job import Train
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, draw_with_loans, make_job
-from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.leader.broker import Broker
 from splitlap.protocol.shard.borrowing import Borrowing
 from splitlap.protocol.shard.effects import Accumulate

@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from test_failover import JOB, members, notice, run, times, world_of
 from test_holding_up import job, offices
 
+from simulator import server as simulated
+from simulator.membership import simulate_membership
+from simulator.referee import Violation
+from simulator.scenario import Fault, OfficeSpec, Scenario
+from simulator.world import World
 from splitlap.job import Checkpoint
-from splitlap.lab.simulator import server as simulated
-from splitlap.lab.simulator.membership import simulate_membership
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario
-from splitlap.lab.simulator.world import World
 from splitlap.protocol import generation, outage, probation, replication
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import Outage

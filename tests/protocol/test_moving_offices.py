@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
+from simulator.office import Office
+from simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
+from simulator.world import World
 from splitlap.job import Train
-from splitlap.lab.simulator.office import Office
-from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
 
 FIREWALLED = "server-2"
 

@@ -2,9 +2,9 @@
 
 import pytest
 
+from simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
+from simulator.world import simulate
 from splitlap.job import Train
-from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Log

@@ -9,9 +9,9 @@ from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_sick_servers import under_dying_leaders
 
-from splitlap.lab.simulator import tier
-from splitlap.lab.simulator.scenario import OfficeSpec, Scenario
-from splitlap.lab.simulator.world import World
+from simulator import tier
+from simulator.scenario import OfficeSpec, Scenario
+from simulator.world import World
 from splitlap.protocol.lifecycle.retention import left_on_server
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference
 

@@ -5,8 +5,8 @@ import dataclasses
 import pytest
 from test_protocol_scenarios import events, offices, train
 
-from splitlap.lab.simulator import world
-from splitlap.lab.simulator.scenario import Scenario, draw, make_job
+from simulator import world
+from simulator.scenario import Scenario, draw, make_job
 from splitlap.protocol.ledger import Account, Parts, Rereads
 
 NAME = "client-0"

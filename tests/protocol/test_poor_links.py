@@ -6,11 +6,11 @@ from itertools import pairwise
 import pytest
 from test_failover import run, times
 
+from simulator import tier
+from simulator.referee import Referee
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from simulator.world import World
 from splitlap.job import Train
-from splitlap.lab.simulator import tier
-from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
 from splitlap.protocol.messages import Gradient
 
 QUICK = tuple(OfficeSpec(f"good-{n}", 10**4, 0) for n in range(3))

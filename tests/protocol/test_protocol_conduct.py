@@ -3,10 +3,10 @@
 import pytest
 from test_protocol_scenarios import events, offices, train
 
-from splitlap.lab.simulator import world
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import Fault, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
+from simulator import world
+from simulator.referee import Violation
+from simulator.scenario import Fault, OfficeSpec, Scenario, make_job
+from simulator.world import simulate
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.conduct import MISFIT, OVERFLOW, Conduct
 from splitlap.protocol.shard.core import Shard

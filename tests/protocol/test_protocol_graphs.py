@@ -5,8 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from splitlap.job import Train
-from splitlap.lab.simulator.scenario import (
+from simulator.scenario import (
     TOKENS,
     TRIP_BYTES,
     Fault,
@@ -15,7 +14,8 @@ from splitlap.lab.simulator.scenario import (
     draw,
     make_job,
 )
-from splitlap.lab.simulator.world import simulate
+from simulator.world import simulate
+from splitlap.job import Train
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.core import FEWEST_PROVIDED_FOR
 from splitlap.protocol.shard.pipeline import Pipeline

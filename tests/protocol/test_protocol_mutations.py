@@ -4,10 +4,10 @@ from contextlib import suppress
 
 import pytest
 
-from splitlap.lab.simulator import generation, member, referee
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import draw
-from splitlap.lab.simulator.world import World
+from simulator import generation, member, referee
+from simulator.referee import Violation
+from simulator.scenario import draw
+from simulator.world import World
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import ledger
 from splitlap.protocol.leader import measures

@@ -6,10 +6,9 @@ from itertools import accumulate, pairwise
 import pytest
 from msgspec.structs import replace
 
-from splitlap.job import Train
-from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import (
+from simulator.office import Learner
+from simulator.referee import Referee
+from simulator.scenario import (
     TOKENS,
     TRIP_BYTES,
     Fault,
@@ -18,7 +17,8 @@ from splitlap.lab.simulator.scenario import (
     draw,
     make_job,
 )
-from splitlap.lab.simulator.world import simulate
+from simulator.world import simulate
+from splitlap.job import Train
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
 from splitlap.protocol.evaluation import Candidate, History, Sums

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import offices, train
 
-from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.scenario import Fault, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
+from simulator.office import Learner
+from simulator.scenario import Fault, Scenario, make_job
+from simulator.world import simulate
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.marks import Completions, Recital
 from splitlap.protocol.messages import Evaluate, Score

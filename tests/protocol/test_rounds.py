@@ -5,11 +5,11 @@ import dataclasses
 import pytest
 from test_protocol_scenarios import events, train
 
+from simulator.referee import Violation
+from simulator.rounds import run_with_rounds, simulate_rounds
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from simulator.world import World
 from splitlap.job import MOST_ROUNDS
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.rounds import run_with_rounds, simulate_rounds
-from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
 from splitlap.operator.audit.checks import audit_events
 from splitlap.protocol import messages as m
 from splitlap.protocol.client import Client

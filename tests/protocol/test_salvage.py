@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 from test_failover import JOB, members, run, times, world_of
 
+from simulator.deaths import simulate_deaths
+from simulator.referee import Violation
+from simulator.scenario import OfficeSpec, Scenario, make_job
+from simulator.world import World
 from splitlap.job import Train
-from splitlap.lab.simulator.deaths import simulate_deaths
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
@@ -123,7 +123,7 @@ def test_the_newest_merge_that_two_agree_on_is_kept_unless_any_has_a_doubt(offer
 def test_too_few_survivors_for_three_copies_roll_back_at_once(servers, rollbacks, rank):
     world = run(world_of(servers), 20)
     tier = world.tier.generation.members.values()
-    while any(each.unsaved.merged.is_cut for each in tier):  # or there is nothing to salvage
+    while any(each.unsaved.merged.is_barrier for each in tier):  # or there is nothing to salvage
         world.clock.step()
     died_at = world.clock.now
     world.tier.crash(members(world)[rank], 100)
@@ -185,8 +185,8 @@ def test_a_salvage_after_a_turn_is_in_doubt_until_the_others_have_taught_again()
 
 def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():
     flood = merge(2, bytes(salvage.MOST_LINE_BYTES + 1))
-    assert not record_after(merge(1, is_cut=True), flood, "committed", merge(3))
-    assert record_after(merge(1), flood, merge(3, is_cut=True), "committed", merge(4))
+    assert not record_after(merge(1, is_barrier=True), flood, "committed", merge(3))
+    assert record_after(merge(1), flood, merge(3, is_barrier=True), "committed", merge(4))
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 from test_verdicts import at, scored
 
-from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
+from simulator.office import Learner
+from simulator.referee import Referee
+from simulator.scenario import TOKENS, Fault, Scenario, make_job
+from simulator.world import simulate
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.messages import Score

@@ -4,9 +4,9 @@ from dataclasses import replace
 
 from test_failover import JOB, members, run, times
 
+from simulator.scenario import TOKENS, OfficeSpec, Scenario, draw, make_job
+from simulator.world import World
 from splitlap.job import Train
-from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, draw, make_job
-from splitlap.lab.simulator.world import World
 
 
 def until(world, condition):

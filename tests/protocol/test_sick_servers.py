@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import pytest
 from test_failover import JOB, longest_gap, members, run, times, world_of
 
+from simulator import tier
+from simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
+from simulator.world import World, simulate
 from splitlap.job import Checkpoint, Train
-from splitlap.lab.simulator import tier
-from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import Outage

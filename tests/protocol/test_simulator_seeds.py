@@ -2,8 +2,8 @@
 
 import pytest
 
-from splitlap.lab.simulator.scenario import draw
-from splitlap.lab.simulator.world import simulate
+from simulator.scenario import draw
+from simulator.world import simulate
 from splitlap.operator.audit import audit_events
 
 

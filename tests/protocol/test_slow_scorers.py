@@ -5,8 +5,8 @@ from copy import copy
 import pytest
 from test_crew import WEEK, widened_pilot
 
+from simulator.scenario import Fault
 from splitlap.job import Job, Model, Train
-from splitlap.lab.simulator.scenario import Fault
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Send

@@ -6,9 +6,9 @@ import pytest
 import test_crew
 from test_crew import WEEK, versions, widened_pilot  # noqa: F401
 
+from simulator.absences import WithSpares
+from simulator.scenario import Fault
 from splitlap.job import Job, Model
-from splitlap.lab.simulator.absences import WithSpares
-from splitlap.lab.simulator.scenario import Fault
 from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Account, Record, Rereads

@@ -5,10 +5,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from simulator.referee import Violation
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from simulator.world import World
 from splitlap.job import Model, Train
-from splitlap.lab.simulator.referee import Violation
-from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
 from splitlap.protocol.leader import spreading
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS
 from splitlap.protocol.leader.spreading import even_out

@@ -5,10 +5,10 @@ from collections import Counter
 import pytest
 from test_protocol_scenarios import events, offices, train
 
-from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import TOKENS, Fault, Scenario, make_job
-from splitlap.lab.simulator.world import simulate
+from simulator.office import Learner
+from simulator.referee import Referee
+from simulator.scenario import TOKENS, Fault, Scenario, make_job
+from simulator.world import simulate
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.messages import Score
 

@@ -8,7 +8,7 @@ from test_crew import WEEK, run
 from test_protocol_scenarios import events
 from test_verdicts import at, evaluate, leader_with, scored, train_up_to
 
-from splitlap.lab.simulator.scenario import Fault
+from simulator.scenario import Fault
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.turns import Turns, in_doubt
 

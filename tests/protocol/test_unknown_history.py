@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from test_protocol_scenarios import offices, train
 from test_verdicts import loss_by_steps, scored  # noqa: F401
 
-from splitlap.lab.simulator.scenario import Scenario, make_job
-from splitlap.lab.simulator.world import simulate
+from simulator.scenario import Scenario, make_job
+from simulator.world import simulate
 from splitlap.protocol.evaluation import FINAL_NATS, Candidate, History, Sums
 from splitlap.protocol.handover import hand_over
 

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 from test_protocol_scenarios import events, hello, offices, train
 
+from simulator.office import Learner
+from simulator.referee import Referee
+from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from simulator.world import World, simulate
 from splitlap.job import Clients
-from splitlap.lab.simulator.office import Learner
-from splitlap.lab.simulator.referee import Referee
-from splitlap.lab.simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World, simulate
 from splitlap.protocol.evaluation import FINAL_NATS, Candidate, History, Sums
 from splitlap.protocol.leader.checkpointing import OpenCheckpoint
 from splitlap.protocol.leader.core import Leader

@@ -76,7 +76,7 @@ class Server:
 
     def merge(self):
         self.merges.merges += 1
-        self.feed.add(b"", b"", self.pipeline.version, cut=False)
+        self.feed.add(b"", b"", self.pipeline.version, barrier=False)
 
     def run(self, length_of=lambda _: 1, is_training=True, has_time=True):
         """Runs all passes, and returns them. A target names the version that gave it."""

@@ -6,14 +6,14 @@ import pytest
 import torch
 from msgspec.structs import replace
 
-from splitlap.cut import choose_cut
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train, continued, with_settings
 from splitlap.learning.layout import Layout
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.cuts import choose_cut
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.tier_messages import Close
-from splitlap.recipe import resolve
 from splitlap.server.collective import Collective
 from splitlap.server.replica import Merging, Replica
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock, holds_sum

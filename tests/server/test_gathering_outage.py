@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from splitlap.job import Job, Model
-from splitlap.profiles import OfficeProfile, Speed
+from splitlap.planning.profiles import OfficeProfile, Speed
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.ledger import Record
 from splitlap.server import gathering

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from registries import submit
 from test_upkeep import CLUSTER, ENDED, JOB, OLD, story  # noqa: F401
 
+from simulator.scenario import make_job
 from splitlap.errors import UserError
 from splitlap.job import Train
-from splitlap.lab.simulator.scenario import make_job
 from splitlap.operator.checkpoints import kept_checkpoints, load_record
 from splitlap.operator.control import request_stop
 from splitlap.operator.monitoring.fleet import with_fleet

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
+from simulator.world import World
 from splitlap.job import Train
-from splitlap.lab.simulator.scenario import TOKENS, OfficeSpec, Scenario, make_job
-from splitlap.lab.simulator.world import World
 from splitlap.server.tier import Tier
 from splitlap.storage.commit import Commit
 

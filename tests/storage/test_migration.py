@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from splitlap.lab.simulator.lifecycle.stores import MemoryRegistry
+from simulator.lifecycle.stores import MemoryRegistry
 from splitlap.protocol.lifecycle.commands import Resume
 from splitlap.protocol.scores import Candidate, Sums
 from splitlap.storage.changes import change

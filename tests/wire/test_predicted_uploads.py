@@ -9,10 +9,10 @@ from splitlap.lab.network.links import LinkSettings
 from splitlap.lab.plan.forecasts import Holding, forecast
 from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.lab.plan.timing import Timing
-from splitlap.lengths import trip_lengths
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.lengths import trip_lengths
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve
 from splitlap.protocol.shard.admission import Costs
-from splitlap.recipe import resolve
 from splitlap.wire import trellis
 from splitlap.wire.codec import Codec, CodecError, office_codec
 

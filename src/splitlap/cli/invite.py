@@ -9,13 +9,13 @@ from pathlib import Path
 from splitlap.cli.common import add_cluster_argument
 from splitlap.cli.etcd import member_host, read_pem
 from splitlap.errors import UserError
+from splitlap.job.selection import included, unmatched
 from splitlap.operator.cluster import Cluster, reaching_registry
 from splitlap.operator.control import supply_servers
 from splitlap.operator.etcd_authority import EtcdAuthority
 from splitlap.operator.etcd_keys import has_key
 from splitlap.operator.holdings import announce, before_replacing
 from splitlap.operator.opening import require_current
-from splitlap.selection import included, unmatched
 from splitlap.storage.commit import read_job
 from splitlap.text import counted
 from splitlap.wire.credentials import INVITE_LIFETIME

@@ -10,10 +10,10 @@ from rich.console import Console
 from rich.filesize import decimal
 from rich.table import Table
 
-from splitlap.choices import in_words
 from splitlap.cli.common import add_job_arguments, positive_count
 from splitlap.client.hours import Hours
 from splitlap.job import Job, load_job
+from splitlap.job.choices import in_words
 from splitlap.lab.plan.forecasts import plan_job
 from splitlap.lab.plan.results import Forecast, Plan
 from splitlap.operator.monitoring.words import ADVICE, duration

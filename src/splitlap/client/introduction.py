@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from splitlap.client.arrival import telling_progress
 from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
 from splitlap.client.preparation import base_model, office_snapshot, text_model
-from splitlap.cut import has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.memory import free_bytes
 from splitlap.learning.speed import measure_speed
-from splitlap.profiles import OfficeProfile, Speed
+from splitlap.planning.cuts import has_choice
+from splitlap.planning.profiles import OfficeProfile, Speed
+from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol import messages as m
-from splitlap.recipe import trip_tokens
 from splitlap.records.reading import FIRST_PART, Size
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.probe import measure_mbps

@@ -28,7 +28,7 @@ from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.preference import RatedAnswers, Rewards, Weights
 from splitlap.learning.speed import made_up_tokens
 from splitlap.learning.stack import Graph
-from splitlap.lengths import trip_length
+from splitlap.planning.lengths import trip_length
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect

@@ -39,6 +39,7 @@ from splitlap.client.session import (
 )
 from splitlap.errors import RunError, UserError
 from splitlap.job import job_number
+from splitlap.job.selection import NOT_INCLUDED
 from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
@@ -47,7 +48,6 @@ from splitlap.protocol.terms import Objection
 from splitlap.records.held_out import may_split_otherwise
 from splitlap.records.snapshot import SNAPSHOT
 from splitlap.records.snapshot_file import read_accepted
-from splitlap.selection import NOT_INCLUDED
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
 from splitlap.text import counted, printable

@@ -1,1 +1,1 @@
-"""A whole cluster on one machine: shaped links, faults, comparisons and the simulator."""
+"""A whole cluster on one machine: shaped links, faults, comparisons and forecasts."""

@@ -9,6 +9,7 @@ from pathlib import Path
 from splitlap.client.enrol import CREDENTIALS_FILE
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.job.selection import among
 from splitlap.lab import forkserver
 from splitlap.lab.cores import CorePlan
 from splitlap.lab.etcd import LocalEtcd
@@ -18,7 +19,6 @@ from splitlap.lab.network import draw_links, open_network
 from splitlap.lab.nodes import LOG, Node, Role, Supervisor
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, init_cluster
 from splitlap.records.pseudonyms.options import local_privacy
-from splitlap.selection import among
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.rollout import use_newest_formats
 from splitlap.wire.invite import check_name

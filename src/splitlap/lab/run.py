@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from splitlap.errors import UserError
 from splitlap.job import Job, keeping_budget, keeping_length, keeping_replay, with_text
+from splitlap.job.selection import among
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
 from splitlap.lab.dealt_files import following_exclusions
@@ -41,7 +42,6 @@ from splitlap.operator.opening import cluster_folder
 from splitlap.operator.serials import last_serial
 from splitlap.operator.status import read_status
 from splitlap.protocol.status import Status
-from splitlap.selection import among
 from splitlap.storage.registry import RegistryUnavailable
 
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]

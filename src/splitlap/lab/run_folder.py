@@ -11,9 +11,9 @@ from tempfile import mkdtemp
 
 import msgspec
 
-from splitlap.choices import Choices, choices
 from splitlap.errors import UserError
 from splitlap.job import Job, StartText, require_resumable
+from splitlap.job.choices import Choices, choices
 from splitlap.lab.outputs import LOCK, MADE_BEFORE_NODES, MADE_BY_A_RUN, RECORD, SUMMARY
 from splitlap.lab.summary import Summary
 from splitlap.learning.model_files import relocated

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from splitlap.choices import Choices
+from splitlap.job.choices import Choices
 from splitlap.operator.monitoring.scorecards import sentences
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.ranges import Ranges

@@ -18,7 +18,7 @@ from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.precision import Interrupt, allows_integers, int8_spares_office
 from splitlap.learning.stack import Stack, Stem
 from splitlap.learning.threads import executor, trim_heap, use_cores
-from splitlap.profiles import Box, Layer, Speed
+from splitlap.planning.profiles import Box, Layer, Speed
 
 CPU = torch.device("cpu")
 TRIALS = 3  # the quickest counts, since the first warms up and others may share the machine

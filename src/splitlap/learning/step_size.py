@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitlap.job import Job, Train
-from splitlap.recipe import NOISE_POWER, calm, harmless_lag, noise, trip_tokens
+from splitlap.planning.recipe import NOISE_POWER, calm, harmless_lag, noise, trip_tokens
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
 WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import NEWEST_KEYS, Job, continued, job_number
+from splitlap.job.selection import included, require_matched
 from splitlap.learning.model_files import base_folder, has_digest, is_model, relocated
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.cluster import Cluster
@@ -17,6 +18,7 @@ from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, ke
 from splitlap.operator.lineage import require_none_removed, with_noted_teachers
 from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
 from splitlap.operator.serials import give, last_serial
+from splitlap.planning.sizing import without_pace
 from splitlap.protocol.lifecycle.commands import (
     JOB_CHANGED,
     Approve,
@@ -28,9 +30,7 @@ from splitlap.protocol.lifecycle.commands import (
     ended,
 )
 from splitlap.protocol.removal import inherited, teachers_by_status
-from splitlap.selection import included, require_matched
 from splitlap.server.model_check import check_job, mark_checked
-from splitlap.sizing import without_pace
 from splitlap.storage import changes, profiles
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import Commit, read_commit, read_job

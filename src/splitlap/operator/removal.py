@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import SHORT_DIGEST, Job, Model, job_number
+from splitlap.job.selection import included, includes
 from splitlap.learning.model_files import base_folder, has_digest
 from splitlap.operator import control, holdings
 from splitlap.operator.delivery import given_folder
@@ -19,7 +20,6 @@ from splitlap.operator.lineage import Export, noted_exports
 from splitlap.operator.opening import commanding, is_run, require_current
 from splitlap.operator.status import read_status
 from splitlap.protocol.removal import among, inherited
-from splitlap.selection import included, includes
 from splitlap.storage.jobs import KeptJob, all_jobs
 from splitlap.storage.rollout import read_rollout
 from splitlap.storage.roster import Removal

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import msgspec
 
-from splitlap.choices import Choices, choices, with_choices
 from splitlap.errors import UserError
 from splitlap.job import Job, StartText
+from splitlap.job.choices import Choices, choices, with_choices
 
 FAULTS = "faults.jsonl"
 LOCK = "run.lock"

@@ -10,16 +10,16 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
+from splitlap.job.selection import included
 from splitlap.operator.checkpoints import load_record
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.opening import is_run, open_cluster, published, require_current
+from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import ClientLoad, ClientStatus, Status
 from splitlap.protocol.terms import awaits_consents, undecided
-from splitlap.recipe import trip_tokens
-from splitlap.selection import included
 from splitlap.server import peers
 from splitlap.storage import commit as keys
 from splitlap.storage import profiles

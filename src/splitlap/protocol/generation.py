@@ -614,7 +614,7 @@ class Failover(Core):
         """Whether to leave a scoring under way to the next generation, which has the newcomer."""
         has_waited = self.now - self._joining_since > SCORES_AWAITED_SECONDS
         is_overdue = self.now - self._unscored[1] > LONGEST_UNSCORED_SECONDS
-        return has_waited and not (is_overdue or leader.evaluator.holds_up_cut(self.now))
+        return has_waited and not (is_overdue or leader.evaluator.holds_up_barrier(self.now))
 
     def _is_worth_regrouping(self, newcomers: int) -> bool:
         """Tells whether they could have repaid a regrouping since the last planned stop."""

@@ -23,7 +23,7 @@ ADDED_FROM, MOST_ADDED = 2**48, 2**30
 ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37
 ROUND_EPOCHS = 1_000_000  # round n is the epoch n after this, which no job reaches
 MOST_REREADS = 500  # so that a Hello stays small
-LONGEST_DELAY_SECONDS = 30  # of a cut, for a micro-batch that it would make too old
+LONGEST_DELAY_SECONDS = 30  # of a barrier, for a micro-batch that it would make too old
 Added = Annotated[int, Meta(ge=0, lt=MOST_ADDED)]  # micro-batches an epoch
 
 

@@ -11,7 +11,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from splitlap.job import FIRST_JOB, Job, JobId, Train
-from splitlap.profiles import OfficeProfile
+from splitlap.planning.profiles import OfficeProfile
 from splitlap.protocol.answers import CHECKED_BATCHES, Standing
 from splitlap.protocol.ledger import Account, BlockId, Rereads
 from splitlap.protocol.marks import OfficeMarks

@@ -1,6 +1,6 @@
 """How the survivors of a generation that has failed save its last whole merge.
 
-1. At a merge, both blocks hold exactly what the ledger shows, as they do at a cut. So the leader
+1. At a merge, both blocks hold exactly what the ledger shows, as at a barrier. So the leader
    tells every server each merge's changes to the ledger, and each keeps the last merge for which
    it has both those and the stepped weights.
 2. Before the next generation, each survivor offers that merge as a checkpoint. It does so only if
@@ -51,7 +51,7 @@ class Keeping(NamedTuple):
 class Gatherings:
     """Decides, alike on every server, at which merges they gather the optimizers' state.
 
-    A cut always does. Other merges do as rule 5 demands, before the checkpoint `pays_until`.
+    A barrier always does. Other merges do as rule 5 demands, before the checkpoint `pays_until`.
     """
 
     def __init__(self, train: Train, start: Record, servers: int, pays_until: int = EVER) -> None:
@@ -65,11 +65,11 @@ class Gatherings:
         self._version += 1
         if not close.merge:
             return None
-        self._checkpoint = close.cut or self._checkpoint
+        self._checkpoint = close.barrier or self._checkpoint
         may_exchange = self._may_survive and self._checkpoint < self._pays_until
         missed = self._missed + self._version - self._gathered_at + self._momentum
         is_borne = _may_miss(missed, self._version + ADVANCE * close.versions_to_come)
-        if close.cut is None and (is_borne or not may_exchange):
+        if close.barrier is None and (is_borne or not may_exchange):
             return Keeping(False, may_exchange, missed if is_borne else None)
         self._gathered_at = self._version
         return Keeping(True, may_exchange, self._missed)
@@ -89,7 +89,7 @@ class Unsaved(Generic[T]):
         self._told: deque[Merged] = deque()
         self._stepped: deque[tuple[T | None, int | None]] = deque()
         self._lines: list[dict[str, bytes] | None] = []  # by merge. None: there were too many
-        self._line_bytes = self._lines_at_cut = 0
+        self._line_bytes = self._lines_at_barrier = 0
 
     def told(self, merged: Merged) -> None:
         self._told.append(merged)
@@ -100,12 +100,12 @@ class Unsaved(Generic[T]):
         self._pair()
 
     def committed(self) -> None:
-        """Drops the log lines up to the cut, since their servers have synced them."""
-        del self._lines[: self._lines_at_cut]
-        self._line_bytes, self._lines_at_cut = sum(map(_size, filter(None, self._lines))), 0
+        """Drops the log lines up to the barrier, since their servers have synced them."""
+        del self._lines[: self._lines_at_barrier]
+        self._line_bytes, self._lines_at_barrier = sum(map(_size, filter(None, self._lines))), 0
 
     def lines(self) -> dict[str, list[bytes]]:
-        """Returns each server's log lines, in pieces, from the last commit's cut to this merge."""
+        """Returns each server's log lines, in pieces, from the last commit's barrier to here."""
         servers = self.merged.lines if self.merged else ()
         return {server: [each[server] for each in self._lines if each] for server in servers}
 
@@ -148,9 +148,9 @@ class Unsaved(Generic[T]):
         self._lines.append(merged.lines)
         self._line_bytes += _size(merged.lines)
         if self._line_bytes > MOST_LINE_BYTES:
-            self._lines, self._line_bytes, self._lines_at_cut = [None], 0, 0
-        if merged.is_cut:
-            self._lines_at_cut = len(self._lines)
+            self._lines, self._line_bytes, self._lines_at_barrier = [None], 0, 0
+        if merged.is_barrier:
+            self._lines_at_barrier = len(self._lines)
 
 
 def choose(answers: Iterable[f.Offer | f.Veto | None]) -> f.Offer | None:

@@ -15,7 +15,7 @@ class Standstill:
         self._learnt_at = self._unsaved_since = inf
 
     def notice(self, status: Status, due: Checkpoint, now: float, gap: float = 0) -> str:
-        """Takes each status that this server makes, and the `gap` that it leaves between cuts."""
+        """Takes each status that this server makes, and its `gap` between barriers."""
         if status.ending:
             self._version = self._checkpoint = -1
             return ""

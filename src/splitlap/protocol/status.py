@@ -4,8 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from splitlap.choices import Choices
-from splitlap.profiles import Whole
+from splitlap.job.choices import Choices
+from splitlap.planning.profiles import Whole
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.scorecard import Scorecards

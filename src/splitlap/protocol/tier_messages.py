@@ -90,20 +90,20 @@ class Tally(Message, frozen=True):
 
 class Closed(Message, frozen=True):
     tally: Tally
-    accounts: dict[str, Account]  # only at a cut
+    accounts: dict[str, Account]  # only at a barrier
     changed: dict[str, Account] = field(default_factory=dict)  # at a merge, since the last
     lines: bytes = b""  # likewise, of its event log. The shell adds them
     is_merge: bool = False
 
 
 class Copied(Message, frozen=True):
-    """The server has stepped both blocks to the cut, and its event log is on disk."""
+    """The server has stepped both blocks to the barrier, and its event log is on disk."""
 
     weights_digest: str
 
 
 class BlownUp(Message, frozen=True):
-    """A merge took the shared block beyond what can be sent. It precedes that cut's Copied."""
+    """A merge took the shared block beyond what can be sent. It precedes that barrier's Copied."""
 
 
 class Scored(Message, frozen=True):
@@ -227,7 +227,7 @@ class Close(Message, frozen=True):
     batch: int
     progress: float
     merge: bool  # step the shared client block too
-    cut: int | None  # and write both blocks as the checkpoint of this number
+    barrier: int | None  # and write both blocks as the checkpoint of this number
     share: Retired = 1.0
     shift: Retired = None
     blend: Retired = None
@@ -260,8 +260,8 @@ class Merged(Message, frozen=True):
     merges: int
     tokens: int
     seconds: float
-    is_cut: bool
-    may_save: bool  # no verdict or score forbade a cut here
+    is_barrier: bool
+    may_save: bool  # no verdict or score forbade a barrier here
     score_in_seconds: float
     shifts: Retired = None
     accounts: dict[str, Account] = field(default_factory=dict)  # those that have changed

@@ -111,8 +111,8 @@ def stretches_of(new: Sequence[Piece | None], texts: Sequence[str]) -> list[Stre
     for run in runs:
         pieces = []
         for above, at in enumerate(run):
-            is_cut = at == runs[-1][-1] < len(new) - 1
-            text = texts[at].rstrip("\n> ") if is_cut else texts[at]
+            is_barrier = at == runs[-1][-1] < len(new) - 1
+            text = texts[at].rstrip("\n> ") if is_barrier else texts[at]
             piece = new[at] or Piece(b"", 0, False)
             pieces.append(piece._replace(lines=text.count("\n"), lead=min(piece.lead, above)))
         learnt = sum(len(texts[at]) for at in run if new[at])

@@ -18,7 +18,7 @@ from splitlap import host
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.learning.positions import longest_input
-from splitlap.lengths import LONGEST_DERIVED
+from splitlap.planning.lengths import LONGEST_DERIVED
 from splitlap.protocol.ledger import Account
 from splitlap.records.batches import Snapshot as Snapshot
 from splitlap.records.contents import Contents, Withdrawal

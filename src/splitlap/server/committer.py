@@ -265,7 +265,7 @@ class Committer:
         if len(effect.digests) != 1:
             self.member.unsaved.is_doubted = True
             raise GenerationOver("the servers' copies of the weights differ")
-        saved = self._engine.at_cut(self.member, effect.record)
+        saved = self._engine.at_barrier(self.member, effect.record)
         timeline, is_holding = self.watch.own_commit.timeline, holds_sum(self.job, saved)
         reference, files = await asyncio.to_thread(saved.sealed, timeline, self.copies.room)
         files = self.copies.share(reference, files)

@@ -1,6 +1,6 @@
 """One server's copies of checkpoints: in its memory, on its disk, or fetched from another server.
 
-- Every member has a checkpoint's tensors from the cut. It builds the files from those, so neither a
+- Every member has a checkpoint's tensors from the barrier. It builds the files itself, so neither a
   save nor a rollback sends them over the network. It fetches only a file whose digest is wrong,
   as when another kind of processor has rounded a last bit differently.
 - A search for a checkpoint belongs to the server and not to a generation, and gives up no source.

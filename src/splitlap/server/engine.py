@@ -162,17 +162,17 @@ class Engine:
         )
         return member
 
-    def at_cut(self, member: Member, record: Record) -> Contents:
-        assert member.at_cut is not None
-        cut, layouts = member.at_cut.result(), self.layouts(member.job)
+    def at_barrier(self, member: Member, record: Record) -> Contents:
+        assert member.at_barrier is not None
+        barrier, layouts = member.at_barrier.result(), self.layouts(member.job)
         return Contents(
             record,
             member.job,
-            cut.client,
-            cut.weights,
-            cut.optimizer,
+            barrier.client,
+            barrier.weights,
+            barrier.optimizer,
             layouts,
-            cut.client_optimizer,
+            barrier.client_optimizer,
         )
 
     async def seconds_a_micro_batch(self) -> float:

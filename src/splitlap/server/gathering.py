@@ -13,7 +13,6 @@ from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
-from splitlap.cut import choose_cut, has_choice
 from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.layout import Learnt
@@ -25,17 +24,18 @@ from splitlap.learning.speed import measure_server
 from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
 from splitlap.learning.weight_size import weight_size
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.cuts import choose_cut, has_choice
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve, trip_tokens
+from splitlap.planning.sizing import as_expected, sizing_of
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End
 from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS, STALE_VIEW_SECONDS
 from splitlap.protocol.status import ClientLoad, ClientStatus, Ending, Sighting, Status
 from splitlap.protocol.terms import awaits_consents, undecided
 from splitlap.protocol.turns import LITTLE
-from splitlap.recipe import resolve, trip_tokens
 from splitlap.server.lanes import NARROW_VALUES, count_lanes
 from splitlap.server.watch import GenerationOver, Watch
-from splitlap.sizing import as_expected, sizing_of
 from splitlap.storage import profiles
 from splitlap.storage.commit import STATUS_FILE
 from splitlap.storage.registry import RegistryUnavailable

@@ -16,16 +16,16 @@ class LogHeads:
 
     def __init__(self, log: EventLog, begin: Begin) -> None:
         self._log, self._begin = log, begin
-        self._part_at_cut, self._part_with_ledger = 0, -1
+        self._part_at_barrier, self._part_with_ledger = 0, -1
 
-    def before_cut(self) -> None:
-        """Notes the log's part, since a ledger is of use only in the part that has its cut."""
-        self._part_at_cut = self._log.rotations
+    def before_barrier(self) -> None:
+        """Notes the log's part, since a ledger is of use only in the part that has its barrier."""
+        self._part_at_barrier = self._log.rotations
 
     def sealed(self, files: Mapping[str, bytes]) -> None:
-        if self._part_at_cut == self._part_with_ledger:
+        if self._part_at_barrier == self._part_with_ledger:
             return
-        self._part_with_ledger, begin = self._part_at_cut, self._begin
+        self._part_with_ledger, begin = self._part_at_barrier, self._begin
         record = read_record(files[RECORD_FILE])
         accounts = record.accounts.items()
         self._log.write(

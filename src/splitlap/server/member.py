@@ -67,7 +67,7 @@ Taken = tuple[Tensor, dict[str, Tensor]]  # a block's weights and state, as one 
 
 
 @dataclass(frozen=True)
-class AtCut:
+class AtBarrier:
     weights: Tensor
     optimizer: dict[str, Tensor]
     client: Tensor
@@ -106,7 +106,7 @@ class Member:
         self.shard.set_pace(lanes.seconds_per_micro_batch)
         self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
-        self.at_cut: asyncio.Future[AtCut] | None = None
+        self.at_barrier: asyncio.Future[AtBarrier] | None = None
         self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
         self._weights = {start.record.version: self._saved_weights}
         self._reference = Reference(self._starting_model)
@@ -230,17 +230,17 @@ class Member:
             return
         if isinstance(message, t.Committed):
             self.unsaved.committed()
-            assert self.at_cut is not None
-            cut, self.at_cut = self.at_cut.result(), None
-            weights = cut.weights.to(self.replica.weights, copy=True)
-            self._saved_weights = self._for_passes(cut.client, weights)
+            assert self.at_barrier is not None
+            saved, self.at_barrier = self.at_barrier.result(), None
+            weights = saved.weights.to(self.replica.weights, copy=True)
+            self._saved_weights = self._for_passes(saved.client, weights)
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
             return
         elif isinstance(message, t.StartEvaluation):
             self._scored_weights = self._saved_weights
-        elif isinstance(message, t.Close) and message.cut is not None:
-            self.log_heads.before_cut()
+        elif isinstance(message, t.Close) and message.barrier is not None:
+            self.log_heads.before_barrier()
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
         self.poller.soon()
 
@@ -546,9 +546,9 @@ class Member:
             above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
             keep = partial(self.unsaved.stepped, missed_versions=keeping.missed_versions)
             self._run(self._merger, keep, self._at_merge, above, keeping)
-        if close.cut is not None:
-            self.at_cut = self._run(self._merger, None, self._copy_state, above)
-            self.poller.spawn(self._report_copied(self.at_cut))
+        if close.barrier is not None:
+            self.at_barrier = self._run(self._merger, None, self._copy_state, above)
+            self.poller.spawn(self._report_copied(self.at_barrier))
 
     def _start_merge(self, step: s.Step) -> None:
         part, self._merge = self._merge, PartialMerge.empty(self._learnt_size, self.job)
@@ -801,12 +801,12 @@ class Member:
         blocks = weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped)
 
-    def _copy_state(self, server: Future[Taken]) -> AtCut:
+    def _copy_state(self, server: Future[Taken]) -> AtBarrier:
         (weights, _), shared = server.result(), self._shared.result()
         digest = weights_digest(weights, shared.replica.weights)
         blocks = self._in_room({"client": shared.held, "server": weights})
         above, below = self._gathered  # by this merge
-        return AtCut(blocks["server"], above, blocks["client"], below, digest)
+        return AtBarrier(blocks["server"], above, blocks["client"], below, digest)
 
     def _state(self, replica: Replica) -> dict[str, Tensor]:
         if len(self._begin.members) == 1:  # so nothing is gathered
@@ -816,7 +816,7 @@ class Member:
     def _in_room(self, tensors: dict[str, Tensor]) -> dict[str, Tensor]:
         return in_room(tensors, self._room)
 
-    async def _report_copied(self, at_cut: asyncio.Future[AtCut]) -> None:
-        digest = (await at_cut).digest
+    async def _report_copied(self, at_barrier: asyncio.Future[AtBarrier]) -> None:
+        digest = (await at_barrier).digest
         await asyncio.to_thread(self.log.sync)  # so that the audit can account for what commits
         self.to_leader(t.Copied(digest))

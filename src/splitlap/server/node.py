@@ -17,8 +17,10 @@ from msgspec.structs import asdict, replace
 from splitlap import activity
 from splitlap.errors import RunError, UserError
 from splitlap.job import UNNAMED, Job, Local, job_number
+from splitlap.job.selection import NOT_INCLUDED, includes
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
+from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol import messages as m
 from splitlap.protocol import removal
 from splitlap.protocol.generation import LEAVE_SECONDS
@@ -30,8 +32,6 @@ from splitlap.protocol.rollout import has_newest_formats
 from splitlap.protocol.shard.effects import HangUp
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
-from splitlap.recipe import trip_tokens
-from splitlap.selection import NOT_INCLUDED, includes
 from splitlap.server import peers
 from splitlap.server.absentees import keep_reporting_commit, keep_telling, overhear
 from splitlap.server.bequests import ANCHORS_PATH, bequeath, inherit, keep_bequeathing, keep_spares

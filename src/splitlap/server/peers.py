@@ -54,7 +54,7 @@ class Begin(Message, frozen=True):
 
 
 class Sealed(Message, frozen=True):
-    """The open checkpoint, but for its tensors, which every member has from the cut."""
+    """The open checkpoint, but for its tensors, which every member has from the barrier."""
 
     reference: Reference
     files: dict[str, bytes]
@@ -70,7 +70,7 @@ class ProbePeers(Message, frozen=True):
 
 
 class Stranded(Message, frozen=True):
-    """Lines of a member's log from before the cut, which its own disk has not taken."""
+    """Lines of a member's log from before the barrier, which its own disk has not taken."""
 
     lines: bytes
 

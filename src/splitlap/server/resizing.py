@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from splitlap.errors import UserError
 from splitlap.job import Job, with_rank
+from splitlap.planning.sizing import RANK, resized
 from splitlap.protocol.ledger import Account
 from splitlap.server.watch import GenerationOver, Watch
 from splitlap.server.worker import require_room
-from splitlap.sizing import RANK, resized
 from splitlap.storage import profiles
 from splitlap.storage.registry import RegistryUnavailable
 

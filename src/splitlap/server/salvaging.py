@@ -99,5 +99,7 @@ def packed_lines(lines: bytes) -> bytes:
 def lines_up_to(offer: f.Offer) -> dict[str, bytes]:
     """Unpacks each server's lines, and ends them with the `cut` that shows `audit` a whole log."""
     reference = offer.reference
-    cut = event_line("cut", reference.generation, {"checkpoint": reference.number})
-    return {x: b"".join(map(zlib.decompress, pieces)) + cut for x, pieces in offer.lines.items()}
+    barrier = event_line("cut", reference.generation, {"checkpoint": reference.number})
+    return {
+        x: b"".join(map(zlib.decompress, pieces)) + barrier for x, pieces in offer.lines.items()
+    }

@@ -19,6 +19,7 @@ from typing import NoReturn, ParamSpec, TypeVar
 
 from splitlap.errors import RunError, UserError
 from splitlap.job import Job
+from splitlap.job.selection import includes
 from splitlap.learning.base import Base
 from splitlap.learning.catalogue import Catalogue, list_extracts
 from splitlap.learning.model_files import (
@@ -36,7 +37,6 @@ from splitlap.learning.start import job_fingerprint
 from splitlap.learning.threads import executor
 from splitlap.protocol.removal import among
 from splitlap.records.pseudonyms.detector import find_detector
-from splitlap.selection import includes
 from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES

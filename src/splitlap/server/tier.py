@@ -368,7 +368,9 @@ class Tier:
                     self._rules.end("", time.monotonic())
                     self._poller.soon()
             case peers.Sealed(reference, files) if self.member:
-                self.copies.remember(reference, self._engine.at_cut(self.member, Record()), files)
+                self.copies.remember(
+                    reference, self._engine.at_barrier(self.member, Record()), files
+                )
                 self.member.log_heads.sealed(files)
             case _ if self.member:
                 self.member.from_leader(message)
@@ -549,7 +551,7 @@ class Tier:
         while committer := self._committer:
             status = committer.status()
             status.notice = " ".join(filter(None, [self._rules.notice, status.notice]))
-            self.notices.cut_gap_seconds = committer.leader.cadence.gap_seconds
+            self.notices.barrier_gap_seconds = committer.leader.cadence.gap_seconds
             self.notices.publish(status)
             await asyncio.sleep(committer.leader.measures.sweep_seconds)
 

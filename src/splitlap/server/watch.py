@@ -13,12 +13,12 @@ from pathlib import Path
 import msgspec
 
 from splitlap.errors import RunError, UserError
+from splitlap.job.selection import included
 from splitlap.protocol.generation import LEASE_SECONDS
 from splitlap.protocol.lifecycle.commands import Lead, Step, Superseded
 from splitlap.protocol.standstill import Standstill
 from splitlap.protocol.status import Status
 from splitlap.protocol.terms import undecided
-from splitlap.selection import included
 from splitlap.server.enrol import ServerIdentity
 from splitlap.server.peers import PADDING, PROBE_SECONDS, TellKnown, none_can_write
 from splitlap.server.revocations import RevocationFile, learn_certificates
@@ -336,14 +336,14 @@ class Notices:
     def __init__(self, watch: Watch) -> None:
         self.watch = watch
         self.status: Status | None = None  # only while leading
-        self.cut_gap_seconds = 0.0
+        self.barrier_gap_seconds = 0.0
         self._notice, self._said_at = "", float("-inf")
         self._standstill = Standstill()
 
     def publish(self, status: Status) -> None:
         status.time = time.time()
         self.say(status.notice)
-        due, gap = self.watch.job.checkpoint, self.cut_gap_seconds
+        due, gap = self.watch.job.checkpoint, self.barrier_gap_seconds
         still = self._standstill.notice(status, due, time.monotonic(), gap)
         status.notice = " ".join(filter(None, [still, status.notice]))
         self.status = status

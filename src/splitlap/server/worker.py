@@ -19,7 +19,7 @@ from splitlap.learning.blocks import ServerBlock
 from splitlap.learning.model import Shape
 from splitlap.learning.objective import CrossEntropy, Divergence, Objective, Ratings
 from splitlap.learning.rehearsal import Rehearsal
-from splitlap.lengths import trip_scale
+from splitlap.planning.lengths import trip_scale
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.anchors import most_room
 from splitlap.protocol.shard.conduct import OVERFLOW

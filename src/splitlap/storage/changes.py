@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from splitlap.errors import UserError
+from splitlap.job.selection import included
 from splitlap.protocol.lifecycle.commands import (
     JOB_CHANGED,
     Command,
@@ -13,7 +14,6 @@ from splitlap.protocol.lifecycle.commands import (
     ended,
 )
 from splitlap.protocol.lifecycle.state import Commit
-from splitlap.selection import included
 from splitlap.storage import commit as keys
 from splitlap.storage.commit import read_commit, read_job, swap_commit
 from splitlap.storage.jobs import JobRegistry, keep_ended

@@ -6,8 +6,8 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.job import Job
-from splitlap.profiles import OfficeProfile, Speed
-from splitlap.sizing import Sizing, value_of
+from splitlap.planning.profiles import OfficeProfile, Speed
+from splitlap.planning.sizing import Sizing, value_of
 from splitlap.storage.commit import JOB_KEY, read_commit
 from splitlap.storage.registry import Registry, RegistryUnavailable
 

@@ -10,8 +10,8 @@ import msgspec
 from msgspec import Struct
 
 from splitlap.job import Job
+from splitlap.planning.sizing import Sizing
 from splitlap.protocol.rollout import Rollout
-from splitlap.sizing import Sizing
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import Commit
 from splitlap.storage.files import encode_sealed, read_sealed, write_file

@@ -213,7 +213,7 @@ def test_even_a_short_comparison_has_a_curve(seconds, fewest, most):
     cadence, cuts = Cadence(job.checkpoint, 0, 0, 0, 0), 0
     for version in range(10 * seconds):
         if cadence.is_due(version, True, version / 10, False):
-            cadence.cut_at, cuts = version / 10, cuts + 1
+            cadence.barrier_at, cuts = version / 10, cuts + 1
     assert fewest <= cuts <= most
 
 

@@ -200,7 +200,7 @@ def test_the_proxy_connects_only_to_servers(cleanup):
 def test_a_cut_that_cannot_be_made_is_refused(cleanup, shaper, name):
     lab = Lab(cleanup, shaper)
     transfer(*lab.connect())
-    assert not lab.network.can_cut(name)
+    assert not lab.network.can_save(name)
     with pytest.raises(UserError, match="packet"):
         lab.network.cut(name)
 

@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 from rich.console import Console
 
-from splitlap.choices import with_choices
 from splitlap.errors import UserError
 from splitlap.job import Job, filled
+from splitlap.job.choices import with_choices
 from splitlap.lab.compare.history import read_history
 from splitlap.lab.compare.jobs import (
     at_equal_tokens,

@@ -5,9 +5,9 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from splitlap.choices import FEWEST_LAYERS, Choices, choices
 from splitlap.errors import UserError
 from splitlap.job import MOST_KEPT, Job, with_settings
+from splitlap.job.choices import FEWEST_LAYERS, Choices, choices
 
 KEEP_ALL = MOST_KEPT
 

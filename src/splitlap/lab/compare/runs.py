@@ -3,9 +3,9 @@
 import shutil
 from pathlib import Path
 
-from splitlap.choices import Choices
 from splitlap.errors import UserError
 from splitlap.job import SEQUENCE_LENGTH, Job, filled, keeping_budget, keeping_replay
+from splitlap.job.choices import Choices
 from splitlap.lab.deal import changes
 from splitlap.lab.outputs import RECORD
 from splitlap.lab.run import run_job

@@ -58,8 +58,8 @@ class Injector:
         self._network = network
         self._record = record
         self._roles = {name: node.role for name, node in nodes.items()}
-        check_faults(plan, self._roles, network.can_cut)
-        faults = [*plan.fault, *draw_faults(plan, self._roles, network.can_cut)]
+        check_faults(plan, self._roles, network.can_save)
+        faults = [*plan.fault, *draw_faults(plan, self._roles, network.can_save)]
         self._planned = [
             Planned(fault, random.Random(f"target {plan.seed} {index}"), index >= len(plan.fault))
             for index, fault in enumerate(faults)

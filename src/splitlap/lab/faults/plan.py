@@ -120,7 +120,9 @@ def role_of(target: str, roles: Mapping[str, Role]) -> Role | None:
     return groups.get(target) or roles.get(target)
 
 
-def obstacle(fault: Fault, roles: Mapping[str, Role], can_cut: Callable[[str], bool]) -> str | None:
+def obstacle(
+    fault: Fault, roles: Mapping[str, Role], can_save: Callable[[str], bool]
+) -> str | None:
     """Why a run with these nodes cannot suffer this fault, if it cannot."""
     role = role_of(fault.target, roles)
     members = [name for name in roles if roles[name] == role]
@@ -130,7 +132,7 @@ def obstacle(fault: Fault, roles: Mapping[str, Role], can_cut: Callable[[str], b
         return f"this run has no such node. Give one of {', '.join(get_args(Target))}, or a name"
     if role not in ROLES[fault.kind]:
         return f"that happens only to a {' or '.join(ROLES[fault.kind])}. Change the target"
-    if fault.kind in NETWORK_KINDS and not can_cut(members[0]):
+    if fault.kind in NETWORK_KINDS and not can_save(members[0]):
         return 'local.shaper = "stream" can do that to clients, and "packet" to any node'
     if fault.share and fault.target != role:
         return "a share needs a role as its target. Remove it, or change the target"
@@ -140,15 +142,15 @@ def obstacle(fault: Fault, roles: Mapping[str, Role], can_cut: Callable[[str], b
 
 
 def check_faults(
-    plan: FaultPlan, roles: Mapping[str, Role], can_cut: Callable[[str], bool]
+    plan: FaultPlan, roles: Mapping[str, Role], can_save: Callable[[str], bool]
 ) -> None:
     for fault in plan.fault:
-        if problem := obstacle(fault, roles, can_cut):
+        if problem := obstacle(fault, roles, can_save):
             raise UserError(f"the fault plan has {fault.kind} on {fault.target!r}, but {problem}.")
 
 
 def draw_faults(
-    plan: FaultPlan, roles: Mapping[str, Role], can_cut: Callable[[str], bool]
+    plan: FaultPlan, roles: Mapping[str, Role], can_save: Callable[[str], bool]
 ) -> list[Fault]:
     """The plan's random faults, of the kinds that this run can suffer and outlive."""
     if plan.random is None:
@@ -161,7 +163,7 @@ def draw_faults(
         if kind not in START_LATE
         and (servers > 1 or target == "client" or kind not in LOSES_COPIES)
     ]
-    possible = [fault for fault in possible if not obstacle(fault, roles, can_cut)]
+    possible = [fault for fault in possible if not obstacle(fault, roles, can_save)]
     if not possible:
         raise UserError(
             "this run can suffer none of the fault plan's random kinds on its targets. "

@@ -33,7 +33,7 @@ class Network:
         """What this node's process passes to `enter` before it opens a socket."""
         return None
 
-    def can_cut(self, name: str) -> bool:
+    def can_save(self, name: str) -> bool:
         return False
 
     def cut(self, name: str, direction: Direction = "both") -> None:

@@ -55,7 +55,7 @@ class PacketNetwork(Network):
     def namespace(self, name: str) -> str:
         return self._namespaces[name]
 
-    def can_cut(self, name: str) -> bool:
+    def can_save(self, name: str) -> bool:
         return name in self._namespaces
 
     def change_speed(self, name: str, factor: float) -> None:
@@ -63,7 +63,7 @@ class PacketNetwork(Network):
         self._fault(name, f"speed-{factor}")
 
     def _fault(self, name: str, action: str) -> None:
-        if not self.can_cut(name):
+        if not self.can_save(name):
             super()._fault(name, action)
         for relay in self._plans:
             relay.ask(f"{action} {self._hosts[name]}")

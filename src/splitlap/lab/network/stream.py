@@ -38,11 +38,11 @@ class StreamNetwork(Network):
     def proxy(self, client: str) -> str:
         return f"http://127.0.0.1:{self._ports[client]}"
 
-    def can_cut(self, name: str) -> bool:
+    def can_save(self, name: str) -> bool:
         return name in self._places
 
     def _fault(self, name: str, action: str) -> None:
-        if not self.can_cut(name):
+        if not self.can_save(name):
             super()._fault(name, action)
         relay, index = self._places[name]
         relay.ask(f"{action} {index}")

@@ -11,12 +11,12 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
-from splitlap.choices import choices, keys_and_rest
 from splitlap.client.hours import Hours
 from splitlap.client.introduction import NEARBY_SECONDS, most_timed_bytes
-from splitlap.cut import choose_cut, has_choice
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.job.choices import choices, keys_and_rest
+from splitlap.job.selection import among
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
@@ -30,7 +30,9 @@ from splitlap.learning.model import describe
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
 from splitlap.learning.start_text import taught_folder
-from splitlap.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.cuts import choose_cut, has_choice
+from splitlap.planning.profiles import Facts, OfficeProfile, Speed
+from splitlap.planning.recipe import resolve, trip_tokens
 from splitlap.protocol.leader.anchoring import passes_a_version
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.crew import MOST_ANCHORED
@@ -44,12 +46,10 @@ from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
-from splitlap.recipe import resolve, trip_tokens
 from splitlap.records.earlier_jobs import inherit_all
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.report import NO_NEW_TEXT
 from splitlap.records.snapshot import open_snapshot
-from splitlap.selection import among
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import checked_with_start

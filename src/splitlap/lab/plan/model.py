@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from splitlap.job import Checkpoint, Clients, Job
 from splitlap.lab.network.links import Line, LinkSettings
-from splitlap.lab.simulator.clock import Clock, Poller, Process
+from splitlap.lab.plan.clock import Clock, Poller, Process
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t

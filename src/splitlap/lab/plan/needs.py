@@ -1,15 +1,15 @@
 """The memory, disk and traffic that a job needs at a server and at its largest office."""
 
 from splitlap.client.checkup import LOG_BYTES
-from splitlap.cut import COPIES_HELD, MEMORY_HEADROOM
 from splitlap.job import Job
 from splitlap.lab.plan.results import Forecast, Needs
 from splitlap.lab.plan.timing import Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import weight_files
-from splitlap.profiles import Speed
+from splitlap.planning.cuts import COPIES_HELD, MEMORY_HEADROOM
+from splitlap.planning.profiles import Speed
+from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol.shard.admission import Budget
-from splitlap.recipe import trip_tokens
 
 TOKEN_BYTES = 4  # in an office's snapshot
 OFFICE_BYTES = 2**18  # at a server, for each connection

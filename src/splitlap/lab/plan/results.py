@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from splitlap.choices import Choices
+from splitlap.job.choices import Choices
 from splitlap.lab.network.links import LinkSettings
 from splitlap.protocol.status import Stage
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from splitlap.lab.plan.model import Machines, PassTime
-from splitlap.profiles import Speed
+from splitlap.planning.profiles import Speed
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.client.trial import try_block, usual_seconds
-from splitlap.cut import MERGING_SECONDS
 from splitlap.job import Job
 from splitlap.lab.plan.model import CROWDED, Machines, PassTime
 from splitlap.lab.plan.scaling import Cores, scaled_server, scaled_speed
@@ -29,8 +28,9 @@ from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
 from splitlap.learning.speed import made_up_tokens, measure_speed
 from splitlap.learning.threads import trim_heap, use_cores
-from splitlap.profiles import Speed
-from splitlap.recipe import trip_tokens
+from splitlap.planning.cuts import MERGING_SECONDS
+from splitlap.planning.profiles import Speed
+from splitlap.planning.recipe import trip_tokens
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
 from splitlap.server.gathering import server_speed

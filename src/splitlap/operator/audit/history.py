@@ -144,7 +144,7 @@ class History:
             # Its leader died between the commit and the line, or the line has been rotated away.
             earlier = (chain for chain in reversed(self.chains.values()))
             parent = next((c for c in earlier if c.start is None or c.start < start), None)
-            if (parent := self._last_to_cut(start) or parent) is not None:
+            if (parent := self._last_at_barrier(start) or parent) is not None:
                 self.checkpoints[start] = Checkpoint(
                     start, parent.number, line["version"], merges=line.get("merges")
                 )
@@ -154,7 +154,7 @@ class History:
             number, start, line.get("bound", bound), all(whole), all(whole[:1]), list(members)
         )
 
-    def _last_to_cut(self, checkpoint: int) -> Chain | None:
+    def _last_at_barrier(self, checkpoint: int) -> Chain | None:
         """Returns the last logged generation, if each of its servers' logs ends with that cut.
 
         A server syncs its log at a cut, so a generation that a power loss took had made none.
@@ -163,8 +163,8 @@ class History:
         if not (chain and chain.whole):
             return None
         spans = self.evidence.generations[chain.number].spans
-        have_cut = all(x in spans and spans[x][-1][1] == checkpoint for x in chain.members)
-        return chain if have_cut else None
+        have_barrier = all(x in spans and spans[x][-1][1] == checkpoint for x in chain.members)
+        return chain if have_barrier else None
 
     def _add_base_of_salvage(self, chain: Chain) -> None:
         """Adds the checkpoint before a salvage, if its leader died before logging the commit."""

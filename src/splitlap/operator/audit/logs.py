@@ -192,7 +192,7 @@ class LogReader:
             case "commit":
                 self._commit(event)
             case "cut":
-                self._note_cut(generation, event["checkpoint"])
+                self._note_barrier(generation, event["checkpoint"])
             case "ledger":
                 sets = {name: (_edges(a), _edges(b)) for name, (a, b) in event["sets"].items()}
                 stated = event.get("cut_at"), sets
@@ -259,7 +259,7 @@ class LogReader:
         self._steps.expect_anchor(event["generation"], version)
         self.report.counts["anchor"] += 1
 
-    def _note_cut(self, generation: int, checkpoint: int) -> None:
+    def _note_barrier(self, generation: int, checkpoint: int) -> None:
         spans = self.evidence.generations[generation].spans.setdefault(self.node, [])
         first = BEGINNING if self._cut == (generation, BEGINNING) else checkpoint
         if spans and self._cut == (generation, checkpoint - 1):

@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from splitlap.client.hours import Hours
+from splitlap.job.selection import included, unmatched
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.holdings import shortage
 from splitlap.operator.monitoring.readiness import in_words, with_readiness
@@ -24,7 +25,6 @@ from splitlap.protocol.status import (
     Status,
 )
 from splitlap.protocol.terms import OBJECTIONS, Objection, undecided
-from splitlap.selection import included, unmatched
 from splitlap.server import peers
 from splitlap.storage.commit import ALIVE_LEASES, UNWRITABLE, read_commit, read_job
 from splitlap.storage.declines import read_declines

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from splitlap import text
-from splitlap.choices import describe_choices
+from splitlap.job.choices import describe_choices
 from splitlap.protocol.answers import Standing
 from splitlap.protocol.status import ClientStatus, ServerStatus, Stage, Status
 from splitlap.text import printable

@@ -120,7 +120,7 @@ class Batching:
         return enough and contributors > 0
 
     def holding(self, is_idle: bool, is_over: bool = False) -> Holding | None:
-        """Says how to take the merge that closes now. A cut cannot wait for more offices."""
+        """Says how to take the merge that closes now. A barrier cannot wait for more offices."""
         if not all(tally.can_hold for tally in self.tallies.values()):
             return None
         if is_idle:

@@ -1,4 +1,4 @@
-"""When the leader cuts a checkpoint, and how the servers' parts become its record."""
+"""When the leader begins a checkpoint, and how the servers' parts become its record."""
 
 from dataclasses import dataclass, field
 from math import inf
@@ -17,7 +17,7 @@ SHORTEST_CURVE_SECONDS, CURVE_STEP = 1, 0.1  # the second is a share of the time
 
 
 def interval(settings: Checkpoint, took_seconds: float) -> float:
-    """Returns the seconds between cuts, if a checkpoint takes this long."""
+    """Returns the seconds between barriers, if a checkpoint takes this long."""
     return settings.every_seconds or max(USUAL_CHECKPOINT_SECONDS, 10 * took_seconds)
 
 
@@ -47,9 +47,9 @@ class OpenCheckpoint:
     number: int
     version: int
     merges: int
-    cut_at: float
+    barrier_at: float
     accounts: dict[str, Account]
-    tokens: int  # grows as the servers answer the cut
+    tokens: int  # grows as the servers answer the barrier
     turns: dict[str, Turns] = field(default_factory=dict)
     digests: dict[str, str] = field(default_factory=dict)
     record: Record | None = None
@@ -80,11 +80,11 @@ class OpenCheckpoint:
 @dataclass(slots=True)
 class Cadence:
     settings: Checkpoint
-    cut_at: float
-    cut_version: int
+    barrier_at: float
+    barrier_version: int
     closed_at: float  # of the last version
     began_at: float
-    took_seconds: float = 0  # from the last cut to its commit
+    took_seconds: float = 0  # from the last barrier to its commit
     least_seconds: float = 0  # that one is taken to need for its size, before and after any has
     _usual_seconds: float = 0
 
@@ -97,20 +97,23 @@ class Cadence:
 
     def is_due(self, version: int, has_work: bool, now: float, for_a_score: bool) -> bool:
         versions = self.settings.every_versions
-        by_versions = versions is not None and version - self.cut_version >= versions
+        by_versions = versions is not None and version - self.barrier_version >= versions
         if self._by_versions_only:
             return by_versions
-        by_time = now - self.cut_at >= min(self.gap_seconds, self._curve_interval)
+        by_time = now - self.barrier_at >= min(self.gap_seconds, self._curve_interval)
         return has_work and (by_versions or for_a_score or by_time)
 
     def is_overdue(self, now: float) -> bool:
-        """Tells whether a cut has waited too long for a version to fill."""
+        """Tells whether a barrier has waited too long for a version to fill."""
         if self._by_versions_only:
             return False
-        return now - self.cut_at >= 2 * self.gap_seconds and now - self.closed_at > self.gap_seconds
+        return (
+            now - self.barrier_at >= 2 * self.gap_seconds
+            and now - self.closed_at > self.gap_seconds
+        )
 
     def can_wait(self, now: float) -> bool:
-        return now - self.cut_at < self.gap_seconds + LONGEST_DELAY_SECONDS
+        return now - self.barrier_at < self.gap_seconds + LONGEST_DELAY_SECONDS
 
     @property
     def _by_versions_only(self) -> bool:
@@ -121,7 +124,7 @@ class Cadence:
         """A job that keeps them all is scored afterwards, and a short one needs points too."""
         if self.settings.keep < MOST_KEPT or self.settings.every_seconds:
             return inf
-        step = CURVE_STEP * (self.cut_at - self.began_at)
+        step = CURVE_STEP * (self.barrier_at - self.began_at)
         return max(SHORTEST_CURVE_SECONDS, step, 10 * self._usual_seconds)
 
     @property

@@ -7,7 +7,7 @@ and ledgers, never a micro-batch.
 2. Every `merge_every` versions the close is also a merge. The merge is put off, and never the
    version, while it would make a micro-batch too old. With K = 0 that would be for ever, so there
    the version waits for the contributions. With a lag, it is also put off until the last is over.
-3. A checkpoint is a merge that is also written: Close with a cut, Copied from every server,
+3. A checkpoint is a merge that is also written: Close with a barrier, Copied from every server,
    Persist, `committed`. Training goes on meanwhile.
 4. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
 5. A checkpoint waits at most 30 s for a poor link, whatever K is. It then makes that trip too old
@@ -136,11 +136,11 @@ class Leader(Core):
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
         self.evaluator.due_at = now + score_in_seconds
-        self._work_at_cut = self._folded_at_cut = 0
+        self._work_at_barrier = self._folded_at_barrier = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
         self._plan_at = self._swept_at = self._began_at = self._follow_at = now
-        self._all_saved_at = now  # when a cut would last have had no whole step to save
+        self._all_saved_at = now  # when a barrier would last have had no whole step to save
 
     @property
     def seconds(self) -> float:
@@ -210,8 +210,8 @@ class Leader(Core):
             case t.Closed(tally, accounts):
                 if self.open is not None and self.open.version == self.version:
                     self.open.tokens += tally.folded_tokens
-                    self._work_at_cut += tally.results + tally.folded
-                    self._folded_at_cut += tally.folded
+                    self._work_at_barrier += tally.results + tally.folded
+                    self._folded_at_barrier += tally.folded
                 self._note_accounts(server, accounts)
                 self._take_tally(server, tally)
                 self.batching.closing.discard(server)
@@ -308,7 +308,7 @@ class Leader(Core):
                 by_server[server][client] = record.accounts[client]
         for server, theirs in by_server.items():
             self.emit(ToShard(server, t.Committed(record.number, theirs)))
-        self.cadence.note_commit(now - checkpoint.cut_at)
+        self.cadence.note_commit(now - checkpoint.barrier_at)
         self.measures.count_work()
         self.rounds.review()
         self._move_clients()
@@ -319,14 +319,14 @@ class Leader(Core):
     def _note_accounts(self, server: str, accounts: dict[str, Account]) -> None:
         """Records a server's ledgers.
 
-        What a server reports up to its answer to the cut is in the checkpoint.
+        What a server reports up to its answer to the barrier is in the checkpoint.
         """
         checkpoint = self.open
-        in_cut = (
+        in_checkpoint = (
             checkpoint and checkpoint.version == self.version and server in self.batching.closing
         )
         self.directory.accounts.update(accounts)
-        if checkpoint and in_cut:
+        if checkpoint and in_checkpoint:
             checkpoint.accounts.update(accounts)
 
     # Decisions.
@@ -391,7 +391,9 @@ class Leader(Core):
         return is_idle and self.open is None and not self._has_new_work()
 
     def _has_new_work(self) -> bool:
-        return self.batching.total("results") + self.batching.total("folded") > self._work_at_cut
+        return (
+            self.batching.total("results") + self.batching.total("folded") > self._work_at_barrier
+        )
 
     def _offer_lanes(self, borrowers: Collection[str], grants: dict[str, int]) -> None:
         for server in borrowers:
@@ -450,7 +452,7 @@ class Leader(Core):
         gathers = self._is_new or self.rounds.pupils
         if present and (not gathers or waited or expected <= present):
             measures.started_at = self.now
-            self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
+            self.cadence.barrier_at, self.cadence.barrier_version = self.now, self.version
             self._sweep()
             if self._start_unscored:
                 self.evaluator.due_at = self.now + LEAST_EVALUATION_GAP_SECONDS
@@ -459,7 +461,7 @@ class Leader(Core):
         batching, bound, now = self.batching, self.job.train.bound, self.now
         diverged = self.has_diverged
         # A regrouping has to wait for the scores anyway, so training goes on until they are in.
-        # Likewise for an open checkpoint, before whose commit it could not cut its own.
+        # Likewise for an open checkpoint, before whose commit it could not begin its own.
         awaits_commit = self.open is not None and self.plan.admitting and not self.has_deadline
         can_wait = awaits_commit or (self.evaluator.scoring and not self._is_urgent)
         request = None if self._request == "regroup" and can_wait else self._request
@@ -467,13 +469,13 @@ class Leader(Core):
         started = self.measures.started_at is not None
         has_work = self._has_new_work() or bool(self.measures.reread and self.open is None)
         if self.holds_sum and self.open is None and ending in ("complete", "limit", "incomplete"):
-            has_work = True  # more text was expected at the last cut
+            has_work = True  # more text was expected at the last barrier
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
             self._score_start(has_work, hurry=diverged)
         awaits_scores = self.evaluator.scoring and not (self._is_urgent and ending == "regroup")
-        waits = self.evaluator.scoring if diverged else self.evaluator.holds_up_cut(now)
-        can_cut = self.open is None and not waits
-        if diverged and can_cut:
+        waits = self.evaluator.scoring if diverged else self.evaluator.holds_up_barrier(now)
+        can_save = self.open is None and not waits
+        if diverged and can_save:
             self._finish("diverged")
             return
         admitting = started and not (ending or self.measures.reaches_limit())
@@ -482,48 +484,48 @@ class Leader(Core):
         if batching.closing:
             self._send_plan(admitting, collecting=False)
             return
-        if batching.total("folded") <= self._folded_at_cut:
+        if batching.total("folded") <= self._folded_at_barrier:
             self._all_saved_at = now
         slow = self._slow_servers() | (self.placement.suspects if bound else set())
         idle = batching.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
         full = batching.is_full(self.batch, slow)
         # A version that does not fill closes short. A drain would stop all for the slowest server.
-        overdue = started and can_cut and has_work and self.cadence.is_overdue(now)
+        overdue = started and can_save and has_work and self.cadence.is_overdue(now)
         short = overdue and batching.is_full(0, slow)
-        # A regrouping's own cut is near, and would wait for this one.
-        due = started and ending != "regroup" and self._is_cut_due(has_work)
+        # A regrouping's own barrier is near, and would wait for this one.
+        due = started and ending != "regroup" and self._is_barrier_due(has_work)
         unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
-        if can_cut and idle and not (unsaved or ending) and self.measures.attendance.take_note():
+        if can_save and idle and not (unsaved or ending) and self.measures.attendance.take_note():
             self.emit(KeepScores())
-        wants_cut = can_cut and (short or (idle and unsaved) or (full and due))
+        wants_save = can_save and (short or (idle and unsaved) or (full and due))
         wants_merge = full and self.version + 1 - self._merged_at >= (
             self.job.train.merge_every or 1
         )
-        collecting = idle or (not bound and (wants_cut or wants_merge))
+        collecting = idle or (not bound and (wants_save or wants_merge))
         self._send_plan(admitting, collecting)
         is_late = bool(bound) and not self.cadence.can_wait(now)  # rule 5
-        gives_way = wants_cut and is_late and now - self._all_saved_at > LONGEST_DELAY_SECONDS
+        gives_way = wants_save and is_late and now - self._all_saved_at > LONGEST_DELAY_SECONDS
         if collecting and batching.total("uncollected") and not gives_way:
             return
         is_unsure = self.directory.suspects or self.history.may_have_diverged
         has_ended_turn = idle and not ending and self._is_a_turn()
-        if started and idle and can_cut and not has_work and (is_unsure or has_ended_turn):
+        if started and idle and can_save and not has_work and (is_unsure or has_ended_turn):
             # Perhaps the model is ruined, and no later checkpoint will come to show it.
             # And only a score from the end of an office's turn can show what it later loses.
             self.evaluator.score(self.measures.record, now)
         oldest = batching.oldest_unmerged()
         awaits_link = batching.awaits_a_link(slow) and not request
-        may_cut = gives_way or (oldest < bound and (is_late or not awaits_link))
-        may_cut |= is_late and idle and bool(request)
-        if wants_cut and may_cut:
-            self._close(merge=True, cut=True)
+        may_save_now = gives_way or (oldest < bound and (is_late or not awaits_link))
+        may_save_now |= is_late and idle and bool(request)
+        if wants_save and may_save_now:
+            self._close(merge=True, barrier=True)
         elif (full or (idle and batching.total("done"))) and not awaits_link:
             may_merge = oldest < oldest_before_merge(bound) and not batching.is_merging()
             self._close(merge=wants_merge and may_merge and batching.has_mixed_merge())
-        elif ending and idle and can_cut and not (has_work or awaits_scores):
+        elif ending and idle and can_save and not (has_work or awaits_scores):
             self._wrap_up(ending)
         elif bound or (admitting and not overdue):
-            grants = batching.grant(self.batch, slow, self.broker.paces, overdue and may_cut)
+            grants = batching.grant(self.batch, slow, self.broker.paces, overdue and may_save_now)
             self._offer_lanes([server for server in grants if server in self.broker.reach], grants)
             for server, count in grants.items():
                 self.emit(ToShard(server, t.Slots(count)))
@@ -537,15 +539,15 @@ class Leader(Core):
     def _for_rounds(self) -> Literal["regroup"] | None:
         return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None
 
-    def _is_cut_due(self, has_work: bool) -> bool:
+    def _is_barrier_due(self, has_work: bool) -> bool:
         for_a_score = self.evaluator.wants_checkpoint()
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
 
     def _score_start(self, has_work: bool, hurry: bool) -> None:
         """Scores the starting checkpoint once offices are back, or before the next replaces it."""
-        due = self._is_cut_due(has_work)
-        cut_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
-        is_time = hurry or cut_is_near or self._is_new or not self._awaits_offices()
+        due = self._is_barrier_due(has_work)
+        barrier_is_near = has_work and (due or self.batching.is_idle(self.plan.admitting))
+        is_time = hurry or barrier_is_near or self._is_new or not self._awaits_offices()
         if is_time and self.evaluator.scoring is None and self.open is None:
             self._start_unscored = False
             self.evaluator.score_start(self.measures.record, self.now)
@@ -642,18 +644,18 @@ class Leader(Core):
         trips = (train.max_tokens - measures.tokens) / measures.tokens_a_trip
         return max(1, ceil((trips - self.batching.total("open_trips")) / len(self.servers)))
 
-    def _close(self, merge: bool, cut: bool = False) -> None:
+    def _close(self, merge: bool, barrier: bool = False) -> None:
         self._follow_crew()
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
         self.cadence.closed_at = self.now
-        number = self._next_checkpoint if cut else None
-        is_last = cut and self._is_last_merge()
+        number = self._next_checkpoint if barrier else None
+        is_last = barrier and self._is_last_merge()
         self._send_close(merge, number)
         self.batching.close(self.batch)
         if merge:
-            self._merge_ledger.close(self._merged(cut), self.directory.accounts)
+            self._merge_ledger.close(self._merged(barrier), self.directory.accounts)
         if number is not None:
             accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
             self.open = OpenCheckpoint(
@@ -669,11 +671,11 @@ class Leader(Core):
             )
             self._next_checkpoint, self._all_saved_at = number + 1, self.now
             self._start_unscored &= self.measures.started_at is None
-            self._work_at_cut = self._folded_at_cut = 0
-            self.evaluator.note_cut(self.now)
-            self.cadence.cut_at, self.cadence.cut_version = self.now, self.version
+            self._work_at_barrier = self._folded_at_barrier = 0
+            self.evaluator.note_barrier(self.now)
+            self.cadence.barrier_at, self.cadence.barrier_version = self.now, self.version
 
-    def _send_close(self, merge: bool, cut: int | None) -> None:
+    def _send_close(self, merge: bool, barrier: int | None) -> None:
         crew, trips = self.measures.crew, self.batching.total("done")
         if trips:
             self.anchoring.note_step()
@@ -686,7 +688,7 @@ class Leader(Core):
             batch,
             progress,
             merge,
-            cut,
+            barrier,
             trips=trips,
             settles=self.broker.close_version(),
             beside_merge=self.batching.is_merging(),
@@ -711,17 +713,17 @@ class Leader(Core):
         is_idle = self.batching.is_idle(self.plan.admitting)
         return is_idle and (self.progress >= 1 or self.measures.ending() is not None)
 
-    def _merged(self, is_cut: bool) -> t.Merged:
+    def _merged(self, is_barrier: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""
         measures, evaluator, now = self.measures, self.evaluator, self.now
         must_score = evaluator.is_at_scored_start or not measures.record.trained
-        owes_score = evaluator.holds_up_cut(now) or (self._start_unscored and must_score)
+        owes_score = evaluator.holds_up_barrier(now) or (self._start_unscored and must_score)
         return t.Merged(
             self.version,
             self.merges,
             measures.tokens_before,
             measures.seconds,
-            is_cut,
+            is_barrier,
             not (owes_score or self.has_diverged),
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
             turns=dict(measures.crew.turns),

@@ -20,12 +20,12 @@ from math import sqrt
 from msgspec.structs import replace
 
 from splitlap.job import Job
+from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shard.session import PLAN_SLACK
 from splitlap.protocol.tier_messages import Pace
 from splitlap.protocol.turns import LITTLE, Turns
-from splitlap.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
 
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
 MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach

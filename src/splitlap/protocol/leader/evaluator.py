@@ -63,7 +63,7 @@ class Evaluator:
         self.kept_out_at = -inf  # when the servers last let no office in
         self.is_stopping = False
         self.moved: set[str] = set()  # to other servers for a stop, which must not cost their votes
-        self._stage: int | None = None  # of the epochs, when a checkpoint was last cut for a score
+        self._stage: int | None = None  # of the epochs, at the last barrier for a score
         self._outdated: set[str] = set()  # who may have scored other text in this evaluation
         self._scorecards: dict[int, Scorecards] = {}
         self._checking, self._looked_at = Checking(directory), measures.now
@@ -139,7 +139,7 @@ class Evaluator:
         """Whether no step has been saved since the scored checkpoint that the job went on from."""
         return self._start_was_scored and self.measures.record.saved == self._start.saved
 
-    def holds_up_cut(self, now: float) -> bool:
+    def holds_up_barrier(self, now: float) -> bool:
         """Tells whether the next checkpoint must wait for this evaluation.
 
         A rollback can go on scoring only the newest checkpoint, or the base at some cost.
@@ -162,7 +162,7 @@ class Evaluator:
         is_last = self.measures.epochs_trained >= self.measures.job.train.epochs
         return is_new and bool(self.directory.scorers) and not (is_last or self.scoring)
 
-    def note_cut(self, now: float) -> None:
+    def note_barrier(self, now: float) -> None:
         if self.wants_checkpoint():
             self._stage, self.due_at = None, now
 
@@ -505,7 +505,7 @@ class Evaluator:
         self._near_misses = self._near_misses + 1 if self._was_near_miss(scored, now) else 0
         is_due_again = 0 < self._near_misses <= MOST_TRIES
         self.due_at = now if is_due_again else max(now, self._began_at + gap)
-        if scores and not self._order.last:  # a salvage may replace the checkpoint before any cut
+        if scores and not self._order.last:  # a salvage may replace it before any barrier
             self.core.emit(KeepScores())
 
     def _was_near_miss(self, scored: Candidate, now: float) -> bool:

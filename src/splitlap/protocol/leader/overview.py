@@ -4,7 +4,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
-from splitlap.choices import choices
+from splitlap.job.choices import choices
 from splitlap.protocol.evaluation import FINAL_NATS, History
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.findings import by_office, in_doubt

@@ -12,11 +12,11 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 from splitlap.job import Job
+from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.crew import Crew, own_share
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import RoundBook
-from splitlap.recipe import FEWEST_VERSIONS
 
 LEAST_RATE = 1 / 5  # of the job's
 

@@ -1,8 +1,8 @@
 """Who may fetch a job's model."""
 
 from splitlap.job import Job
+from splitlap.job.selection import NOT_INCLUDED, includes
 from splitlap.protocol.lifecycle.state import Commit
-from splitlap.selection import NOT_INCLUDED, includes
 
 UNFINISHED = "the job has no finished model yet. Try again when it has ended."
 DIVERGED = "the job diverged, and no checkpoint beat the base model."

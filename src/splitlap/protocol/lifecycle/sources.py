@@ -143,7 +143,7 @@ class Sources(ABC):
         return chain
 
     def _rank(self, copies: Sequence[Reference], copy: Reference) -> tuple[int, int, int, str]:
-        """Orders copies, the newest first. A salvage may share its number with an earlier cut."""
+        """Orders copies, the newest first. A salvage may have an earlier barrier's number."""
         twins = sum((x.generation, x.number) == (copy.generation, copy.number) for x in copies)
         record = (self.files(copy) or {}).get(RECORD_FILE) if twins > 1 else None
         version = msgspec.json.decode(record)["version"] if record else 0

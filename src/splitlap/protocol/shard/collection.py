@@ -67,7 +67,7 @@ class Collection:
         else:
             session.release(trip.base)
 
-    def close_version(self, merge: bool, cut: bool, is_unmixed: bool = False) -> int:
+    def close_version(self, merge: bool, barrier: bool, is_unmixed: bool = False) -> int:
         """Returns the summed ages, in versions, of the micro-batches in the merge."""
         ages = self._in_open_merge * self._version - self._base_versions
         self._version += 1
@@ -82,7 +82,7 @@ class Collection:
             if expired in session.bases and expired >= session.missed_at:
                 session.misses, session.missed_at = session.misses + 1, self.merges
                 session.has_had_last_trip = False  # since another office's step was saved first
-        if cut:  # or with rare merges they would miss the next checkpoint too
+        if barrier:  # or with rare merges they would miss the next checkpoint too
             self._passed_over = set(self._holders)
         return ages
 

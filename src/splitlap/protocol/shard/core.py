@@ -4,7 +4,7 @@
 2. An accepted trip ends in a Result or a reported drop (trips.py).
 3. The client's half of it joins a merge in a contribution (collection.py), and the merged block
    reaches each client before its next credit (feed.py).
-4. A cut is a Close with a merge, so a checkpoint has exactly what the ledgers show at that moment.
+4. A barrier is a Close with a merge, so a checkpoint has exactly what the ledgers show then.
 5. A tensor that fails a check is declined, and an office that keeps failing is paused (conduct.py).
 6. A pass may run on another server's lane (borrowing.py, lending.py).
 7. Anchors stand in for idle offices, in passes of their own (anchors.py, stand_ins.py).
@@ -18,7 +18,7 @@ from math import ceil
 from msgspec.structs import replace
 
 from splitlap.job import Job
-from splitlap.lengths import trip_scale
+from splitlap.planning.lengths import trip_scale
 from splitlap.protocol import ledger
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
@@ -105,7 +105,7 @@ class Shard(Core):
         self.now = 0.0
         self.wake_at: float | None = None  # poll again by then, even with no event
         self.running: list[AnyPass] = []
-        self._merging: deque[tuple[int, bool]] = deque()  # each one's version, and whether a cut
+        self._merging: deque[tuple[int, bool]] = deque()  # version, and whether a barrier
         self._claims: dict[int, m.Hello] = {}
         self._free_slots = 0
         self._lane_clock = LaneClock()
@@ -299,22 +299,22 @@ class Shard(Core):
         self.emit(ToClient(admit.link, welcome))
 
     def _close_version(self, close: t.Close) -> None:
-        if close.cut is not None:  # so that the audit can tell a log that has lost its end
-            self.log("cut", checkpoint=close.cut)
+        if close.barrier is not None:  # so that the audit can tell a log that has lost its end
+            self.log("cut", checkpoint=close.barrier)
         is_unmixed = close.holding == "unmixed"
-        ages = self.collection.close_version(close.merge, close.cut is not None, is_unmixed)
+        ages = self.collection.close_version(close.merge, close.barrier is not None, is_unmixed)
         self.emit(step := Step(close, ages, {}))
         self.pipeline.version += 1
         self.stand_ins.follow(close, self.sessions.values())
         self.trips.close_version(self.now)
         if close.settles:
             step.settlements = {name: self.borrowing.settle(name) for name in self.addresses}
-        in_cut = () if close.cut is None else self.sessions.values()
-        self.tallying.closed = {session.client: session.ledger for session in in_cut}
+        in_checkpoint = () if close.barrier is None else self.sessions.values()
+        self.tallying.closed = {session.client: session.ledger for session in in_checkpoint}
         if close.merge:
             self.tallying.note_merge(self.sessions.values())
-            self._merging.append((self.pipeline.version, close.cut is not None))
-        # Now, because the leader reads from the order of Closed and Release which side of the cut
+            self._merging.append((self.pipeline.version, close.barrier is not None))
+        # Now, as the leader reads from the order of Closed and Release which side of the barrier
         # a released ledger lies on.
         self._advance()
 
@@ -345,7 +345,7 @@ class Shard(Core):
 
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())
-        self.feed.hand_out_cut(self._keeping_up())
+        self.feed.hand_out_barrier(self._keeping_up())
 
     def pass_finished(self, task: Pass | HeldOutPass, outcomes: list[Outcome], now: float) -> None:
         self.now = now

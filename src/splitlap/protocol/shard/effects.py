@@ -72,7 +72,7 @@ class JoinAnchor(Effect):
 class Step(Effect):
     """Update the weights together with the other servers, and answer with `stepped`.
 
-    At a merge, then step the shared block and answer with `merged`. At a cut, then send Copied.
+    At a merge, then step the shared block and answer with `merged`. At a barrier, then send Copied.
     """
 
     close: t.Close

@@ -17,24 +17,24 @@ from splitlap.protocol.shard.session import Base, Session
 class Feed:
     def __init__(self, core: Core, generation: int, start: Record, payload: bytes) -> None:
         self.core, self.generation = core, generation
-        self.newest = self.saved = self._at_cut = m.Block(start.block, payload, True, keep=True)
+        self.newest = self.saved = self._at_barrier = m.Block(start.block, payload, True, keep=True)
         self.base = Base(start.merges, start.version)
         self._news: dict[BlockId, m.Block] = {}  # by the block that each applies to, oldest first
         self._has_logged_whole = True  # the generation that made it has
 
-    def add(self, whole: bytes, news: bytes, version: int, cut: bool) -> None:
+    def add(self, whole: bytes, news: bytes, version: int, barrier: bool) -> None:
         self.base = Base(self.base.merges + 1, version)
         block = (self.generation, self.base.merges)
-        self._news[self.newest.id] = change = m.Block(block, news, False, cut)
+        self._news[self.newest.id] = change = m.Block(block, news, False, barrier)
         self.core.log_block("share", change)
-        self.newest, self._has_logged_whole = m.Block(block, whole, True, cut), False
-        if cut:
-            self._at_cut = self.newest
+        self.newest, self._has_logged_whole = m.Block(block, whole, True, barrier), False
+        if barrier:
+            self._at_barrier = self.newest
             self._log_whole()
         while self._news and sum(len(each.payload) for each in self._news.values()) > len(whole):
             del self._news[next(iter(self._news))]
 
-    def hand_out_cut(self, sessions: Iterable[Session]) -> None:
+    def hand_out_barrier(self, sessions: Iterable[Session]) -> None:
         """Sends these clients a checkpoint's block at once.
 
         The next generation will have no news, so a client that lacks this needs it whole.
@@ -44,7 +44,7 @@ class Feed:
                 self.catch_up(session)
 
     def committed(self) -> None:
-        self.saved = self._at_cut
+        self.saved = self._at_barrier
 
     def best_of(self, hello: m.Hello) -> BlockId | None:
         """Picks the client's block from which the way to the newest is shortest."""

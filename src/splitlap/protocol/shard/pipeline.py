@@ -185,10 +185,10 @@ class Pipeline:
 
     def outlasting(self, now: float) -> int:
         """Counts the trips at offices that have no versions left but those kept for checkpoints."""
-        most_cuts = 2 * self.slowest_seconds // ledger.LONGEST_DELAY_SECONDS
-        old = takewhile(lambda trip: self.bound - self.age(trip) <= most_cuts, self.forwarded)
+        most_barriers = 2 * self.slowest_seconds // ledger.LONGEST_DELAY_SECONDS
+        old = takewhile(lambda trip: self.bound - self.age(trip) <= most_barriers, self.forwarded)
         away = (trip for trip in old if trip.is_awaited(now)) if self.bound else ()
-        trips = [x for x in away if 0 <= self.bound - self.age(x) <= x.cuts_to_come(now)]
+        trips = [x for x in away if 0 <= self.bound - self.age(x) <= x.barriers_to_come(now)]
         for trip in trips:
             if trip.expiring_since is None:
                 trip.expiring_since = now

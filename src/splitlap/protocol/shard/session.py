@@ -320,7 +320,7 @@ class Trip:
         is_away = bool(self.output) and self.gradient is None
         return is_away and (now < self.held_until or self.session.needs_longer(now))
 
-    def cuts_to_come(self, now: float) -> int:
+    def barriers_to_come(self, now: float) -> int:
         """Estimates, generously, the checkpoints that cannot wait for its gradient."""
         longest = 2 * max(self.session.last_answer, self.session.last_turnaround)
         return int(max(0, self.output_at + longest - now) / LONGEST_DELAY_SECONDS)

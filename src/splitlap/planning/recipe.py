@@ -1,0 +1,485 @@
+"""Fills the keys that a job leaves unset, together, for the least time to a good model.
+
+They trade against each other, so each is derived from those before it:
+
+1. Tensor 2 gets fewer bits where links are the limit, since a refresh cancels its error.
+2. The window keeps the largest office's link full at those bits, and K makes room for it. In a
+   short job it is shorter, so that the offices' text stays mixed. In lockstep it is that office's
+   share of a batch, which then travels at once.
+3. The rank is the one that is worth most, by `rank.py`, and the batch follows the job's tokens. A
+   larger batch learns less, so it never grows for the sake of the offices or the servers.
+4. The rate falls with the rank, the versions and the noise. A lower one that the job sets is
+   taken for Adam's, and gets the boost and the schedule with which SOAP keeps up.
+5. Merges take a small share of the largest office's link, at that rank. A long job with a deep
+   cut needs still fewer.
+
+journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the constants.
+"""
+
+from functools import lru_cache
+from math import ceil, fsum, inf, sqrt
+from statistics import fmean
+
+from msgspec import UNSET
+
+from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
+from splitlap.planning.lengths import GRAPH_BYTES, with_lengths
+from splitlap.planning.profiles import Facts, OfficeProfile
+from splitlap.planning.rank import NARROW_WIDTH, ranks, slowness, useful_share
+from splitlap.planning.upload_bits import CODING_SECONDS, FEWEST_VALUES, predicted_bits
+
+USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
+SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
+USUAL_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
+# The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
+NARROW_BITS, DELICATE_BITS = 5, 8
+FINE_BITS = 6  # of tensor 2, from which an office's own sweep of the head needs no refresh
+LONE_PASS_VALUES = 2**18  # in a trip that a processor runs alone, and whose graph it keeps
+DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning
+EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers allow
+SERVER_DUTY = 0.85  # of its time that a server is counted on to compute, when overlapped
+WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
+LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
+WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
+LOCKSTEP_SLACK = 0.4  # so that a share is rounded up, unless it is only just over a whole number
+FLIGHT_SHARE = 0.008  # of a job's trips that may be in flight, if only the offices' layers learn
+FEWEST_TURNS = 16  # windows in the largest office's text
+OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
+RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
+BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
+BATCH_TOKENS = 4  # times the root of the job's tokens
+LARGEST_BATCH_TOKENS = 65536  # the largest that has been scored
+FEWEST_VERSIONS = 128
+USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
+QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
+NOISE_POWER = 0.75  # of its tokens, by which the rate falls
+CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
+RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
+SMALL_WEIGHTS = 0.04  # their root mean square. See journal/steps-of-few-tokens.md
+UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
+UNCORRECTED_AGE = (
+    2  # versions: gradients any older diverge at the whole rate, if nothing mends them
+)
+LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md and rank.md
+LAG_HEADROOM = 2  # the longest lag over that mean
+LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
+AMPLE_LAG, AMPLE_VERSIONS = 3, 512  # the lag that keeps unequal servers busy; versions for each
+UNTIMED_VERSION_SECONDS = 10  # as with a 1.3B model and one layer. See journal/corner.md.
+GRAPH_VALUES = 2**17  # in a micro-batch: with more, a server on processors keeps its graphs
+MERGE_SHARE, DEEP_MERGE_SHARE = 0.1, 0.6  # of a link; the second if offices do half of the learning
+FEWEST_MERGES = 16
+RAREST_MERGES = 4  # versions apart, that have been scored. See journal/merges-beside-steps.md
+FEWEST_STEPS_OF_A, NEURONS = 16, 4  # the second for each unit of width, as is usual
+REHEARSAL = 0.25  # the weight of public chats, against the offices' text
+NEWS_BYTES_A_SECOND = 300e6 / 8  # that one server may send
+LEAST_SCORED, SCORED_SHARE = 4096, 0.01  # tokens at all the offices together, and of the job's
+MOST_SCORED = 2**19  # with as many, chance is a tenth of the least change that counts
+
+
+def resolve(job: Job, facts: Facts) -> Job:
+    """For a job that has not begun, once its cut is chosen. A key that is set stays as it is."""
+    choices = {
+        "model.rehearsal": _rehearsal,
+        "train.optimizer": _optimizer,
+        "wire.drafted": _drafted,
+        "wire.bits": _bits,
+        "wire.predicted": _predicted,
+        "train.window": _window,
+        "train.max_staleness": _max_staleness,
+        "model.lora_rank": _rank,
+        "model.learns_a": _learns_a,
+        "train.batch": _batch,
+        "train.steady_boost": _steady_boost,
+        "train.schedule": _schedule,
+        "train.weight_scale": _weight_scale,
+        "train.learning_rate": _rate,
+        "train.max_lag": _max_lag,
+        "train.merge_every": _merge_every,
+        "train.held_out_batches": _held_out_batches,
+        "train.answer_tokens": _answer_tokens,
+    }
+    job = with_lengths(job, facts)
+    for key, choose in choices.items():
+        job = filled(job, {key: choose(job, facts)})
+    return job
+
+
+def _rehearsal(job: Job, facts: Facts) -> float | None:
+    return REHEARSAL if facts.assistant else None
+
+
+def _optimizer(job: Job, facts: Facts) -> str:
+    """SOAP's state for whole layers would be several times the model."""
+    suits = job.model.adapter == "lora" and job.train.refreshes
+    return "soap" if suits else "adam"
+
+
+def _schedule(job: Job, facts: Facts) -> str:
+    """A deep cut keeps its decay, without which the shared block takes far shorter steps."""
+    is_slow = (job.train.steady_boost or 1) >= UNDECAYED_BOOST and not _depth(job, facts)
+    return "linear" if job.train.optimizer == "soap" and not is_slow else "constant"
+
+
+def _steady_boost(job: Job, facts: Facts) -> int:
+    """Returns how many times the job's own rate falls short of the one that it would be given.
+
+    Far below that, the job is bound by how far it can move, and needs twice as much to match Adam.
+    """
+    if job.train.learning_rate is None or job.train.optimizer != "soap":
+        return 1
+    own = max(job.rate, job.train.server_learning_rate or 0)
+    shortfall = max(1, _rate(job, facts) / own)
+    return int(min(MOST_BOOST, shortfall * (2 if shortfall >= UNDECAYED_BOOST else 1)))
+
+
+def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
+    """None is the usual bits with drafts of 2."""
+    largest = _largest(facts)
+    others = max(_rtt(largest) / 2, _computing_seconds(job, largest))
+    is_slow = _upload_seconds(job, facts, largest) > others
+    is_limit = is_slow and _offices_rate(job, facts) <= _tier_rate(job, facts)
+    is_coarse = is_limit and job.train.refreshes
+    first, second, third, fourth = SLOW_LINK_BITS if is_coarse else USUAL_BITS
+    if job.wire.drafted is not UNSET:
+        second = FINE_BITS
+    if facts.delicate or facts.width < NARROW_WIDTH:
+        first = DELICATE_BITS if facts.delicate else NARROW_BITS
+    chosen = first, second, third, DEEP_BITS if _depth(job, facts) else fourth
+    return None if chosen == USUAL_BITS else chosen
+
+
+def _drafted(job: Job, facts: Facts) -> tuple[str, ...] | None:
+    """Where the tier is the limit, offices spare it the head. Returns those that have no time to.
+
+    Their timings have the whole head in them. See journal/an-assistants-passes.md.
+    """
+    is_open = job.wire.bits is None and job.wire.codec == "compact" and job.train.refreshes
+    keeps_graphs = trip_tokens(job) * facts.width >= LONE_PASS_VALUES
+    tier = _tier_rate(job, facts)
+    if not (is_open and facts.upgraded and keeps_graphs and 0 < tier < inf):
+        return None
+    trips = [1 if job.train.has_limit else office.per_epoch for office in facts.offices]
+    spare, both = EFFICIENCY * sum(trips) / tier, zip(facts.offices, trips, strict=True)
+    busy = [(office, count) for office, count in both if count * _pace(job, facts, office) > spare]
+    if 2 * sum(count for _, count in busy) > sum(trips):
+        return None
+    return tuple(office.name for office, _ in busy if office.name)
+
+
+def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:
+    """Returns the offices whose links would hold the job up, and whose boxes have time to code."""
+    if job.wire.codec != "compact" or trip_tokens(job) * facts.width < FEWEST_VALUES:
+        return None
+    coding = 2 * CODING_SECONDS * trip_tokens(job) * facts.width
+    together = max if job.train.bound else fsum
+
+    def seconds(office: OfficeProfile, predicts: bool) -> float:
+        """Returns those for its share of the job."""
+        uploading = _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
+        pace = together([uploading, _computing_seconds(job, office) + predicts * coding])
+        return float(pace * (1 if job.train.has_limit else office.per_epoch))
+
+    trips = sum(1 if job.train.has_limit else office.per_epoch for office in facts.offices)
+    times = [(office, seconds(office, False), seconds(office, True)) for office in facts.offices]
+    least = max(trips / _tier_rate(job, facts), *(min(each[1:]) for each in times))
+    chosen = (x for x, usual, smaller in times if usual > max(smaller, EFFICIENCY * least))
+    return tuple(x.name for x in chosen if x.name and x.upload_bytes_a_second) or None
+
+
+def _window(job: Job, facts: Facts) -> int:
+    largest = _largest(facts)
+    graph_bytes = _learning_layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
+    fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
+    if not job.train.bound:
+        share = (job.train.batch or _batch(job, facts)) / _active_offices(job, facts)
+        return max(1, min(round(share + LOCKSTEP_SLACK), fitting, largest_window(job)))
+    pace = _active_offices(job, facts) / min(_tier_rate(job, facts), _offices_rate(job, facts))
+    headroom = WINDOW_HEADROOM + BURST_HEADROOM * _resent(job, facts, largest)
+    needed = headroom * _trip_seconds(job, facts, largest) / pace
+    window = min(max(LEAST_WINDOW, ceil(needed)), fitting, largest_window(job))
+    trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
+    # A window often arrives in one piece, and versions in a row then chase one office's answers.
+    if len(facts.offices) > 1:
+        batch = job.train.batch or _batch(job, facts)
+        window = min(window, max(2, batch, int(trips / FEWEST_TURNS)))
+    if depth := _depth(job, facts):  # no refresh mends the shared block's gradients
+        window = min(window, max(2, round(FLIGHT_SHARE * trips / depth**2)))
+    return max(1, window)
+
+
+def largest_window(job: Job) -> int:
+    """Returns the most that K has room for. K grows only if a refresh mends old gradients."""
+    if job.train.mode == "sync":  # all of an office's trips are in one version
+        return job.train.batch or MOST_WINDOW
+    may_grow = job.train.max_staleness is None and job.train.refreshes
+    bound = MOST_STALENESS if may_grow else job.train.bound
+    return min(ceil(bound / OVERTAKEN) + 1, MOST_WINDOW)
+
+
+def _max_staleness(job: Job, facts: Facts) -> int:
+    window = (job.train.bound and job.train.window) or 1
+    return min(MOST_STALENESS, max(STALENESS, ceil(OVERTAKEN * (window - 1))))
+
+
+def _batch(job: Job, facts: Facts) -> int:
+    return ceil(min(_tokens_a_step(job, facts), LARGEST_BATCH_TOKENS) / trip_tokens(job))
+
+
+def _tokens_a_step(job: Job, facts: Facts) -> float:
+    """Returns how many one step may cover before the job learns less."""
+    by_versions = _useful_tokens(job, facts) / FEWEST_VERSIONS
+    return min(BATCH_TOKENS * sqrt(_tokens(job, facts)), by_versions)
+
+
+def _rank(job: Job, facts: Facts) -> int:
+    pace = _trips_a_second(job, facts) if job.train.max_seconds else 1
+    paces = {rank: pace / slowness(rank, job, facts) for rank in ranks(job, facts)}
+    return max(paces, key=lambda rank: worth(job, facts, rank, paces[rank]))
+
+
+def worth(job: Job, facts: Facts, rank: int, trips_a_second: float) -> float:
+    """Returns how many trips a second the job would learn from, at that rank and pace."""
+    trips = min(job_trips(job, facts, trips_a_second), _useful_trips(facts))
+    return trips_a_second * useful_share(trips * trip_tokens(job), rank, facts)
+
+
+def _learns_a(job: Job, facts: Facts) -> bool:
+    return job.model.learning_layers > 1 and suits_a(
+        job, facts, _tokens(job, facts) / trip_tokens(job)
+    )
+
+
+def suits_a(job: Job, facts: Facts, trips: float) -> bool:
+    """Whether A would step often enough at the offices to pay for twice their upload.
+
+    Twice the rank with a fixed A learns more for that, so A learns only in a job that would gain
+    from a higher rank and cannot have it.
+    """
+    hides = job.model.adapter == "lora" and job.train.optimizer != "sgd"
+    tokens, rank = trips * trip_tokens(job), job.model.rank
+    steps = tokens / job.tokens_to_hide(NEURONS * facts.width)
+    doubled = useful_share(tokens, 2 * rank, facts) / slowness(2 * rank, job, facts)
+    return hides and steps >= FEWEST_STEPS_OF_A and doubled > useful_share(tokens, rank, facts)
+
+
+def _weight_scale(job: Job, facts: Facts) -> float | None:
+    """Returns how many times the model's weights exceed those that short steps were tuned on."""
+    scale = round(facts.weight_size / SMALL_WEIGHTS, 1)
+    return scale if scale > 1 and job.model.adapter == "lora" and facts.upgraded else None
+
+
+def _rate(job: Job, facts: Facts) -> float:
+    rate = _rate_when_fresh(job, facts)
+    if job.train.correction == "none":
+        rate /= max(1, job.train.bound / UNCORRECTED_AGE)
+    return float(f"{rate:.2g}")
+
+
+def _rate_when_fresh(job: Job, facts: Facts) -> float:
+    if job.train.optimizer != "soap" or job.model.adapter == "full":
+        return job.rate
+    longer = max(1, _versions(job, facts) / RATE_VERSIONS)
+    batch_noise = noise((job.train.batch or 1) * trip_tokens(job))
+    return float(RATE * calm(job) / longer ** (1 / 3) / _reach(job) / batch_noise)
+
+
+def _reach(job: Job) -> float:
+    """Returns how many times further a step of one rate moves the model, for its rank."""
+    return sqrt(max(1, job.model.rank / RATE_RANK))
+
+
+def calm(job: Job) -> float:
+    """Returns how many times higher a rate the job's batch bears for its size."""
+    tokens = min((job.train.batch or 1) * trip_tokens(job), LARGEST_BATCH_TOKENS)
+    return float(max(1, tokens / CALM_TOKENS) ** CALM_POWER)
+
+
+def _max_lag(job: Job, facts: Facts) -> int:
+    """Returns the lag that gains more time than it costs in learning.
+
+    A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
+    A lone server waits for no other. A lag shortens every step, which costs the less, the longer
+    the job: so a long one gets an ample lag at any rate. Answers that it leaves half learnt get
+    rounds, which have no lag.
+    """
+    pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
+    versions = _versions(job, facts)
+    if job.train.max_seconds and _tier_rate(job, facts) == inf:
+        versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
+    borne = max(LAG_HEADROOM * harmless_lag(job), min(AMPLE_LAG, versions / AMPLE_VERSIONS))
+    lag = int(min(STALENESS, borne, versions / LAGGED_VERSIONS))
+    return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
+
+
+def harmless_lag(job: Job) -> float:
+    rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
+    return LAGGED_RATE / rate / _reach(job)
+
+
+def noise(tokens: float) -> float:
+    """Returns how many times lower a rate a batch of so few tokens needs."""
+    return float(max(1, QUIET_TOKENS / tokens) ** NOISE_POWER)
+
+
+def _merge_every(job: Job, facts: Facts) -> int:
+    largest, batch = _largest(facts), job.train.batch or 1
+    layer_bytes = _learnt_a_layer(job, facts) * _value_bytes(job, 4)
+    factors = 2 if job.model.learns_a else 1
+    seconds = _learning_layers(job, largest) * factors * layer_bytes / _bytes_a_second(largest)
+    if not job.train.bound:
+        seconds += _rtt(largest)
+    share = MERGE_SHARE + min(1, 2 * _depth(job, facts)) * (DEEP_MERGE_SHARE - MERGE_SHARE)
+    news_bytes = layer_bytes * sum(_learning_layers(job, office) for office in facts.offices)
+    period = max(seconds / share, news_bytes / len(facts.servers) / NEWS_BYTES_A_SECOND)
+    every = ceil(period * _trips_a_second(job, facts) / batch)
+    if job.model.learns_a and job.train.bound:  # merges are then most of every link's bytes
+        batches = _tokens_a_step(job, facts) / trip_tokens(job) / batch
+        every = max(every, min(RAREST_MERGES, round(batches)))
+    every = min(every, int(_versions(job, facts) / FEWEST_MERGES))
+    return max(every, ceil(job.fewest_merged / batch))
+
+
+def _held_out_batches(job: Job, facts: Facts) -> int:
+    tokens = min(MOST_SCORED, max(LEAST_SCORED, SCORED_SHARE * _tokens(job, facts)))
+    return min(8, max(1, int(tokens / trip_tokens(job) / len(facts.offices))))
+
+
+def _answer_tokens(job: Job, facts: Facts) -> int:
+    """Returns the tokens to learn in the job's mean micro-batch. SGD stays a plain sum."""
+    trips = sum(office.per_epoch for office in facts.offices)
+    return 0 if job.train.optimizer == "sgd" else round(learnt_an_epoch(job, facts) / trips)
+
+
+def learnt_an_epoch(job: Job, facts: Facts) -> float:
+    return sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
+
+
+def _depth(job: Job, facts: Facts) -> float:
+    """How much the job depends on the shared block: 0 at one layer, and 1 at all but one."""
+    is_all, most = job.train.server_learning_rate == 0, facts.layers - 1 - job.model.frozen_layers
+    return 1 if is_all else (job.model.learning_layers - 1) / max(1, most - 1)
+
+
+def _learnt_a_layer(job: Job, facts: Facts) -> int:
+    return facts.learnt_a_rank * (job.model.rank if job.model.adapter == "lora" else facts.width)
+
+
+def _versions(job: Job, facts: Facts) -> float:
+    return _tokens(job, facts) / trip_tokens(job) / (job.train.batch or 1)
+
+
+def _tokens(job: Job, facts: Facts) -> float:
+    pace = _trips_a_second(job, facts) if job.train.max_seconds else inf
+    return job_trips(job, facts, pace) * trip_tokens(job)
+
+
+def job_trips(job: Job, facts: Facts, trips_a_second: float) -> float:
+    """Returns how many the job is expected to make. `max_tokens` counts only tokens with a loss."""
+    train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
+    trips = float(train.epochs * per_epoch)
+    if train.max_tokens:
+        trips = min(trips, train.max_tokens * per_epoch / learnt_an_epoch(job, facts))
+    if train.max_seconds:
+        trips = min(trips, train.max_seconds * trips_a_second)
+    return trips
+
+
+def _useful_tokens(job: Job, facts: Facts) -> float:
+    return min(_tokens(job, facts), _useful_trips(facts) * trip_tokens(job))
+
+
+def _useful_trips(facts: Facts) -> int:
+    return USEFUL_EPOCHS * sum(office.per_epoch for office in facts.offices)
+
+
+def _trips_a_second(job: Job, facts: Facts) -> float:
+    largest = _largest(facts)
+    by_window = job.train.most_in_flight / _trip_seconds(job, facts, largest)
+    by_offices = min(_offices_rate(job, facts), by_window * _active_offices(job, facts))
+    duty = SERVER_DUTY if job.train.bound else EFFICIENCY
+    return min(duty * _tier_rate(job, facts), EFFICIENCY * by_offices)
+
+
+def _offices_rate(job: Job, facts: Facts) -> float:
+    return _active_offices(job, facts) / _pace(job, facts, _largest(facts))
+
+
+def _tier_rate(job: Job, facts: Facts) -> float:
+    """Without measurements, the servers are taken to keep up."""
+    layers = facts.layers - _mean_cut(job, facts)
+    seconds = [each.fixed_seconds + layers * each.layer_seconds for each in facts.servers]
+    return sum(1 / each if each else inf for each in seconds)
+
+
+def _active_offices(job: Job, facts: Facts) -> float:
+    """In units of the largest. All end an epoch together, but run freely towards a limit."""
+    if job.train.has_limit:
+        return len(facts.offices)
+    return sum(office.per_epoch for office in facts.offices) / _largest(facts).per_epoch
+
+
+def _largest(facts: Facts) -> OfficeProfile:
+    return max(facts.offices, key=lambda office: office.per_epoch)
+
+
+def _pace(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    """The least seconds between its trips."""
+    return max(_upload_seconds(job, facts, office), _computing_seconds(job, office), LEAST_PACE)
+
+
+def _trip_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    uploading = _upload_seconds(job, facts, office)
+    travelling = 2 * uploading + (2 + 4 * _resent(job, facts, office)) * _rtt(office)
+    serving = WAITING_SECONDS + sum(each.lanes for each in facts.servers) / _tier_rate(job, facts)
+    return travelling + serving + _computing_seconds(job, office)
+
+
+def _resent(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    """The share of tensors that lose a packet."""
+    tensor_bytes = _upload_seconds(job, facts, office) * _bytes_a_second(office) / 2
+    return min(1, tensor_bytes / RESENDING_BYTES)
+
+
+def _computing_seconds(job: Job, office: OfficeProfile) -> float:
+    return office.speed.fixed_seconds + _layers(job, office) * office.speed.layer_seconds
+
+
+@lru_cache(maxsize=1)
+def _mean_cut(job: Job, facts: Facts) -> float:
+    sizes = [office.per_epoch for office in facts.offices]
+    return fmean([_layers(job, office) for office in facts.offices], sizes)
+
+
+def _layers(job: Job, office: OfficeProfile) -> int:
+    return job.cut_of(office.name).layers
+
+
+def _learning_layers(job: Job, office: OfficeProfile) -> int:
+    return _layers(job, office) - job.model.frozen_layers
+
+
+def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
+    predicts = office.name in (job.wire.predicted or ())
+    return _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
+
+
+def _upload_bytes(job: Job, facts: Facts, predicts: bool) -> float:
+    usual, shape = job.wire.bits or USUAL_BITS, (trip_tokens(job), facts.width)
+    bits = (predicted_bits(n, usual[n - 1], *shape) if predicts else usual[n - 1] for n in (1, 3))
+    return trip_tokens(job) * facts.width * sum(_value_bytes(job, each) for each in bits)
+
+
+def _value_bytes(job: Job, bits: float) -> float:
+    return {"compact": bits / 8, "bf16": 2, "fp32": 4}[job.wire.codec]
+
+
+def trip_tokens(job: Job) -> int:
+    return job.train.micro_batch * job.train.length
+
+
+def _bytes_a_second(office: OfficeProfile) -> float:
+    return office.upload_bytes_a_second or USUAL_BYTES_A_SECOND
+
+
+def _rtt(office: OfficeProfile) -> float:
+    return office.rtt_seconds or USUAL_RTT_SECONDS
