@@ -212,7 +212,7 @@ def test_only_a_limit_gives_an_office_more_weight(limit, raised):
 def test_a_new_job_does_not_wait_twice_for_an_office_that_missed_the_gathering(gathered, begins):
     leader = Leader(make_job(train()), 1, Record(), 1, ["server"], "model", 0)
     leader.set_roster(frozenset("ab"))
-    leader.gathered = frozenset(gathered)
+    leader.note_gathered(gathered)
     leader.from_shard("server", Claim("a", 0, hello()), 0)
     leader.from_shard("server", Confirm("a", 1), 0)
     leader.poll(0.1)

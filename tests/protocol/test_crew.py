@@ -23,7 +23,7 @@ from splitlap.job import Model
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.crew import Crew
+from splitlap.protocol.leader.crew import Crew, Roll
 from splitlap.protocol.leader.effects import Finish, ToShard
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import Account, Record
@@ -32,7 +32,7 @@ from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.anchors import Anchors
 from splitlap.protocol.shard.kept import Kept
 from splitlap.protocol.shard.stand_ins import StandIns
-from splitlap.protocol.tier_messages import Anchored, Close, Closed, StartEvaluation, Tally
+from splitlap.protocol.tier_messages import Anchored, Close, StartEvaluation, Tally
 from splitlap.server.older_leader import share_of_merge
 
 TURN_SECONDS, AWAKE_SECONDS = 100, 40
@@ -502,24 +502,6 @@ def test_the_doubt_of_an_earlier_releases_shifts_lasts_until_they_have_taught_ag
         assert replace(record, number=1).handover(history).is_doubted == (steps < 15)
 
 
-@pytest.mark.usefixtures("may_diverge")
-def test_training_goes_on_beside_servers_of_the_last_release(monkeypatch):
-    def hear(leader, server, message, now, real=Leader.from_shard):
-        older = partial(replace, can_hold=False, work={})
-        if isinstance(message, Tally):
-            message = older(message)
-        elif isinstance(message, Closed):
-            message = replace(message, tally=older(message.tally))
-        real(leader, server, message, now)
-
-    monkeypatch.setattr(Leader, "from_shard", hear)
-    result = run([200] * 4, *(Fault("crash_server", 9, 1, x) for x in (0, 1)))
-    assert (result.status.ending, result.status.is_doubted) == ("complete", False)
-    Bowls(monkeypatch, named(0), anchors_hold=False)
-    status = run([40] * 4, *taking_turns(4, [0])).status
-    assert_doubted_only_if(True, status)  # as nothing held the absent
-
-
 @pytest.mark.parametrize("seed", range(24))
 def test_every_promise_holds_whatever_hours_the_offices_keep(seed):
     assert simulate_absences(seed).status.ending == "complete"
@@ -719,7 +701,7 @@ def test_a_laggard_of_a_long_job_has_only_the_steps_of_a_job_of_its_size():
     job = make_job(replace(train(batch=128), sequence_length=512))
     crew = Crew(job, Record(), Attendance(job, Record()))
     crew.take({"late": (5_000, True)})
-    crew.follow({"late": (5_000, 5_000), "rest": (0, 495_000)}, 0, {"late"}, {"rest"}, (), {})
+    crew.follow(Roll({"late": (5_000, 5_000), "rest": (0, 495_000)}, 0, {"late"}, {"rest"}, (), {}))
     assert 5_000 / (128 * crew.batch_share) == pytest.approx(400)
 
 

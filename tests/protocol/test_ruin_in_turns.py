@@ -10,7 +10,8 @@ from splitlap.protocol.turns import Turns
 def after_a_turn(names):
     """These chose checkpoint 1, and office "a" takes turns with them."""
     leader = leader_with(scored(History(), 0, 6, **at(9, "a" + names)), 0, "a" + names)
-    leader.measures.crew.turns, leader.measures.crew._steps = {"a": Turns(9)}, {"a": 1}
+    leader.measures.crew.turns.by_office = {"a": Turns(9)}
+    leader.measures.crew.turns.steps = {"a": 1}
     evaluate(leader, 1, **at(3, names))
     return leader
 

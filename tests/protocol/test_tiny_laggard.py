@@ -21,9 +21,9 @@ def ended_by_a_laggard(before, after, steps=8, scored_at=140, was_over=False):
         leader = leader_with(history, number, "abc")
         train_up_to(leader, **at(theirs, "abc"), t=own)
         turns = at(Turns().missing_one(140, True), "abc") | {"t": Turns(alone=own)} if own else {}
-        leader.measures.crew.turns = turns
+        leader.measures.crew.turns.by_office = turns
         leader.measures.record = replace(leader.measures.record, turns=turns)
-        leader.measures.crew._steps = {"t": own}
+        leader.measures.crew.turns.steps = {"t": own}
         evaluate(leader, number, **at(loss, "abc"))
         history = leader.history
         if was_over and number > 1:
@@ -93,7 +93,8 @@ def test_an_offices_rise_within_its_own_turn_is_not_forgetting(after_their_turn,
         leader = leader_with(history, number, "abc")
         train_up_to(leader, **at(own, "abc"), t=theirs)
         turns = at(Turns().missing_one(35, True), "abc") | {"t": Turns(theirs)} if theirs else {}
-        leader.measures.crew.turns, leader.measures.crew._steps = turns, {"t": theirs}
+        leader.measures.crew.turns.by_office = turns
+        leader.measures.crew.turns.steps = {"t": theirs}
         leader.measures.record = replace(leader.measures.record, turns=turns)
         evaluate(leader, number, **at(loss, "abc"))
         history = leader.history

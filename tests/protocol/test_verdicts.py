@@ -626,7 +626,8 @@ def test_an_office_that_ends_a_job_alone_compares_it_with_the_others_best():
 @pytest.mark.parametrize("steps_since", [0, 1])
 def test_a_rise_is_excused_only_if_others_have_taken_a_turn_since_the_best(alone, steps_since):
     leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
-    leader.measures.crew.turns, leader.measures.crew._steps = {"a": Turns(alone)}, {"a": 1}
+    leader.measures.crew.turns.by_office = {"a": Turns(alone)}
+    leader.measures.crew.turns.steps = {"a": 1}
     evaluate(leader, 1, **at(3, "bcd"))
     train_up_to(leader, a=1 + steps_since, **at(3, "bcd"))
     evaluate(leader, 2, **at(6, "bcd"))
@@ -636,7 +637,8 @@ def test_a_rise_is_excused_only_if_others_have_taken_a_turn_since_the_best(alone
 @pytest.mark.parametrize(("steps", "diverged"), [((2, 4), True), ((2, 3), False), ((3, 4), False)])
 def test_a_rise_that_outlasts_a_tenth_of_its_own_groups_work_ends_the_job(steps, diverged):
     leader = leader_with(scored(History(), 0, 4, **at(9, "abcd")), 0, "abcd")
-    leader.measures.crew.turns, leader.measures.crew._steps = {"a": Turns(9)}, {"a": 1}
+    leader.measures.crew.turns.by_office = {"a": Turns(9)}
+    leader.measures.crew.turns.steps = {"a": 1}
     for number, (other, own), loss in (1, (1, 1), 3), (2, (2, 3), 6), (3, steps, 6):
         assert not leader.has_diverged
         train_up_to(leader, a=other, **at(own, "bcd"))

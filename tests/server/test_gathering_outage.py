@@ -38,6 +38,6 @@ def test_so_does_a_resumed_job():
     leader.set_roster(frozenset("ab"))
     leader.directory.answered.add("a")
     for now in range(200):
-        leader.excuses_absence = 2 < now < 100
+        leader.excuse_absence(2 < now < 100)
         leader.poll(now)
     assert leader.measures.started_at > 150

@@ -321,7 +321,7 @@ class Failover(Core):
             self.leader, self._stalls = leader, Stalls(self.name, now)
             self._steer_at = self._accompanied_at = now
             self._held_up_seconds = 0
-            leader.cadence.least_seconds = self.checkpoint_bytes / SAVED_BYTES_A_SECOND
+            leader.cadence.expect(self.checkpoint_bytes / SAVED_BYTES_A_SECOND)
 
     def members_renewed(self, asked_at: float) -> None:
         self.outage.leased_at = max(self.outage.leased_at, asked_at)
@@ -567,7 +567,7 @@ class Failover(Core):
         leader.set_roster(view.clients, view.dismissed)
         is_alone = needs_witness(len(view.servers)) and not lineup.linked
         awaits_witness = is_alone and not view.stop_requested  # none may ever come
-        leader.excuses_absence = awaits_witness or not knows_roster(view.seen_at, now)
+        leader.excuse_absence(awaits_witness or not knows_roster(view.seen_at, now))
         if view.stop_requested:
             leader.request("stopped")
         else:
@@ -581,9 +581,10 @@ class Failover(Core):
         is_left = self._leave_by < inf or not lineup.leaving.isdisjoint(self._members)
         is_sick = self.name in self.probation.out(now) and len(self._members) > 1
         loses_spare = self._needs_spares and bool(lineup.leaving)
-        leader.puts_off_regrouping = self._cannot_save and not (is_left or loses_spare)
+        leader.put_off_regrouping(self._cannot_save and not (is_left or loses_spare))
         if is_left or loses_spare or is_sick or lineup.must_go(now).keys() & self._members:
-            self._parting_since, leader.has_deadline = min(self._parting_since, now), True
+            self._parting_since = min(self._parting_since, now)
+            leader.note_deadline()
             self._regroup(leader)
         if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
             self._unscored = leader.history.latest_checkpoint, now

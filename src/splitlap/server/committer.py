@@ -177,9 +177,9 @@ class Committer:
             watch.own_commit.gathered_seconds,
             watch.own_commit.was_over,
             begin.upgraded,
+            holds_sum(begin.job, start),
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
-        self.leader.holds_sum = holds_sum(begin.job, start)
         self.poller = Poller(self._poll)
         self.finished = asyncio.Event()
         self._swapping = asyncio.Lock()

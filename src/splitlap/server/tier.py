@@ -520,7 +520,7 @@ class Tier:
         committer = self._committer = Committer(
             begin, start, member, watch, engine, self.copies, self._send, self._replicate
         )
-        committer.leader.gathered = frozenset(gathered)
+        committer.leader.note_gathered(gathered)
         self._spawn(self._see_through(committer))
         self._cleanup.callback(committer.poller.stop)
         self._rules.leads(committer.leader, time.monotonic(), begin.upgraded)

@@ -71,7 +71,7 @@ class Anchoring:
         self._take_spares(server, report)
         self.recalled |= self.asked & {report.recalled} - report.offices
         self.asked.discard(report.recalled)
-        self.measures.crew.is_outdated = True
+        self.measures.crew.outdate()
 
     def _take_spares(self, server: str, report: t.Anchored) -> None:
         before, self._spares[server] = self._spares.get(server, frozenset()), report.spares
@@ -83,6 +83,7 @@ class Anchoring:
 
     def note_release(self, office: str) -> None:
         self.asked.discard(office)
+        self.measures.crew.outdate()
 
     def note_step(self) -> None:
         self.recalled.difference_update(self.measures.crew.note_step())

@@ -16,7 +16,7 @@ A model forgets whatever it has not seen lately, so much text is best mixed with
 from collections.abc import Collection, Mapping
 
 from splitlap.job import Job
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import Record, count_unsent
 from splitlap.protocol.turns import LITTLE
 
 HALF = 0.499  # so that equal shifts are treated alike, however their shares round
@@ -28,7 +28,7 @@ FIRST_NOTE_SECONDS = 3
 
 
 class Attendance:
-    def __init__(self, job: Job, start: Record) -> None:
+    def __init__(self, job: Job, start: Record, was_over: bool = False) -> None:
         with_anchors = HALF if job.model.frozen_layers else LITTLE
         self._least_share = with_anchors if job.train.has_anchors else 0  # to keep text back for
         self.grace_seconds = job.clients.grace_seconds
@@ -37,7 +37,8 @@ class Attendance:
         self.given_up: Collection[str] = ()  # paused as faulty, and not mended in time
         self.absent: set[str] = set()  # and with work left, or anchors to send
         self.keep = 0.0
-        self.sent_home: set[str] = set()  # finished, and told of an earlier ending
+        # Finished, and told of an earlier ending, so they may have exited.
+        self.sent_home = _finished_at_ending(start, job.train.epochs) if was_over else set()
         self.limit_left = 1.0
         self._saved_seconds = self._noted_seconds = self._waited_seconds = 0.0  # in this generation
 
@@ -46,8 +47,12 @@ class Attendance:
             return 0
         return max(0, self.grace_seconds - self.away_seconds.get(client, 0))
 
-    def end_grace(self, clients: Collection[str]) -> None:
-        self.away_seconds |= dict.fromkeys(clients, self.grace_seconds)
+    def dismiss(self, clients: Collection[str]) -> None:
+        self.dismissed = clients
+
+    def give_up(self, faulty: Collection[str], without_text: Collection[str]) -> None:
+        self.given_up = faulty
+        self.away_seconds |= dict.fromkeys(without_text, self.grace_seconds)
 
     def has_departed(self, client: str) -> bool:
         return client in self.absent and not self.grace_left(client)
@@ -120,3 +125,10 @@ class Attendance:
 
     def is_away(self, client: str) -> bool:
         return client in self.absent and self.away_seconds.get(client, 0) > BRIEF_ABSENCE_SECONDS
+
+
+def _finished_at_ending(start: Record, epochs: int) -> set[str]:
+    steps = start.steps
+    then = start.history.ended_at or steps  # release 0.3.0 kept none
+    done = (x for x, own in start.accounts.items() if not count_unsent(own, epochs))
+    return {office for office in done if then.get(office) == steps[office]}

@@ -34,6 +34,12 @@ class Batching:
     def total(self, count: str) -> int:
         return sum(getattr(tally, count) for tally in self.tallies.values())
 
+    def note_tally(self, server: str, tally: Tally) -> None:
+        self.tallies[server] = tally
+
+    def note_closed(self, server: str) -> None:
+        self.closing.discard(server)
+
     def grant(
         self, batch: int, slow: Collection[str], paces: Mapping[str, float], hurry: bool = False
     ) -> Counter[str]:
@@ -104,6 +110,9 @@ class Batching:
     def is_merging(self) -> bool:
         """Tells whether a merge is still running beside the steps."""
         return bool(self.max_lag and self.total("merging"))
+
+    def is_merge_ready(self) -> bool:
+        return not self.is_merging() and self.has_mixed_merge()
 
     def oldest_unmerged(self) -> int:
         return max(tally.oldest for tally in self.tallies.values())

@@ -10,6 +10,7 @@ from splitlap.protocol.evaluation import History
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, Record
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.tier_messages import Tally
 from splitlap.protocol.turns import Turns
 
 USUAL_CHECKPOINT_SECONDS = 30
@@ -56,6 +57,15 @@ class OpenCheckpoint:
     is_last: bool = False  # its merge waits for no more text
     steps_held_sum: bool = False  # so its weights are new, even with no new work
 
+    def note_closed(self, tally: Tally) -> None:
+        self.tokens += tally.folded_tokens
+
+    def note_accounts(self, accounts: dict[str, Account]) -> None:
+        self.accounts.update(accounts)
+
+    def note_copied(self, server: str, digest: str) -> None:
+        self.digests[server] = digest
+
     def assemble(self, generation: int, measures: Measures, history: History) -> Record:
         merged = newly_merged(measures.record.accounts, self.accounts)
         self.record = Record(
@@ -87,6 +97,15 @@ class Cadence:
     took_seconds: float = 0  # from the last barrier to its commit
     least_seconds: float = 0  # that one is taken to need for its size, before and after any has
     _usual_seconds: float = 0
+
+    def expect(self, seconds: float) -> None:
+        self.least_seconds = seconds
+
+    def note_close(self, now: float) -> None:
+        self.closed_at = now
+
+    def count_from(self, version: int, now: float) -> None:
+        self.barrier_version, self.barrier_at = version, now
 
     def note_commit(self, seconds: float) -> None:
         """Records how long a commit took.

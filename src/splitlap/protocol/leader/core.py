@@ -3,15 +3,10 @@
 It orders the versions, the merges and the commits, and runs the data plan's clock. It sees counts
 and ledgers, never a micro-batch.
 
-1. A version closes when its batch is full.
-2. Every `merge_every` versions the close is also a merge. The merge is put off, and never the
-   version, while it would make a micro-batch too old. With K = 0 that would be for ever, so there
-   the version waits for the contributions. With a lag, it is also put off until the last is over.
-3. A checkpoint is a merge that is also written: Close with a barrier, Copied from every server,
+1. `decision.py` says when a version closes, and whether that is also a merge or a checkpoint.
+2. A checkpoint is a merge that is also written: Close with a barrier, Copied from every server,
    Persist, `committed`. Training goes on meanwhile.
-4. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
-5. A checkpoint waits at most 30 s for a poor link, whatever K is. It then makes that trip too old
-   only if it has a step to save, so the trip gets through once the others have none.
+3. Every server is told each merge's changes to the ledger, so that survivors can save that merge.
 
 Feed it events, then call `poll` and carry out the effects in order.
 """
@@ -32,13 +27,11 @@ from splitlap.protocol.leader.attendance import FIRST_NOTE_SECONDS
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.broker import Broker
 from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, commit_fields
+from splitlap.protocol.leader.crew import Roll
+from splitlap.protocol.leader.decision import Action, Situation, decide
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
-from splitlap.protocol.leader.evaluator import (
-    LEAST_EVALUATION_GAP_SECONDS,
-    RETURN_SECONDS,
-    Evaluator,
-)
+from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.leader.placement import MOVE_SECONDS, Placement
@@ -46,13 +39,7 @@ from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.leader.rounds import Next, Rounds
 from splitlap.protocol.leader.spreading import spread_for_scoring
 from splitlap.protocol.leader.weighting import Weighting
-from splitlap.protocol.ledger import (
-    LONGEST_DELAY_SECONDS,
-    Account,
-    Record,
-    count_unsent,
-    oldest_before_merge,
-)
+from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, Record
 from splitlap.protocol.messages import Message
 from splitlap.protocol.shard.session import LARGE_SHARE
 from splitlap.protocol.status import Ending
@@ -65,6 +52,7 @@ HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better s
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
 Request = Literal["stopped", "regroup"]
+Exit = Ending | Literal["regroup"]  # from a generation
 
 
 class Leader(Core):
@@ -83,6 +71,7 @@ class Leader(Core):
         gathered_seconds: float = 0,
         was_over: bool = False,
         upgraded: bool = True,
+        holds_sum: bool = False,
     ) -> None:
         """Leads one generation from a checkpoint's record.
 
@@ -104,16 +93,11 @@ class Leader(Core):
         max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag)
         self.placement = Placement(servers)
-        self.measures = Measures(job, record, self.batching, self.directory.accounts, now)
-        if was_over:  # those that had finished were told of an ending, and may have exited
-            epochs = job.train.epochs
-            done = (x for x, own in record.accounts.items() if not count_unsent(own, epochs))
-            steps = record.steps
-            then = record.history.ended_at or steps  # release 0.3.0 kept none
-            self.measures.attendance.sent_home = {x for x in done if then.get(x) == steps[x]}
+        self.measures = Measures(job, record, self.batching, self.directory.accounts, now, was_over)
         self.broker = Broker(self.placement, self.batching, self.measures)
         self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
-        self.evaluator = Evaluator(self, servers, self.directory, self.measures)
+        score_at = now + score_in_seconds
+        self.evaluator = Evaluator(self, servers, self.directory, self.measures, score_at)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
         for pupil in book.pupils:
             self.log("round", client=pupil, round=book.calls[pupil])
@@ -121,21 +105,19 @@ class Leader(Core):
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
-        self._older: set[str] = set()  # servers of release 0.3.0, which know of no crew
         self.open: OpenCheckpoint | None = None
         self._merge_ledger = MergeLedger(servers, record.accounts)
         self.finished = self._has_ended_job = False
         self.unheard: set[str] = set()  # offices that had got no step through by the job's limit
-        self.excuses_absence = False  # while the servers keep offices out
-        self.gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
+        self._excuses_absence = False  # while the servers keep offices out
+        self._gathered: frozenset[str] = frozenset()  # for a new job; the rest have had their wait
         self._next_checkpoint = next_checkpoint
         self._requests: set[Request] = set()
         self.puts_off_regrouping = False  # while its checkpoint could not be saved
-        self.has_deadline = False  # for a regrouping, since a member must go
-        self.holds_sum = False  # the newest checkpoint has gradients that a last merge would step
+        self._has_deadline = False  # for a regrouping, since a member must go
+        self.holds_sum = holds_sum  # the last checkpoint has gradients for a last merge to step
         self._is_urgent = False
         self._start_unscored = not score_in_seconds  # a checkpoint never holds its own score
-        self.evaluator.due_at = now + score_in_seconds
         self._work_at_barrier = self._folded_at_barrier = 0
         self._block_blew_up = False
         self._has_results, self._servers_limit = False, True
@@ -203,20 +185,12 @@ class Leader(Core):
     # Events.
 
     def from_shard(self, server: str, message: t.ToLeaderMessage, now: float) -> None:
-        self.now = self.measures.now = now
+        self._note_time(now)
         match message:
             case t.Tally():
                 self._take_tally(server, message)
-            case t.Closed(tally, accounts):
-                if self.open is not None and self.open.version == self.version:
-                    self.open.tokens += tally.folded_tokens
-                    self._work_at_barrier += tally.results + tally.folded
-                    self._folded_at_barrier += tally.folded
-                self._note_accounts(server, accounts)
-                self._take_tally(server, tally)
-                self.batching.closing.discard(server)
-                if merged := self._merge_ledger.closed(server, message):
-                    self._broadcast(merged)
+            case t.Closed():
+                self._take_closed(server, message)
             case t.Claim(link=link) if self.finished:  # it may bring text that the ending lacks
                 self.emit(ToShard(server, t.Deny(link, "the generation is over", for_good=False)))
             case t.Claim():
@@ -227,21 +201,10 @@ class Leader(Core):
                 self.evaluator.note_arrival(message.client)
                 if self._upgraded:
                     self.rounds.note_arrival(message.client)
-            case t.Release(client, account):
-                self._note_accounts(server, {client: account})
-                self._merge_ledger.note(server, {client: account})
-                waited = message.silent_seconds if self.evaluator.is_stopping else 0
-                self.evaluator.note_release(client, now - waited)
-                self.measures.crew.is_outdated = True
-                self.anchoring.note_release(client)
-                self.directory.release(message, now)
+            case t.Release():
+                self._take_release(server, message)
             case t.Copied(digest) if self.open is not None:
-                digests = self.open.digests
-                digests[server] = digest
-                if len(digests) == len(self.servers):
-                    self._note_doubt(self.open.accounts)
-                    record = self.open.assemble(self.generation, self.measures, self.history)
-                    self.emit(Persist(record, set(digests.values()), self.evaluator.fallbacks))
+                self._take_copied(self.open, server, digest)
             case t.BlownUp():
                 self._block_blew_up = True
                 if self.open is not None and self.open.record is None:
@@ -255,23 +218,62 @@ class Leader(Core):
                     self._weighting.count(message.sketches)
                 self.placement.take_report(server, message, now)
 
+    def _note_time(self, now: float) -> None:
+        self.now = now
+        self.measures.note_time(now)
+
     def _take_tally(self, server: str, tally: t.Tally) -> None:
-        self.batching.tallies[server] = tally
+        self.batching.note_tally(server, tally)
         self.measures.crew.take(tally.work)
         self.unheard.update(tally.unheard)
-        if not tally.can_hold:
-            self._older.add(server)
-            self.measures.crew.has_anchors = False
+
+    def _take_closed(self, server: str, closed: t.Closed) -> None:
+        tally = closed.tally
+        if self.open is not None and self.open.version == self.version:
+            self.open.note_closed(tally)
+            self._work_at_barrier += tally.results + tally.folded
+            self._folded_at_barrier += tally.folded
+        self._note_accounts(server, closed.accounts)
+        self._take_tally(server, tally)
+        self.batching.note_closed(server)
+        if merged := self._merge_ledger.closed(server, closed):
+            self._broadcast(merged)
+
+    def _take_release(self, server: str, release: t.Release) -> None:
+        client = release.client
+        self._note_accounts(server, {client: release.account})
+        self._merge_ledger.note(server, {client: release.account})
+        waited = release.silent_seconds if self.evaluator.is_stopping else 0
+        self.evaluator.note_release(client, self.now - waited)
+        self.anchoring.note_release(client)
+        self.directory.release(release, self.now)
+
+    def _take_copied(self, checkpoint: OpenCheckpoint, server: str, digest: str) -> None:
+        checkpoint.note_copied(server, digest)
+        if len(checkpoint.digests) == len(self.servers):
+            self.evaluator.note_doubt(checkpoint.accounts)
+            record = checkpoint.assemble(self.generation, self.measures, self.history)
+            self.emit(Persist(record, set(checkpoint.digests.values()), self.evaluator.fallbacks))
 
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
-        self.measures.attendance.dismissed = dismissed
+        self.measures.attendance.dismiss(dismissed)
         if clients != self.measures.roster:
             for client in self.measures.roster.union(self.directory.accounts) - clients:
                 self.anchoring.withdraw(client)
-            departed = tuple(sorted(self.directory.accounts.keys() - clients))
-            self.evaluator.history = replace(self.history, departed=departed)
-            self.measures.roster = clients
-            self.measures.count_work()
+            self.evaluator.note_roster(clients)
+            self.measures.set_roster(clients)
+
+    def note_gathered(self, clients: Collection[str]) -> None:
+        self._gathered = frozenset(clients)
+
+    def excuse_absence(self, is_excused: bool) -> None:
+        self._excuses_absence = is_excused
+
+    def put_off_regrouping(self, is_put_off: bool) -> None:
+        self.puts_off_regrouping = is_put_off
+
+    def note_deadline(self) -> None:
+        self._has_deadline = True
 
     def request(self, what: Request, urgent: bool = False) -> None:
         """Asks for a stop or a regrouping.
@@ -280,12 +282,13 @@ class Leader(Core):
         """
         self._is_urgent |= urgent
         self._requests.add(what)
-        self.evaluator.is_stopping = self._request == "stopped"
+        if what == "stopped":
+            self.evaluator.note_stop()
 
     def lift_stop(self) -> None:
         if self._request == "stopped":
             self._requests.remove("stopped")
-            self.evaluator.is_stopping, self.evaluator.moved = False, set()
+            self.evaluator.lift_stop()
 
     @property
     def _request(self) -> Request | None:
@@ -295,10 +298,10 @@ class Leader(Core):
 
     def committed(self, now: float, holds_sum: bool = False) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
-        self.now = self.measures.now = now
+        self._note_time(now)
         checkpoint, self.open = self.open, None
         assert checkpoint is not None and checkpoint.record is not None
-        record = self.measures.record = checkpoint.record
+        record = checkpoint.record
         self.holds_sum = holds_sum and not checkpoint.is_last
         for client in record.merged:
             self.directory.forgive(client, record.accounts[client])
@@ -309,7 +312,7 @@ class Leader(Core):
         for server, theirs in by_server.items():
             self.emit(ToShard(server, t.Committed(record.number, theirs)))
         self.cadence.note_commit(now - checkpoint.barrier_at)
-        self.measures.count_work()
+        self.measures.note_commit(record)
         self.rounds.review()
         self._move_clients()
         if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
@@ -325,20 +328,21 @@ class Leader(Core):
         in_checkpoint = (
             checkpoint and checkpoint.version == self.version and server in self.batching.closing
         )
-        self.directory.accounts.update(accounts)
+        self.directory.note_accounts(accounts)
         if checkpoint and in_checkpoint:
-            checkpoint.accounts.update(accounts)
+            checkpoint.note_accounts(accounts)
 
     # Decisions.
 
     def poll(self, now: float) -> list[Effect]:
-        self.now = self.measures.now = now
-        if self.excuses_absence:
-            self.evaluator.kept_out_at = now
+        self._note_time(now)
+        if self._excuses_absence:
+            self.evaluator.note_kept_out(now)
             if self.measures.started_at is None:  # so the wait for the offices begins again
-                self.directory.newcomer_at = self._began_at = now
-        while self.directory.reread:
-            self.evaluator.forget(client := self.directory.reread.pop())
+                self._began_at = now
+                self.directory.restart_wait(now)
+        for client in self.directory.take_rereads():
+            self.evaluator.forget(client)
             self.anchoring.withdraw(client)
             self._start_unscored |= self.evaluator.is_at_scored_start
             self.measures.count_work()  # or the job might end without the new text
@@ -356,14 +360,14 @@ class Leader(Core):
 
     def _sweep(self) -> None:
         elapsed, self._swept_at = self.now - self._swept_at, self.now
-        self.measures.attendance.given_up = self.directory.given_up(self.now)
-        self.measures.attendance.end_grace(self.directory.lost_text)
+        given_up = self.directory.given_up(self.now)
+        self.measures.attendance.give_up(given_up, self.directory.lost_text)
         paused = max(0, elapsed - self.measures.sweep_seconds - LATEST_SWEEP_SECONDS)
         # A stop or a regrouping can wait long for its save, and nobody may train meanwhile.
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not is_halted and self.measures.are_enough(self.directory.owners)
         self.measures.run_clock(may_train, paused)
-        absence = 0 if is_halted or self.excuses_absence else elapsed - paused
+        absence = 0 if is_halted or self._excuses_absence else elapsed - paused
         self._take_attendance(absence)
         self.rounds.review(absence, self._is_at_rest())
         self._servers_limit = servers_limit(
@@ -381,7 +385,7 @@ class Leader(Core):
         is_draining = self._request == "stopped" and self.batching.total("open_trips")
         if is_draining and not self.evaluator.moved:
             moves = spread_for_scoring(self.placement, self.directory, self.measures, self.now)
-            self.evaluator.moved.update(moves)
+            self.evaluator.note_moves(moves)
             for client, server in moves.items():
                 self.emit(ToShard(self.directory.owners[client], t.Move(client, server, False)))
 
@@ -410,15 +414,11 @@ class Leader(Core):
         directory, anchoring = self.directory, self.anchoring
         present = {*directory.owners, *self._moving(), *directory.between_parts(self.now)}
         crew, (work, unknown) = self.measures.crew, self.measures.work_in_hand()
-        crew.take({x: (work[x][0], True) for x in work if directory.owners.get(x) in self._older})
         held = anchoring.holders if crew.has_anchors else ()
         gone = {x: own for x, own in self.measures.work_given_up().items() if x in held}
-        crew.follow(work, unknown, present, held, anchoring.recalled, gone)
+        crew.follow(Roll(work, unknown, present, held, anchoring.recalled, gone))
         if self.plan.admitting:
             anchoring.recall()
-
-    def _note_doubt(self, accounts: dict[str, Account], scored: int = -1) -> None:
-        self.evaluator.history = self.measures.with_doubt(self.history, accounts, scored)
 
     def _move_clients(self) -> None:
         owners, started_at = self.directory.owners, self.measures.started_at
@@ -436,105 +436,159 @@ class Leader(Core):
 
         A new job's offices have only their layers to load. A resumed job's must gather.
         """
-        present, measures = self.directory.answered, self.measures
-        waited = self.now - self.directory.newcomer_at >= self._gather_seconds
-        awaited = measures.unfinished & measures.remaining(())
-        expected = (awaited & self.gathered or awaited) - self.directory.suspects.keys()
-        expected = set(self.rounds.pupils) or expected
-        if self._is_resumed and present and not expected <= present:
-            seconds = self._gathered_before + self.now - self.directory.newcomer_at
-            gap = min(
-                self.job.clients.gather_seconds / 10, self.gathered_seconds - self._gathered_before
-            )
-            if waited or seconds - self.gathered_seconds >= max(FIRST_NOTE_SECONDS, gap):
-                self.gathered_seconds = seconds
-                self.emit(KeepScores())
+        present = self.directory.answered
+        if not present:
+            return
+        has_waited = self.now - self.directory.newcomer_at >= self._gather_seconds
+        lacks_some = not self._expected() <= present
+        if self._is_resumed and lacks_some:
+            self._keep_time_gathered(has_waited)
         gathers = self._is_new or self.rounds.pupils
-        if present and (not gathers or waited or expected <= present):
-            measures.started_at = self.now
-            self.cadence.barrier_at, self.cadence.barrier_version = self.now, self.version
-            self._sweep()
-            if self._start_unscored:
-                self.evaluator.due_at = self.now + LEAST_EVALUATION_GAP_SECONDS
+        if gathers and lacks_some and not has_waited:
+            return
+        self.measures.note_start()
+        self.cadence.count_from(self.version, self.now)
+        self._sweep()
+        if self._start_unscored:
+            self.evaluator.put_off(self.now)
+
+    def _expected(self) -> set[str]:
+        if self.rounds.pupils:
+            return set(self.rounds.pupils)
+        awaited = self.measures.unfinished & self.measures.remaining(())
+        return ((awaited & self._gathered) or awaited) - self.directory.suspects.keys()
+
+    def _keep_time_gathered(self, is_over: bool) -> None:
+        """Commits it at growing gaps, or each restart of a server would begin the wait again."""
+        seconds = self._gathered_before + self.now - self.directory.newcomer_at
+        kept = self.gathered_seconds - self._gathered_before
+        gap = max(FIRST_NOTE_SECONDS, min(self.job.clients.gather_seconds / 10, kept))
+        if is_over or seconds - self.gathered_seconds >= gap:
+            self.gathered_seconds = seconds
+            self.emit(KeepScores())
 
     def _advance(self) -> None:
-        batching, bound, now = self.batching, self.job.train.bound, self.now
-        diverged = self.has_diverged
-        # A regrouping has to wait for the scores anyway, so training goes on until they are in.
-        # Likewise for an open checkpoint, before whose commit it could not begin its own.
-        awaits_commit = self.open is not None and self.plan.admitting and not self.has_deadline
-        can_wait = awaits_commit or (self.evaluator.scoring and not self._is_urgent)
-        request = None if self._request == "regroup" and can_wait else self._request
-        ending = "diverged" if diverged else self.measures.ending() or request or self._for_rounds()
-        started = self.measures.started_at is not None
-        has_work = self._has_new_work() or bool(self.measures.reread and self.open is None)
-        if self.holds_sum and self.open is None and ending in ("complete", "limit", "incomplete"):
-            has_work = True  # more text was expected at the last barrier
+        request = self._request_in_force()
+        ending, started = self._ending(request), self.measures.started_at is not None
         if self._start_unscored and started and ending in (None, "regroup", "diverged"):
-            self._score_start(has_work, hurry=diverged)
-        awaits_scores = self.evaluator.scoring and not (self._is_urgent and ending == "regroup")
-        waits = self.evaluator.scoring if diverged else self.evaluator.holds_up_barrier(now)
-        can_save = self.open is None and not waits
-        if diverged and can_save:
-            self._finish("diverged")
+            self._score_start(self._has_work_to_save(ending), hurry=ending == "diverged")
+        if ending == "diverged" and self._can_save(ending):
+            self._finish(ending)
             return
         admitting = started and not (ending or self.measures.reaches_limit())
-        if self.measures.crew.is_outdated and now >= self._follow_at:
+        if self.measures.crew.is_outdated and self.now >= self._follow_at:
             self._follow_crew()
-        if batching.closing:
+        if self.batching.closing:
             self._send_plan(admitting, collecting=False)
             return
-        if batching.total("folded") <= self._folded_at_barrier:
-            self._all_saved_at = now
-        slow = self._slow_servers() | (self.placement.suspects if bound else set())
-        idle = batching.is_idle(admitting) and not (admitting and self.placement.is_moving(now))
-        full = batching.is_full(self.batch, slow)
-        # A version that does not fill closes short. A drain would stop all for the slowest server.
-        overdue = started and can_save and has_work and self.cadence.is_overdue(now)
-        short = overdue and batching.is_full(0, slow)
-        # A regrouping's own barrier is near, and would wait for this one.
-        due = started and ending != "regroup" and self._is_barrier_due(has_work)
-        unsaved = has_work or (self.measures.attendance.needs_saving and not ending)
-        if can_save and idle and not (unsaved or ending) and self.measures.attendance.take_note():
-            self.emit(KeepScores())
-        wants_save = can_save and (short or (idle and unsaved) or (full and due))
-        wants_merge = full and self.version + 1 - self._merged_at >= (
-            self.job.train.merge_every or 1
+        if self.batching.total("folded") <= self._folded_at_barrier:
+            self._all_saved_at = self.now
+        situation = self._situation(ending, admitting, is_asked=request is not None)
+        self._do(decide(situation), situation, ending)
+
+    def _ending(self, request: Request | None) -> Exit | None:
+        """Returns that toward which this generation is going, if it is to take no more work."""
+        if self.has_diverged:
+            return "diverged"
+        return self.measures.ending() or request or self._for_rounds()
+
+    def _request_in_force(self) -> Request | None:
+        """A regrouping has to wait for the scores anyway, so training goes on until they are in.
+
+        Likewise for an open checkpoint, before whose commit it could not begin its own.
+        """
+        awaits_commit = self.open is not None and self.plan.admitting and not self._has_deadline
+        can_wait = awaits_commit or (self.evaluator.scoring and not self._is_urgent)
+        return None if self._request == "regroup" and can_wait else self._request
+
+    def _has_work_to_save(self, ending: Exit | None) -> bool:
+        if self._has_new_work():
+            return True
+        # More text was expected at the last barrier.
+        owes_step = self.holds_sum and ending in ("complete", "limit", "incomplete")
+        return self.open is None and bool(owes_step or self.measures.reread)
+
+    def _can_save(self, ending: Exit | None) -> bool:
+        if ending == "diverged":
+            return self.open is None and not self.evaluator.scoring
+        return self.open is None and not self.evaluator.holds_up_barrier(self.now)
+
+    def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
+        batching, train, now = self.batching, self.job.train, self.now
+        started, slow = self.measures.started_at is not None, self._not_awaited()
+        can_save, has_work = self._can_save(ending), self._has_work_to_save(ending)
+        is_overdue = started and can_save and has_work and self.cadence.is_overdue(now)
+        is_hurried = self._is_urgent and ending == "regroup"
+        return Situation(
+            bound=train.bound,
+            is_admitting=admitting,
+            is_ending=ending is not None,
+            is_asked_to_end=is_asked,
+            awaits_scores=bool(self.evaluator.scoring) and not is_hurried,
+            is_full=batching.is_full(self.batch, slow),
+            is_idle=self._is_idle(admitting),
+            has_gradients=batching.total("done") > 0,
+            awaits_link=batching.awaits_a_link(slow) and not is_asked,
+            is_merge_due=self.version + 1 - self._merged_at >= (train.merge_every or 1),
+            is_merge_ready=batching.is_merge_ready(),
+            has_uncollected=batching.total("uncollected") > 0,
+            oldest=batching.oldest_unmerged(),
+            can_save=can_save,
+            has_work=has_work,
+            has_absences=self.measures.attendance.needs_saving,
+            # A regrouping's own barrier is near, and would wait for this one.
+            is_save_due=started and ending != "regroup" and self._is_barrier_due(has_work),
+            is_overdue=is_overdue,
+            may_close_short=is_overdue and batching.is_full(0, slow),
+            is_late=train.bound > 0 and not self.cadence.can_wait(now),
+            has_old_steps=now - self._all_saved_at > LONGEST_DELAY_SECONDS,
         )
-        collecting = idle or (not bound and (wants_save or wants_merge))
-        self._send_plan(admitting, collecting)
-        is_late = bool(bound) and not self.cadence.can_wait(now)  # rule 5
-        gives_way = wants_save and is_late and now - self._all_saved_at > LONGEST_DELAY_SECONDS
-        if collecting and batching.total("uncollected") and not gives_way:
-            return
+
+    def _is_idle(self, admitting: bool) -> bool:
+        awaits_mover = admitting and self.placement.is_moving(self.now)
+        return not awaits_mover and self.batching.is_idle(admitting)
+
+    def _do(self, action: Action, situation: Situation, ending: Exit | None) -> None:
+        only_waits = situation.is_at_rest and not (situation.has_unsaved or ending)
+        if only_waits and self.measures.attendance.take_note():
+            self.emit(KeepScores())
+        self._send_plan(situation.is_admitting, situation.is_collecting)
+        if situation.is_at_rest and action is not Action.COLLECT:
+            self._score_at_rest(ending)
+        match action:
+            case Action.SAVE:
+                self._close(merge=True, barrier=True)
+            case Action.MERGE:
+                self._close(merge=True)
+            case Action.STEP:
+                self._close(merge=False)
+            case Action.WRAP_UP:
+                assert ending is not None
+                self._wrap_up(ending)
+            case Action.GRANT:
+                self._grant(hurry=situation.is_overdue and situation.may_save)
+
+    def _grant(self, hurry: bool) -> None:
+        grants = self.batching.grant(self.batch, self._not_awaited(), self.broker.paces, hurry)
+        self._offer_lanes([server for server in grants if server in self.broker.reach], grants)
+        for server, count in grants.items():
+            self.emit(ToShard(server, t.Slots(count)))
+
+    def _score_at_rest(self, ending: Exit | None) -> None:
+        """Perhaps the model is ruined, and no later checkpoint will come to show it.
+
+        And only a score from the end of an office's turn can show what it later loses.
+        """
         is_unsure = self.directory.suspects or self.history.may_have_diverged
-        has_ended_turn = idle and not ending and self._is_a_turn()
-        if started and idle and can_save and not has_work and (is_unsure or has_ended_turn):
-            # Perhaps the model is ruined, and no later checkpoint will come to show it.
-            # And only a score from the end of an office's turn can show what it later loses.
-            self.evaluator.score(self.measures.record, now)
-        oldest = batching.oldest_unmerged()
-        awaits_link = batching.awaits_a_link(slow) and not request
-        may_save_now = gives_way or (oldest < bound and (is_late or not awaits_link))
-        may_save_now |= is_late and idle and bool(request)
-        if wants_save and may_save_now:
-            self._close(merge=True, barrier=True)
-        elif (full or (idle and batching.total("done"))) and not awaits_link:
-            may_merge = oldest < oldest_before_merge(bound) and not batching.is_merging()
-            self._close(merge=wants_merge and may_merge and batching.has_mixed_merge())
-        elif ending and idle and can_save and not (has_work or awaits_scores):
-            self._wrap_up(ending)
-        elif bound or (admitting and not overdue):
-            grants = batching.grant(self.batch, slow, self.broker.paces, overdue and may_save_now)
-            self._offer_lanes([server for server in grants if server in self.broker.reach], grants)
-            for server, count in grants.items():
-                self.emit(ToShard(server, t.Slots(count)))
+        has_ended_turn = not ending and self._is_a_turn()
+        if self.measures.started_at is not None and (is_unsure or has_ended_turn):
+            self.evaluator.score(self.measures.record, self.now)
 
     def _is_a_turn(self) -> bool:
         """Tells whether others are yet to train on weights that have no score."""
         measures = self.measures
         is_unscored = max(0, self.history.latest_checkpoint) < measures.record.weights_from
-        return measures.crew.takes_turns or (is_unscored and bool(measures.attendance.awaited))
+        return measures.crew.turns.are_taken or (is_unscored and bool(measures.attendance.awaited))
 
     def _for_rounds(self) -> Literal["regroup"] | None:
         return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None
@@ -567,33 +621,15 @@ class Leader(Core):
         unchanged = (admitting, collecting) == (self.plan.admitting, self.plan.collecting)
         if unchanged and now < self._plan_at + gap:
             return
-        # A slow server takes on nothing more, and the data plan does not wait for its clients.
-        slow = self._slow_servers()
-        if self.job.train.bound:  # each trip that it accepts now is to be finished at that speed
-            suspects = self.placement.suspects
-            slow |= {each for each in suspects if self._seconds_in_hand(each) > SUSPECT_SECONDS}
-        shut = slow if len(slow) < len(self.servers) else set()
+        shut, between = self._servers_to_shut(), self.directory.between_parts(now)
         tallies = [tally for server, tally in self.batching.tallies.items() if server not in shut]
-        lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
-        # One that moves is in no server's tally. Among hundreds some small one always does, and
-        # can catch up, so the clock waits only for a large one.
-        between = self.directory.between_parts(now)
-        away = self._moving() + between
-        if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in away):
-            lefts = []
-        left, is_round = min(self.plan.left, max(lefts, default=1)), bool(self.rounds.pupils)
-        if not is_round:
-            left = min(left, measures.believed_left)
-        if measures.limit_left_at_start and not is_round:
-            left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
-        active = self.batching.total("active_clients")
         plan = t.Plan(
             admitting,
             collecting,
-            left,
+            self._clock(tallies, between),
             measures.progress,
             self.batch,
-            active,
+            self.batching.total("active_clients"),
             measures.crew.keep,
             self._servers_limit,
             self._most_credit(),
@@ -601,7 +637,7 @@ class Leader(Core):
             draining=not admitting and measures.started_at is not None,
             waiting=measures.crew.waiting,
             is_at_limit=self._is_at_limit(),
-            is_exact=is_round and not self.batching.max_lag,
+            is_exact=bool(self.rounds.pupils) and not self.batching.max_lag,
             calmest=self.placement.calmest,
         )
         self._plan_at = now
@@ -610,6 +646,30 @@ class Leader(Core):
             self.plan, self._shut = plan, shut
             for server in self.servers:
                 self.emit(ToShard(server, replace(plan, most_credit=0) if server in shut else plan))
+
+    def _servers_to_shut(self) -> set[str]:
+        """A slow server takes on nothing more, and the data plan does not wait for its clients."""
+        slow = self._slow_servers()
+        if self.job.train.bound:  # each trip that it accepts now is to be finished at that speed
+            suspects = self.placement.suspects
+            slow |= {each for each in suspects if self._seconds_in_hand(each) > SUSPECT_SECONDS}
+        return slow if len(slow) < len(self.servers) else set()
+
+    def _clock(self, tallies: list[t.Tally], between: list[str]) -> float:
+        """Returns the data plan's clock: the share of its work that the last office has left."""
+        measures = self.measures
+        lefts = [tally.most_left for tally in tallies if tally.most_left is not None]
+        # One that moves is in no server's tally. Among hundreds some small one always does, and
+        # can catch up, so the clock waits only for a large one.
+        away = self._moving() + between
+        if any(measures.work_left(x) >= LARGE_SHARE * self.plan.most_work for x in away):
+            lefts = []
+        left = min(self.plan.left, max(lefts, default=1))
+        if self.rounds.pupils:
+            return left
+        if measures.limit_left_at_start:
+            left = min(left, measures.limit_left(measures.tokens) / measures.limit_left_at_start)
+        return min(left, measures.believed_left)
 
     def _is_at_limit(self) -> bool:
         """With K = 0 no trip is lost to its age, so none is made up for."""
@@ -623,8 +683,11 @@ class Leader(Core):
         owners, answered = self.directory.owners, self.directory.answered
         return [x for x in self.placement.leaving if x in answered and x not in owners]
 
+    def _not_awaited(self) -> set[str]:
+        """Returns the servers that versions do not wait for. With K = 0 they wait for all."""
+        return self._slow_servers() | self.placement.suspects if self.job.train.bound else set()
+
     def _slow_servers(self) -> set[str]:
-        """Returns those that versions do not wait for. With K = 0 they wait for all."""
         if not self.job.train.bound:
             return set()
         return {server for server in self.servers if self.placement.is_slow(server, self.now)}
@@ -649,7 +712,7 @@ class Leader(Core):
         self.version += 1
         if merge:
             self.merges, self._merged_at = self.merges + 1, self.version
-        self.cadence.closed_at = self.now
+        self.cadence.note_close(self.now)
         number = self._next_checkpoint if barrier else None
         is_last = barrier and self._is_last_merge()
         self._send_close(merge, number)
@@ -665,7 +728,7 @@ class Leader(Core):
                 self.now,
                 accounts,
                 tokens,
-                dict(self.measures.crew.turns),
+                dict(self.measures.crew.turns.by_office),
                 is_last=is_last,
                 steps_held_sum=is_last and self.holds_sum,
             )
@@ -673,7 +736,7 @@ class Leader(Core):
             self._start_unscored &= self.measures.started_at is None
             self._work_at_barrier = self._folded_at_barrier = 0
             self.evaluator.note_barrier(self.now)
-            self.cadence.barrier_at, self.cadence.barrier_version = self.now, self.version
+            self.cadence.count_from(self.version, self.now)
 
     def _send_close(self, merge: bool, barrier: int | None) -> None:
         crew, trips = self.measures.crew, self.batching.total("done")
@@ -726,10 +789,10 @@ class Leader(Core):
             is_barrier,
             not (owes_score or self.has_diverged),
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
-            turns=dict(measures.crew.turns),
+            turns=dict(measures.crew.turns.by_office),
         )
 
-    def _wrap_up(self, ending: Ending | Literal["regroup"]) -> None:
+    def _wrap_up(self, ending: Exit) -> None:
         record, then = self.measures.record, self._after_rest(ending)
         if then is Next.CHECK:
             return
@@ -747,24 +810,25 @@ class Leader(Core):
         if ending == "complete" and self.rounds.lacks_a_pupil:
             ending = "incomplete"
         if self.handover.is_ruin and ending not in ("regroup", "stopped"):
-            self.evaluator.loss_rose, ending = True, "diverged"
+            self.evaluator.note_ruin()
+            ending = "diverged"
         self._finish(ending)
 
-    def _after_rest(self, ending: Ending | Literal["regroup"]) -> Next:
+    def _after_rest(self, ending: Exit) -> Next:
         if ending == "stopped" or (ending == "regroup" and not self.rounds.wants_rest):
             return Next.NOTHING
         if not self._has_results and self._awaits_offices():  # or the first back would be alone
             return Next.CHECK
         return self.rounds.next(is_ending=ending != "regroup")
 
-    def _finish(self, ending: Ending | Literal["regroup"]) -> None:
+    def _finish(self, ending: Exit) -> None:
         self.finished, self._has_ended_job = True, ending != "regroup"
         self.log("finish", ending=ending)
         goes_on = ending == "regroup" and not self._start_unscored
         wait = self.evaluator.seconds_to_spare(self.now) if goes_on else 0
         last, number = self.measures.record, self.handover.number
         scored = last.trained if number == last.number else number
-        self._note_doubt(last.accounts, scored)
+        self.evaluator.note_doubt(last.accounts, scored)
         self.rounds.finish(has_diverged=ending == "diverged")
         history = self.history
         model, start = last.handover(history, ending == "diverged"), last.number

@@ -13,19 +13,19 @@
    had finished before the crew came, any crew does.
 """
 
-from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
+from enum import Enum, auto
 from math import sqrt
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from splitlap.job import Job
 from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
+from splitlap.protocol.leader.turn_book import TurnBook
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.shard.session import PLAN_SLACK
 from splitlap.protocol.tier_messages import Pace
-from splitlap.protocol.turns import LITTLE, Turns
+from splitlap.protocol.turns import LITTLE
 
 MUCH = 1 / 4  # of the crew's text. With less idle, the crew is a fair sample of the job
 MOST_ANCHORED = 3  # times the weight of the trips: with more, a small office cannot teach
@@ -38,16 +38,57 @@ def own_share(job: Job, trips: int, least: float) -> float:
     return min(1, max(least, alone / (job.train.batch or 1)))
 
 
+class OfficeState(Enum):
+    """Why an office is in the crew, or is idle. Anchors may stand in for any that is idle."""
+
+    TRAINING = auto()
+    FINISHED = auto()  # it has sent all of its text
+    AHEAD = auto()  # its few trips could not hold what it taught, as anchors do. It gets no credit
+    BEHIND = auto()  # it has too much left to be mixed in, so it goes last. It gets no credit
+    TOO_FEW = auto()  # those who could train have too little text to keep a reserve of their own
+    AT_RESERVE = auto()  # the rest of its text is kept to be mixed with that of absent offices
+    AWAY = auto()  # or not yet ready
+
+
+class Roll(NamedTuple):
+    """What the leader knows of the offices. Work is in micro-batches: left, and in all."""
+
+    work: Mapping[str, tuple[int, int]]  # of each office with text that is not given up
+    unknown: int  # more offices, which have never come
+    present: set[str]
+    held: Collection[str]  # some server has their anchors
+    recalled: Collection[str]  # they were asked for theirs, and there was no room
+    gone: Mapping[str, tuple[int, int]]  # given up, but what they taught is held
+
+
+class Work:
+    """Each office's micro-batches, by its server's newest count."""
+
+    def __init__(self, ledger: Mapping[str, tuple[int, int]], counted: Mapping[str, int]) -> None:
+        self.sizes = {office: size for office, (_, size) in ledger.items()}
+        self.lefts = {x: min(size, counted.get(x, left)) for x, (left, size) in ledger.items()}
+        self.total, self.left = sum(self.sizes.values()), sum(self.lefts.values())
+
+    def size_of(self, offices: Iterable[str]) -> int:
+        return sum(self.sizes[office] for office in offices)
+
+    def left_of(self, offices: Iterable[str]) -> int:
+        return sum(self.lefts[office] for office in offices)
+
+    def progress_of(self, offices: Collection[str]) -> float:
+        return 1 - self.left_of(offices) / self.size_of(offices)
+
+
 class Crew:
     def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
         self._job, train = job, job.train
         self._attendance, self._has_limit = attendance, train.has_limit
         self._is_sum = train.optimizer == "sgd"  # whose weights are the plain sum of the gradients
         self.has_anchors = train.has_anchors
-        self._steps = start.steps
-        self.turns = dict(start.turns) or _from_shifts(start)
+        self.turns = TurnBook(start)
         self.is_outdated = True
         # What `follow` decides.
+        self.states: dict[str, OfficeState] = {}
         self.progress: float | None = None  # None: the job's
         self.batch_share = 1.0
         self.pupils: frozenset[str] = frozenset()  # see `RoundCrew`
@@ -59,41 +100,23 @@ class Crew:
         # What the servers say of the offices that are here.
         self._left: dict[str, int] = {}
         self._ready: set[str] = set()
+        # What one `follow` leaves for the next.
+        self._members: Collection[str] = ()  # of the last crew that had any
+        self._reserves: dict[str, int] = {}
         self._on_time: set[str] = set()
         self._ahead: set[str] = set()
-        self._unmixed: Counter[str] = Counter()  # steps since most of the text last made any
-        self._versions = 0
-        self._last_made_at: Counter[str] = Counter()  # each one's last step, in those versions
-        self._reserves: dict[str, int] = {}
-        self._members: Collection[str] = ()
-        self._was_anchored = False
-        self._missing_turn: dict[str, bool] = {}  # and whether anchors hold each
-        self._lacking_since: dict[str, int] = {}  # all offices' steps, when each one's lack began
         self._overtaken: set[str] = set()  # they had finished before the crew came
-        self._forgone: set[str] = set()  # finished, and the crew trains without their anchors
-
-    @property
-    def takes_turns(self) -> bool:
-        return any(map(self._is_apart, self.turns))
-
-    def has_missed_a_turn(self, office: str) -> bool:
-        return self._turns_of(office).last_mended_at > 0
-
-    def take(self, work: Mapping[str, tuple[int, bool]]) -> None:
-        """Takes a tally's news of its offices."""
-        for office, (left, is_ready) in work.items():
-            was = office in self._ready, self._is_able(office)
-            if made := self._left.get(office, left) - left:
-                self._unmixed[office] += made
-                self._last_made_at[office] = self._versions
-            self._left[office] = left
-            (self._ready.add if is_ready else self._ready.discard)(office)
-            self.is_outdated |= was != (is_ready, self._is_able(office))
+        self._was_anchored = False
 
     @property
     def keep(self) -> float:
         """The share of each office's work that gets no credit for now."""
         return 1 if self.is_held else self._attendance.keep
+
+    @property
+    def overtaken(self) -> set[str]:
+        """The offices that had finished before a `resume`, or before the crew came."""
+        return self._overtaken | self._attendance.sent_home
 
     def progress_within(self, progress: float, limit_left: float) -> float:
         """Returns that by which the rate decays, given the job's."""
@@ -103,127 +126,185 @@ class Crew:
         """Returns that of the offices' layers, given the job's, unless it is the crew's."""
         return Pace(batch, progress) if self.is_much_idle else None
 
+    def take(self, work: Mapping[str, tuple[int, bool]]) -> None:
+        """Takes a tally's news of its offices."""
+        for office, (left, is_ready) in work.items():
+            was = office in self._ready, self._is_able(office)
+            if made := self._left.get(office, left) - left:
+                self.turns.note_made(office, made)
+            self._left[office] = left
+            if is_ready:
+                self._ready.add(office)
+            else:
+                self._ready.discard(office)
+            if was != (is_ready, self._is_able(office)):
+                self.outdate()
+
+    def outdate(self) -> None:
+        """Asks for a `follow`, since its roll has changed."""
+        self.is_outdated = True
+
     def note_step(self) -> Collection[str]:
         """Records that the crew has trained, and returns its members."""
         self._was_anchored = self.is_much_idle
-        self._versions += 1
-        self._note_missing(self._missing_turn)
+        self.turns.note_version()
         return self._members
 
-    def _note_missing(self, offices: Iterable[str]) -> None:
-        for office in offices:
-            steps, is_held = self._steps[office], self._missing_turn[office]
-            own = self._turns_of(office)
-            self.turns[office] = own.missing_one(steps, is_held, office in self._forgone)
+    def follow(self, roll: Roll) -> None:
+        """Gives each office its state, and then sets the crew's pace and the anchors."""
+        self._take_roll(roll)
+        work, keep = Work(roll.work, self._left), self._attendance.keep
+        self.turns.note_totals({x: work.sizes[x] - left for x, left in work.lefts.items()})
+        self._reserves = {office: int(keep * size) for office, size in work.sizes.items()}
+        self.states = self._classify(work)
+        self.waiting = frozenset(self._offices(OfficeState.BEHIND, OfficeState.AHEAD))
+        crew = self._offices(OfficeState.TRAINING)
+        taught = {office for office in self.states.keys() - crew if self.turns.steps[office]}
+        lacking = taught.difference(roll.held)
+        self.resting = taught & self._ready
+        if crew:
+            self._lead(crew, work, roll, lacking)
+        elif work.left:  # the pace stays, since what is still to be applied is the last crew's
+            self.is_held = self.has_anchors and bool(keep or lacking)
+        else:
+            self.is_held = False
+            if not roll.unknown:
+                self.resting = set()
 
-    def follow(
-        self,
-        work: Mapping[str, tuple[int, int]],
-        unknown: int,
-        present: set[str],
-        held: Collection[str],
-        recalled: Collection[str],
-        gone: Mapping[str, tuple[int, int]],
-    ) -> None:
-        """Applies the rules.
+    def _take_roll(self, roll: Roll) -> None:
+        self.is_outdated = False
+        self._left = {x: left for x, left in self._left.items() if x in roll.present}
+        self._ready &= roll.present
 
-        `work` has the micro-batches, left and in all, of each office with text that is not given
-        up. `unknown` more have never come. Those `held` have anchors. Those `recalled` were asked
-        for theirs, and there was no room. Those `gone` are given up, but what they taught is held.
-        """
-        self.is_outdated, keep = False, self._attendance.keep
-        self._left = {office: left for office, left in self._left.items() if office in present}
-        self._ready &= present
-        sizes = {office: size for office, (_, size) in work.items()}
-        lefts = {x: min(size, self._left.get(x, left)) for x, (left, size) in work.items()}
-        self._steps |= {office: sizes[office] - left for office, left in lefts.items()}
-        self._reserves = {office: int(keep * size) for office, size in sizes.items()}
-        crew = self._choose(lefts, sizes)
-        self.resting = {x for x in self._ready & sizes.keys() - crew if self._steps[x]}
-        lacking = {x for x in sizes if self._steps[x] and x not in held and x not in crew}
-        if not crew:  # what is still to be applied is from those who were
-            self.is_held = self.has_anchors and bool(keep or lacking) and any(lefts.values())
-            self.resting = self.resting if any(lefts.values()) or unknown else set()
-            return
-        text, total = sum(sizes[office] for office in crew), sum(sizes.values())
-        progress = 1 - sum(lefts[office] for office in crew) / text
-        idle = [office for office in sizes if office not in crew]
-        is_new = sum(lefts[x] for x in crew.difference(self._members)) > NEARLY_DONE * text
-        finished = {office for office in idle if not lefts[office] and self.has_anchors}
-        self._overtaken = finished if is_new else finished & self._overtaken
-        to_come = min(1 - progress, self._attendance.limit_left)
-        if FAR_BEHIND * to_come > 1:  # a last few trips beside the crew change nothing
-            self._overtaken |= {x for x in finished if NEARLY_DONE * sizes[x] > PLAN_SLACK}
-        if progress > 1 - NEARLY_DONE and not (self._was_anchored or self.takes_turns):
-            idle = [x for x in idle if lefts[x] or x in self._overtaken]  # else chance ended it
-        rest = sum(sizes[office] for office in idle)
-        former = self._members
-        self._members, is_minority = crew, text <= rest + unknown * total / len(sizes)
-        self._count_alone(is_minority, sizes)
+    def _offices(self, *states: OfficeState) -> set[str]:
+        return {office for office, state in self.states.items() if state in states}
+
+    def _is_able(self, office: str) -> bool:
+        return office in self._ready and self._left[office] > self._reserves.get(office, 0)
+
+    # Who trains: rule 4.
+
+    def _classify(self, work: Work) -> dict[str, OfficeState]:
+        crew = able = set(filter(self._is_able, work.sizes))
+        behind: set[str] = set()
+        if self.has_anchors:  # or nothing would hold the others meanwhile
+            behind, self._ahead = self._far_behind(work), self._far_ahead(able, work)
+            self._on_time = able - behind - self._ahead
+            crew = self._on_time or (able - self._ahead) or able
+            if self._attendance.keep and work.size_of(crew) < LITTLE * work.total:
+                crew = set()
+
+        def state(office: str) -> OfficeState:
+            if office in crew:
+                return OfficeState.TRAINING
+            if not work.lefts[office]:
+                return OfficeState.FINISHED
+            if office in self._ahead:
+                return OfficeState.AHEAD
+            if office in behind:
+                return OfficeState.BEHIND
+            if office in able:
+                return OfficeState.TOO_FEW
+            return OfficeState.AT_RESERVE if office in self._ready else OfficeState.AWAY
+
+        return {office: state(office) for office in work.sizes}
+
+    def _far_behind(self, work: Work) -> set[str]:
+        if self._has_limit:  # such a job has no last turn
+            return set()
+        most = max(NEARLY_DONE, FAR_BEHIND * (work.left / max(1, work.total)))
+        behind = {x for x, size in work.sizes.items() if work.lefts[x] > most * size}
+        return behind - self._on_time  # the data plan paces those, however few steps they have
+
+    def _far_ahead(self, able: set[str], work: Work) -> set[str]:
+        """Names those who came nearly done while much was to come, until the job catches up."""
+        lefts, sizes = work.lefts, work.sizes
+        to_come = min(work.left / max(1, work.total), self._attendance.limit_left)
+        ahead = self._ahead & able
+        if FAR_BEHIND * to_come > 1:
+            came = able - self._on_time
+            ahead |= {x for x in came if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
+        return {x for x in ahead if lefts[x] < to_come * sizes[x]}
+
+    # How they train: the other rules.
+
+    def _lead(self, crew: set[str], work: Work, roll: Roll, lacking: set[str]) -> None:
+        """`lacking`: the idle offices that have taught, and of which no server has anchors."""
+        text, progress = work.size_of(crew), work.progress_of(crew)
+        self._overtaken = self._finished_before(crew, work)
+        idle = self._idle(progress)
+        is_minority = text <= work.size_of(idle) + roll.unknown * work.total / len(work.sizes)
+        if is_minority:
+            self.turns.count_alone()
+        else:
+            self.turns.count_mixed(work.sizes)
         self.progress = progress if idle else None
-        by_chance = sum(sizes[x] for x in finished.intersection(idle) - self._overtaken)
-        is_whole = self._is_sum or text > rest - by_chance * (not self._overtaken)
-        self.batch_share = 1 if is_whole else own_share(self._job, text, text / (text + rest))
+        self.batch_share = self._share_of_batch(text, idle, work)
 
-        # One that left near its start has taught little, and must not hold the model back there.
-        def stake(size: int, steps: int) -> float:
-            return min(size, 2 * steps / max(progress, LITTLE))
-
-        stakes = {x: stake(sizes[x], self._steps[x]) for x in idle if self._steps[x]}
-        of_gone = {x: stake(size, size - left) for x, (left, size) in gone.items() if left < size}
-        in_turn = {office for office in stakes if is_minority or self._is_apart(office)}
-        in_turn |= (self._overtaken | self._ahead) & stakes.keys()
-        missing = in_turn - self._ready if self.has_anchors or self._is_sum else in_turn
-        roomless = (in_turn & lacking).intersection(recalled)
-        missing = missing | roomless
-        unheld = self._unheld(lacking & missing, text)
-        self._missing_turn = {office: office not in unheld for office in sorted(missing)}
-        self._anchor(stakes | of_gone if self.has_anchors else {}, in_turn | of_gone.keys(), text)
+        steps = self.turns.steps
+        stakes = {x: _stake(work.sizes[x], steps[x], progress) for x in idle if steps[x]}
+        in_turn = {office for office in stakes if is_minority or self._is_set_apart(office)}
+        missing = self._missing(in_turn, lacking, roll)
+        unheld = self.turns.unheld(lacking & missing, text)
+        self.turns.note_missing(missing, unheld, self._forgone(unheld, crew, work, stakes))
+        self.turns.count_back(self._members, self._ready)
+        if self.has_anchors:
+            gone = _stakes_of(roll.gone, progress)
+            self._anchor(stakes | gone, in_turn.union(gone), text)
         self.resting &= self.anchored.keys()
-        self.is_held = False
+        self._members, self.is_held = crew, False
+
+    def _to_come(self, crew: set[str], work: Work) -> float:
+        return min(1 - work.progress_of(crew), self._attendance.limit_left)
+
+    def _finished(self) -> set[str]:
+        """Names those who have finished, if anchors can hold them."""
+        return self._offices(OfficeState.FINISHED) if self.has_anchors else set()
+
+    def _finished_before(self, crew: set[str], work: Work) -> set[str]:
+        finished = self._finished()
+        if work.left_of(crew.difference(self._members)) > NEARLY_DONE * work.size_of(crew):
+            return finished  # it is a new crew
+        overtaken = finished & self._overtaken
+        if FAR_BEHIND * self._to_come(crew, work) > 1:  # a last few trips beside it change nothing
+            overtaken |= {x for x in finished if NEARLY_DONE * work.sizes[x] > PLAN_SLACK}
+        return overtaken
+
+    def _idle(self, progress: float) -> list[str]:
+        """Lists the offices outside the crew, but for those that chance let end just before it."""
+        idle = [x for x, state in self.states.items() if state is not OfficeState.TRAINING]
+        if progress <= 1 - NEARLY_DONE or self._was_anchored or self.turns.are_taken:
+            return idle
+        by_chance = self._offices(OfficeState.FINISHED) - self._overtaken
+        return [office for office in idle if office not in by_chance]
+
+    def _share_of_batch(self, text: int, idle: list[str], work: Work) -> float:
+        """Applies rule 2. Offices that ended beside the crew do not make it a small one."""
+        counted = set(idle) if self._overtaken else set(idle) - self._finished()
+        if self._is_sum or text > work.size_of(counted):
+            return 1
+        return own_share(self._job, text, text / (text + work.size_of(idle)))
+
+    def _is_set_apart(self, office: str) -> bool:
+        """Tells whether any crew takes a turn, as far as this idle office is concerned."""
+        return self.turns.is_apart(office) or office in self._overtaken or office in self._ahead
+
+    def _missing(self, in_turn: set[str], lacking: set[str], roll: Roll) -> set[str]:
+        """One that is here misses no turn, unless nothing can hold it."""
+        if not (self.has_anchors or self._is_sum):
+            return in_turn
+        roomless = (in_turn & lacking).intersection(roll.recalled)
+        return (in_turn - self._ready) | roomless
+
+    def _forgone(
+        self, unheld: set[str], crew: set[str], work: Work, stakes: Mapping[str, float]
+    ) -> set[str]:
+        """Names the finished offices whose anchors the crew needs, and trains without."""
+        unheld, to_come = unheld & self._finished(), self._to_come(crew, work)
         # One that finished early cannot teach again, so it matters however small it is.
-        unheld &= finished
-        has_early = any(to_come * sizes[office] > PLAN_SLACK for office in unheld)
-        matters = has_early or sum(stakes[office] for office in unheld) > LITTLE * text
-        self._forgone = unheld if matters else set()
-        # A box that is switched off seems to stay a moment longer, so the turn may have begun.
-        latest = max((self._last_made_at[x] for x in self._ready if self._is_apart(x)), default=0)
-        self._note_missing(x for x in missing if x in former and self._last_made_at[x] < latest)
-
-    def _choose(self, lefts: dict[str, int], sizes: dict[str, int]) -> set[str]:
-        """Applies rule 4, and returns the crew."""
-        able, total = set(filter(self._is_able, sizes)), max(1, sum(sizes.values()))
-        if not self.has_anchors:  # so nothing would hold the others meanwhile
-            return able
-        job_left = 1 if self._has_limit else sum(lefts.values()) / total  # a limit has no last turn
-        most = max(NEARLY_DONE, FAR_BEHIND * job_left)
-        behind = {office for office, size in sizes.items() if lefts[office] > most * size}
-        behind -= self._on_time  # the data plan paces those, however few steps they have
-        to_come = min(sum(lefts.values()) / total, self._attendance.limit_left)
-        came = able - self._on_time if FAR_BEHIND * to_come > 1 else ()
-        self._ahead |= {x for x in came if lefts[x] + PLAN_SLACK <= NEARLY_DONE * sizes[x]}
-        self._ahead = {x for x in self._ahead & able if lefts[x] < to_come * sizes[x]}
-        behind |= self._ahead  # their few trips could not hold what they taught, as anchors do
-        self._on_time = able - behind
-        crew = able - behind or able - self._ahead or able
-        if self._attendance.keep and sum(sizes[office] for office in crew) < LITTLE * total:
-            crew = set()
-        self.waiting = frozenset(behind - crew)
-        return crew
-
-    def _unheld(self, lacking: set[str], text: int) -> set[str]:
-        """Leaves out those that the crew has hardly trained without, as when all reconnect."""
-        steps = sum(self._steps.values())
-        self._lacking_since = {x: self._lacking_since.get(x, steps) for x in lacking}
-        return {x for x, since in self._lacking_since.items() if steps - since > LITTLE * text}
-
-    def _count_alone(self, is_minority: bool, sizes: Mapping[str, int]) -> None:
-        """Counts back, since a box that is switched off seems to stay a moment longer."""
-        for office, made in self._unmixed.items() if is_minority else ():
-            own = self._turns_of(office)
-            self.turns[office] = replace(own, alone=max(0, own.alone + made))
-        if is_minority or 2 * sum(sizes.get(x, 0) for x in self._unmixed) > sum(sizes.values()):
-            self._unmixed.clear()
+        has_early = any(to_come * work.sizes[office] > PLAN_SLACK for office in unheld)
+        is_much = sum(stakes[office] for office in unheld) > LITTLE * work.size_of(crew)
+        return unheld if has_early or is_much else set()
 
     def _anchor(self, stakes: Mapping[str, float], in_turn: set[str], text: int) -> None:
         """Applies rule 3. `stakes` has the text that each idle office's anchors stand for."""
@@ -235,23 +316,12 @@ class Crew:
             if self.is_much_idle or office in in_turn or self._attendance.is_away(office)
         }
 
-    @property
-    def overtaken(self) -> set[str]:
-        """The offices that had finished before a `resume`, or before the crew came."""
-        return self._overtaken | self._attendance.sent_home
 
-    def _is_able(self, office: str) -> bool:
-        return office in self._ready and self._left[office] > self._reserves.get(office, 0)
-
-    def _is_apart(self, office: str) -> bool:
-        return office in self.turns and self.turns[office].is_apart(self._steps.get(office, 0))
-
-    def _turns_of(self, office: str) -> Turns:
-        return self.turns.get(office, Turns())
+def _stake(size: int, steps: int, progress: float) -> float:
+    """One that left near its start has taught little, and must not hold the model back there."""
+    return min(size, 2 * steps / max(progress, LITTLE))
 
 
-def _from_shifts(start: Record) -> dict[str, Turns]:
-    """Carries on the doubt of a checkpoint of release 0.3.0, which recorded only the groups."""
-    steps = start.steps
-    doubted = (office for group in start.history.unbalanced for office in group if office in steps)
-    return {office: Turns(steps[office]).missing_one(steps[office], False) for office in doubted}
+def _stakes_of(work: Mapping[str, tuple[int, int]], progress: float) -> dict[str, float]:
+    taught = {office: (size, size - left) for office, (left, size) in work.items()}
+    return {x: _stake(size, steps, progress) for x, (size, steps) in taught.items() if steps > 0}

@@ -52,7 +52,7 @@ class Directory:
         self.accounts, self.epochs = dict(accounts), epochs
         self._rounds = rounds or RoundBook()
         self.offers = dict(self._rounds.offers)
-        self.reread: set[str] = set()  # for the leader to clear
+        self._reread: set[str] = set()
         self.owners: dict[str, str] = {}
         self.answered: set[str] = set()  # a Welcome, so that their servers know of their work
         self.newcomer_at = 0.0  # when that set last grew
@@ -113,6 +113,17 @@ class Directory:
         admit = t.Admit(client, claim.link, incarnation, account, lead, round_)
         self.core.emit(ToShard(server, admit))
 
+    def take_rereads(self) -> set[str]:
+        """Names those whose text has changed since the last call."""
+        reread, self._reread = self._reread, set()
+        return reread
+
+    def restart_wait(self, now: float) -> None:
+        self.newcomer_at = now
+
+    def note_accounts(self, accounts: dict[str, Account]) -> None:
+        self.accounts.update(accounts)
+
     def round_of(self, client: str) -> Ranges:
         """Returns its numbers in the open round. Its terms may have changed since the call."""
         offer, call = self.offers.get(client, Offer()), self._rounds.calls.get(client, 0)
@@ -132,7 +143,7 @@ class Directory:
         rereads, scored = account.rereads, self.held_out_digests.get(client)
         if rereads != known.rereads and rereads.digests:
             if rereads.was_reread or scored not in (None, hello.held_out_digest):
-                self.reread.add(client)  # a part alone outdates no score and no anchor
+                self._reread.add(client)  # a part alone outdates no score and no anchor
             self.core.log(
                 "reread", client=client, added=rereads.added, seqs=rereads.withdrawn.edges
             )

@@ -1,7 +1,7 @@
 """The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf, log
 
 from msgspec.structs import replace
@@ -15,7 +15,8 @@ from splitlap.protocol.leader.checking import Checking
 from splitlap.protocol.leader.directory import Directory
 from splitlap.protocol.leader.effects import KeepScores, ToShard
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.ledger import Record, count_unsent
+from splitlap.protocol.ledger import Account, Record, count_unsent
+from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.scorecard import Scorecards, scorecards
 from splitlap.protocol.scores import but, speak_for
 from splitlap.protocol.turns import LITTLE, did_much, undisturbed, unharmed
@@ -35,16 +36,22 @@ EPOCHS_ALL_SCORED, EPOCHS_GROWTH = 4, 1.3  # later ones are scored at ever longe
 
 class Evaluator:
     def __init__(
-        self, core: Core, servers: Sequence[str], directory: Directory, measures: Measures
+        self,
+        core: Core,
+        servers: Sequence[str],
+        directory: Directory,
+        measures: Measures,
+        due_at: float,
     ) -> None:
         self.core, self.servers, self.directory, self.measures = core, servers, directory, measures
         self._start = start = measures.record
         self.history = start.history.with_batches(measures.job.train.scored_batches)
         self._rose_at = self.history.rose_at  # the first of this turn's scores that rose
-        self.loss_rose = self.history.diverged and not measures.crew.takes_turns
+        self.loss_rose = self.history.diverged and not measures.crew.turns.are_taken
         self._start_was_scored = start.history.latest_checkpoint == start.trained > 0
         self.scoring: Record | None = None
-        self.due_at = self._began_at = self._kept_at = self._rests_until = measures.now
+        self.due_at = due_at
+        self._began_at = self._kept_at = self._rests_until = measures.now
         self._awaited: set[str] = set()  # servers
         self._order = t.StartEvaluation()
         self._catching_up = False  # at the end, offices that missed the start score the base
@@ -113,7 +120,8 @@ class Evaluator:
         Only another such turn begins that count again, and no score that an office misses.
         """
         history, first = self.history, self._rose_at
-        if not ((history.diverged or history.may_have_diverged) and self.measures.crew.takes_turns):
+        takes_turns = self.measures.crew.turns.are_taken
+        if not ((history.diverged or history.may_have_diverged) and takes_turns):
             self._rose_at = None
             return history.diverged
         if history.judged != scored.number:
@@ -208,6 +216,34 @@ class Evaluator:
         self._asked.discard(client)
         self._left_at[client] = now
 
+    def note_roster(self, clients: frozenset[str]) -> None:
+        departed = tuple(sorted(self.directory.accounts.keys() - clients))
+        self.history = replace(self.history, departed=departed)
+
+    def note_rounds(self, book: RoundBook) -> None:
+        self.history = replace(self.history, rounds=book)
+
+    def note_doubt(self, accounts: dict[str, Account], scored: int = -1) -> None:
+        self.history = self.measures.with_doubt(self.history, accounts, scored)
+
+    def note_ruin(self) -> None:
+        self.loss_rose = True
+
+    def note_kept_out(self, now: float) -> None:
+        self.kept_out_at = now
+
+    def note_stop(self) -> None:
+        self.is_stopping = True
+
+    def note_moves(self, clients: Iterable[str]) -> None:
+        self.moved.update(clients)
+
+    def lift_stop(self) -> None:
+        self.is_stopping, self.moved = False, set()
+
+    def put_off(self, now: float) -> None:
+        self.due_at = now + LEAST_EVALUATION_GAP_SECONDS
+
     def score_last(self, newest: Record, now: float) -> bool:
         """Scores the last checkpoint. First, those who missed the start score the base."""
         on_their_way = (self._left_at.get(x, -inf) for x in self.moved - self._present())
@@ -245,14 +281,15 @@ class Evaluator:
         measures, history = self.measures, self.history
         scored = history.row(newest.trained).scores.keys()
         unheard = (measures.crew.overtaken & history.lows.keys()) - scored
-        measures.owing_scores = {x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES}
+        measures.await_scores({x for x in unheard if self._tries[newest.trained, x] >= MOST_TRIES})
         can_ask = history.batches and (unheard - measures.owing_scores) & self._present()
         if can_ask or history.gathered_for(newest.trained):  # in a round that gave way
             self._begin(newest, t.StartEvaluation(True, history.befores), now)
             return True
         if checkers := history.owing_checks(newest.candidate):
             return self._awaits(checkers & measures.roster)
-        is_needed = measures.crew.takes_turns or unheard or history.lacks_scores(newest.candidate)
+        lacks_scores = unheard or history.lacks_scores(newest.candidate)
+        is_needed = measures.crew.turns.are_taken or lacks_scores
         if not (is_needed and history.points and history.batches):
             return False
         taught = {x for x in measures.roster & newest.steps.keys() if newest.steps[x]}
@@ -262,7 +299,7 @@ class Evaluator:
             if self._tries[newest.trained, client] < MOST_TRIES
         }
         text = {client: newest.accounts[client].whole_epoch for client in taught}
-        at_risk = sum(text[x] for x in owing if measures.crew.has_missed_a_turn(x))
+        at_risk = sum(text[x] for x in owing if measures.crew.turns.has_missed_one(x))
         is_slight = not did_much(newest.apart, Candidate(0), newest.candidate)
         has_witness = bool(scored - {*newest.apart})
         is_vouched_for = is_slight and has_witness and not history.forgotten(newest.trained)
@@ -278,7 +315,8 @@ class Evaluator:
         """Tells whether any of them is away, and may yet come within its grace."""
         measures, away = self.measures, owing - self.directory.owners.keys() - self._sent_home()
         awaited = set(filter(measures.attendance.can_wait_for_idle, away))
-        measures.owing_scores = awaited or measures.owing_scores
+        if awaited:
+            measures.await_scores(awaited)
         return bool(awaited)
 
     def _sent_home(self) -> set[str]:

@@ -23,6 +23,7 @@ from splitlap.protocol.ledger import (
     round_numbers,
     unsent_in,
 )
+from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
 from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
@@ -60,16 +61,22 @@ class FiguresCache:
 
 class Measures:
     def __init__(
-        self, job: Job, record: Record, batching: Batching, accounts: dict[str, Account], now: float
+        self,
+        job: Job,
+        record: Record,
+        batching: Batching,
+        accounts: dict[str, Account],
+        now: float,
+        was_over: bool = False,
     ) -> None:
-        """Follows the live `batching` and `accounts`. The leader updates `now` and `record`."""
+        """Follows the live `batching` and `accounts`."""
         self.job, self.record, self.batching, self.accounts = job, record, batching, accounts
         self.now, self._cut_of = now, cache(job.cut_of)
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
         self.roster: frozenset[str] = frozenset()
         self.started_at: float | None = None
-        self.attendance = Attendance(job, record)
-        self.rounds = record.history.rounds  # `Rounds` keeps this and the next two current
+        self.attendance = Attendance(job, record, was_over)
+        self.rounds = record.history.rounds
         self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
         self.crew = (RoundCrew if self.is_in_round else Crew)(job, record, self.attendance)
@@ -80,6 +87,32 @@ class Measures:
         self._seconds_before = record.seconds
         self.limit_left_at_start = self.limit_left(record.tokens_saved)
         self.count_work()
+
+    def note_time(self, now: float) -> None:
+        self.now = now
+
+    def note_start(self) -> None:
+        self.started_at = self.now
+
+    def note_commit(self, record: Record) -> None:
+        self.record = record
+        self.count_work()
+
+    def set_roster(self, clients: frozenset[str]) -> None:
+        self.roster = clients
+        self.count_work()
+
+    def note_rounds(self, book: RoundBook) -> None:
+        self.rounds = book
+
+    def end_round(self) -> None:
+        self.is_in_round = False
+
+    def await_rounds(self, offices: set[str]) -> None:
+        self.owing_rounds = offices
+
+    def await_scores(self, offices: set[str]) -> None:
+        self.owing_scores = offices
 
     @property
     def sweep_seconds(self) -> float:
@@ -246,7 +279,8 @@ class Measures:
         sizes = {client: each.whole_epoch for client, each in own.items()}
         reach: Reach = "complete" if is_complete else early
         history = history.with_forgotten(scored, steps)
-        turns, forgotten = self.crew.turns, history.forgotten_at.keys() | self.owing_scores
+        turns = self.crew.turns.by_office
+        forgotten = history.forgotten_at.keys() | self.owing_scores
         checked, has_no_anchors = history.counted(scored), not self.job.train.has_anchors
         for office in history.row(scored).scores.keys() & turns.keys() if is_complete else ():
             # It needs a score to compare with, from after its last step and before any harm.
@@ -287,7 +321,7 @@ class Measures:
         unseen = (len(work) - len(sizes)) * median_low(sizes)
         self._claims = sum(sizes) + unseen, max(sizes)
         self.attendance.weigh(work, self.limit_left(self.tokens))
-        self.crew.is_outdated = True
+        self.crew.outdate()
         given_up = (each[0] for c, each in work.items() if each and self.attendance.has_departed(c))
         self._expected = self.micro_batches - sum(given_up)
 

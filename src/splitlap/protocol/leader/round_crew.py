@@ -8,13 +8,10 @@
 4. A lag may halve each step, so only a round with steps to spare has one.
 """
 
-from collections import Counter
-from collections.abc import Collection, Mapping
-
 from splitlap.job import Job
 from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.leader.attendance import Attendance
-from splitlap.protocol.leader.crew import Crew, own_share
+from splitlap.protocol.leader.crew import Crew, Roll, own_share
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import RoundBook
 
@@ -44,23 +41,12 @@ class RoundCrew(Crew):
         wrong = [own.wrong / (own.right or 1) for x, own in standings.items() if x in self.pupils]
         self._rate = min(1, max([LEAST_RATE, *wrong]))
 
-    def follow(
-        self,
-        work: Mapping[str, tuple[int, int]],
-        unknown: int,
-        present: set[str],
-        held: Collection[str],
-        recalled: Collection[str],
-        gone: Mapping[str, tuple[int, int]],
-    ) -> None:
-        self.is_outdated = False
-        self._left = {office: left for office, left in self._left.items() if office in present}
-        self._ready &= present
+    def follow(self, roll: Roll) -> None:
+        self._take_roll(roll)
         # Offices in shifts still take turns, however many steps they make in rounds.
-        self._unmixed = Counter({x: made for x, made in self._unmixed.items() if x in self._apart})
-        self._count_alone(is_minority=True, sizes={})
+        self.turns.count_alone(only=self._apart)
         stakes: dict[str, float] = {
-            x: size - left for x, (left, size) in {**work, **gone}.items() if left < size
+            x: size - left for x, (left, size) in {**roll.work, **roll.gone}.items() if left < size
         }
         here = self._sizes.keys() & self._ready
         self._members = {office for office in here if self._left[office]}
@@ -76,9 +62,8 @@ class RoundCrew(Crew):
         self.batch_share = batch / (self._job.train.batch or 1)
         self.pupils = frozenset(here)  # anchors hold the chats of one that has gone
         for office in here & stakes.keys():
-            stakes[office] *= (
-                1 - self._sizes[office] * self._job.train.most_passes / work[office][1]
-            )
+            chats = self._sizes[office] * self._job.train.most_passes
+            stakes[office] *= 1 - chats / roll.work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), size)
 

@@ -76,7 +76,8 @@ class Rounds:
             self._away_seconds[office] += elapsed
         awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < RETURN_SECONDS)
         if not any(map(self._has_work, measures.roster.intersection(awaited))):
-            measures.is_in_round, self.wants_rest = False, True
+            measures.end_round()
+            self.wants_rest = True
             if measures.record.weights_from != self._began_from:
                 self._keep(replace(self._book, ended_at=measures.record.weights_from))
 
@@ -99,7 +100,8 @@ class Rounds:
     def next(self, is_ending: bool) -> Next:
         """Decides at rest. `is_ending`: the job has nothing else to do."""
         measures = self._measures
-        measures.owing_rounds, self._called = set(), set()
+        measures.await_rounds(set())
+        self._called = set()
         if measures.is_in_round or not any(map(measures.may_repeat, self._book.offers)):
             return Next.NOTHING
         if self._evaluator.check(measures.record, measures.now):
@@ -109,7 +111,7 @@ class Rounds:
             return Next.ROUND
         owing = self._wanting() | self._unchecked() if is_ending else set()
         away = owing - self._directory.owners.keys()
-        measures.owing_rounds = set(filter(measures.attendance.can_wait_for_idle, away))
+        measures.await_rounds(set(filter(measures.attendance.can_wait_for_idle, away)))
         return Next.WAIT if measures.owing_rounds else Next.NOTHING
 
     @property
@@ -135,8 +137,8 @@ class Rounds:
         return {x: (own.reason, own.awaited_until - now, own.merged) for x, own in suspects}
 
     def _keep(self, book: RoundBook) -> None:
-        self._measures.rounds = book
-        self._evaluator.history = replace(self._evaluator.history, rounds=book)
+        self._measures.note_rounds(book)
+        self._evaluator.note_rounds(book)
 
     def _wanting(self) -> set[str]:
         standings = self._evaluator.standings().items()
