@@ -12,7 +12,7 @@ PROGRAMS += $(if $(AS_ROOT)$(shell command -v ip),,iproute2)
 
 WINDOWS_TESTS ?= tests/windows/test_windows_office.py tests/windows/test_windows_installer.py
 
-.PHONY: demo test test-system-python test-windows windows-installer lint iproute2 wine
+.PHONY: demo reference test test-system-python test-windows windows-installer lint iproute2 wine
 
 demo: .venv/installed
 	$(BIN)/splitlap demo
@@ -37,6 +37,9 @@ windows-installer: | $(BIN)/pip
 	@command -v makensis >/dev/null || { echo "Install Debian's nsis, then try again."; exit 1; }
 	deploy/windows/gather .venv/installer
 	deploy/windows/pack .venv/installer dist
+
+reference: .venv/installed-dev
+	$(BIN)/python docs/generate.py
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

@@ -2,6 +2,7 @@
 
 The keys in `DERIVED` may be left unset. They are filled once, when the job begins, and keep those
 values for good. Code that may see a job before then reads them through the properties here.
+Each key's docstring is its entry in docs/reference/keys.md.
 """
 
 from collections.abc import Mapping
@@ -124,25 +125,46 @@ class StartText(Section, frozen=True):
 
 class Model(Section, frozen=True, dict=True):
     name: str
+    """A Hugging Face hub name or a folder. It is the only key that every job needs."""
     revision: str | None = None
+    """The base model's commit on the hub. Unset, it is the current one."""
     client_layers: Count | Literal["auto"] | None = None
+    """Layers that the offices run, usually 2. More spare the servers, and learn less from a token.
+    `auto` picks what reaches a good model soonest."""
     cuts: tuple[OwnCut, ...] | None = None
-    freezes_first: bool | msgspec.UnsetType = msgspec.UNSET  # layer, so that anchors never age
+    """Each office's own layers and window, which `auto` fills in where servers are the limit."""
+    freezes_first: bool | msgspec.UnsetType = msgspec.UNSET
+    """Whether the first layer stays as it is, so that anchors never age."""
     adapter: Literal["lora", "full"] = "lora"
+    """The embedding and the head are frozen under both."""
     lora_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
-    learns_a: bool | None = None  # at the offices, above the first layer
-    lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None is all
+    """From 16 to 128 if it is derived: higher for a longer job, within a server's memory."""
+    learns_a: bool | None = None
+    """Whether LoRA's A learns in the offices' layers above the first, as B does."""
+    lora_targets: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None
+    """The matrices to adapt, by the ends of their names, such as ["q_proj"]. Unset is all."""
     precision: Literal["auto", "fp32", "bf16"] = "auto"
+    """`auto` rounds the arithmetic to 16 or 8 bits where a probe shows no harm."""
     rehearsal: Annotated[float, Meta(ge=0, le=100)] | None = None
-    cover: Count | msgspec.UnsetType = msgspec.UNSET  # a merge's tokens for each unit of rank
+    """The weight of the public chats that keep general skills. 0 turns them off. It is 0.25 for a
+    model with its own chat template."""
+    cover: Count | msgspec.UnsetType = msgspec.UNSET
+    """The fewest tokens in a merge, for each unit of rank. A job can only raise it."""
     start_from: str | None = None
+    """The folder of a LoRA adapter to go on from, with its chat template. The cut may differ, and
+    the rank may be larger."""
     start_digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
+    """Filled in from that adapter."""
     start_rank: Annotated[int, Meta(ge=1, le=1024)] | None = None
-    start_is_export: bool | msgspec.UnsetType = msgspec.UNSET  # so offices may have taught it
+    """Likewise."""
+    start_is_export: bool | msgspec.UnsetType = msgspec.UNSET
+    """Filled in: whether splitlap exported it, so that offices may have taught it."""
     start_taught: tuple[Taught, ...] | msgspec.UnsetType = msgspec.UNSET  # see records/learnt.py
+    """Filled in: what each office taught it."""
     start_text: StartText | msgspec.UnsetType = msgspec.UNSET  # see learning/start_text.py
-    # Those that taught its start or its base, if `start_taught` does not name them all.
+    """Filled in: its chat templates and generation settings."""
     start_offices: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Filled in: those that taught it or its base, if `start_taught` does not name all."""
 
     @cached_property
     def cuts_by_client(self) -> dict[str, OwnCut]:
@@ -185,38 +207,76 @@ class Model(Section, frozen=True, dict=True):
 
 class Train(Section, frozen=True):
     mode: Literal["async", "sync"] = "async"
+    """`async` overlaps. `sync` is lockstep, with K = 0."""
     epochs: Annotated[int, Meta(ge=1, le=100_000)] = 1
+    """Passes over the offices' text."""
     # 3 took exact fees from 89% to 100% right. It is off because it costs the prose a little, and
     # multiplies the passes that offices must allow. Turn it on for a few hundred exact answers
     # among much prose: journal/exact-answers.md.
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
+    """Passes over the chats in each epoch. It multiplies the epochs that offices must allow."""
     rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] | msgspec.UnsetType = msgspec.UNSET
+    """The most rounds in which an office teaches its chats again. Unset is the highest. With 0, a
+    job that has fixed answers should set `max_lag = 0`."""
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
     text: Literal["all", "new"] = "all"
+    """`new` teaches only what `model.start_from` has not learnt, with some replay."""
     replay: Annotated[float, Meta(ge=0, le=100)] | msgspec.UnsetType = msgspec.UNSET
+    """With `new`, the old text that each office mixes in, as a share of its new text. Unset, it is
+    at least 0.75."""
     feedback_beta: Positive | msgspec.UnsetType = msgspec.UNSET  # see learning/preference.py
-    expected_tokens: Count | msgspec.UnsetType = msgspec.UNSET  # an epoch's, once all have come
+    """DPO's and KTO's beta, 0.1 if unset. A larger one holds the model closer to its start."""
+    expected_tokens: Count | msgspec.UnsetType = msgspec.UNSET
+    """One epoch's tokens once all offices have come. The job is sized for at least these."""
     max_tokens: Count | None = None
+    """Ends the job at a checkpoint, once so many are learnt."""
     max_seconds: Positive | None = None
+    """Likewise. Seconds count only while it trains."""
     sequence_length: Length | None = None
+    """The most tokens in a sequence, up to 8,192 if it is derived. Each answer must fit in one with
+    its question."""
     prose_length: Length | None = None
+    """Tokens in a sequence of prose or of short chats: `sequence_length` if you set that, and
+    otherwise 512."""
     micro_batch: Annotated[int, Meta(ge=1, le=1024)] = 1
+    """Sequences in one trip."""
     batch: Count | None = None
+    """Micro-batches in a server version. A larger one keeps more servers busy, and learns less from
+    a token."""
     merge_every: Count | None = None
+    """Server versions between merges of the shared block."""
     learning_rate: Positive | None = None
+    """After a short warm-up. A batch with few tokens to learn takes a shorter step."""
     server_learning_rate: NonNegative | None = None
+    """For the server block only. 0 freezes it."""
     weight_scale: Positive | msgspec.UnsetType = msgspec.UNSET  # see step_size.py
+    """Lengthens that shorter step, up to the whole rate, for a model with large weights."""
     steady_boost: Annotated[int, Meta(ge=1, le=MOST_BOOST)] | None = None  # see soap.py
+    """How many times longer SOAP's step may be along a gradient that stays the same. With it, a
+    rate that was chosen for Adam learns about as quickly as with Adam."""
     schedule: Literal["constant", "cosine", "linear"] | None = None
+    """`linear` falls to a fiftieth over the last four fifths of the job, `cosine` to a tenth."""
     optimizer: str | None = None
+    """`soap` (the usual one), `adam`, `muon`, plain `sgd`, or one that a package adds."""
     weight_decay: NonNegative = 0
+    """As in AdamW, on both blocks' matrices."""
     max_staleness: Annotated[int, Meta(ge=0, le=10_000)] | None = None
+    """K: the oldest update that may be applied, in versions. It is 10 to 32 if it is derived."""
     max_lag: Annotated[int, Meta(ge=0, le=64)] | None = None
+    """By how many versions the weights of a server's gradient may trail those that it joins, within
+    K. At 0 every such gradient is exact, and busy servers wait at each version."""
     window: Annotated[int, Meta(ge=1, le=MOST_WINDOW)] | None = None
+    """The most micro-batches in flight for each office. In async mode, at most K + 1."""
     correction: str = "refresh"
+    """For stale gradients: `refresh`, `precondition`, `none`, or one that a package adds. The
+    second and third learn far less."""
     held_out_batches: Annotated[int, Meta(ge=0, le=1024)] | None = None
+    """Held-out micro-batches that each office scores. 0 turns scoring off, but for one check of the
+    last checkpoint."""
     answer_tokens: Annotated[int, Meta(ge=0, le=2**27)] | None = None  # see answer_weights.py
+    """A micro-batch's short answers are weighted up towards this many tokens, so that prose does
+    not drown them. 0 weighs all tokens alike."""
 
     @property
     def has_anchors(self) -> bool:
@@ -288,13 +348,19 @@ class Train(Section, frozen=True):
 
 class Wire(Section, frozen=True):
     codec: Literal["compact", "bf16", "fp32"] = "compact"
+    """How tensors are coded."""
     bits: tuple[Bits, Bits, Bits, Bits] | None = None
-    predicted: tuple[str, ...] | None = None  # the offices whose uploads take the smaller code
-    drafted: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET  # offices that always get drafts
+    """Bits a value for tensors 1 to 4, under the compact codec. Usually 4, 4, 4 and 2."""
+    predicted: tuple[str, ...] | None = None
+    """The offices whose links would hold the job up, and so send a smaller, slower code."""
+    drafted: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Where offices compute the whole head for busy servers, those that have no time to."""
 
 
 class Server(Section, frozen=True):
     given_mib: Positive | msgspec.UnsetType = field(default=msgspec.UNSET, name="memory_mib")
+    """Each server's budget for trips, kept graphs, anchors and checkpoints. The model and its
+    optimizer are extra. Unset, it is 4,096, or more for a large model."""
 
     @property
     def memory_mib(self) -> float:
@@ -310,20 +376,29 @@ class Server(Section, frozen=True):
 
 class Clients(Section, frozen=True):
     gather_seconds: NonNegative = 60
+    """A new job starts when all offices are there, or this long after the last one arrived."""
     patience_seconds: Positive = 30
+    """An office that holds credit this long without progress is cut off for a moment."""
     grace_seconds: Positive = 7 * 24 * 3600
+    """An office that is absent this long is no longer waited for. It may rejoin."""
     # "approved" lets the operator evaluate a model before any office has it. It is off because each
     # job then waits for `approve`. Turn it on where a bad model must not get out:
     # journal/life-cycle.md.
     fetch: Literal["ended", "approved"] = "ended"
+    """When offices may fetch the model. `approved` waits for `splitlap approve`."""
     memory_mib: Positive = 4096
+    """The memory of an office that a derived cut and window may count on."""
     only: Patterns | msgspec.UnsetType = msgspec.UNSET  # see selection.py
+    """Names or glob patterns of the offices in this job. Unset is all."""
 
 
 class Checkpoint(Section, frozen=True):
     every_seconds: Positive | None = None
+    """The time between checkpoints. Unset, it is 30, or more for a large or slow one."""
     every_versions: Count | None = None
+    """Instead of the seconds, or as well if both are given."""
     keep: Annotated[int, Meta(ge=2, le=MOST_KEPT)] = 3
+    """The newest ones. The best is kept too."""
 
 
 class Link(Section, frozen=True):
@@ -335,31 +410,51 @@ class Link(Section, frozen=True):
 
 class Local(Section, frozen=True):
     data: str | None = None
+    """A folder with one sub-folder for each office, or one file to deal out."""
     pseudonymise: bool = True
+    """False gives each office `--keep-names`."""
     detector: str | None = None
+    """A folder with the detector of names, for a machine that cannot reach the hub."""
     servers: Annotated[int, Meta(ge=1, le=64)] = 2
+    """Their number."""
     server_cores: Count | None = None
+    """The cores of each server. Unset, the servers share half of the machine."""
     device: Literal["cpu", "cuda"] = "cpu"
+    """For the servers."""
     clients: Annotated[int, Meta(ge=1, le=2000)] | None = None
+    """Offices to deal one file to, 8 if unset."""
     skew: Annotated[float, Meta(ge=0, le=10)] = 0.7
+    """The Zipf exponent of their shares."""
     mbps: Positive | Annotated[tuple[Positive, ...], RANGE] = (20, 50)
+    """Each office's link, each way: a number, or a range that is drawn from once for each."""
     rtt_ms: NonNegative | Annotated[tuple[NonNegative, ...], RANGE] = (80, 300)
+    """Likewise."""
     loss_percent: Percent | Annotated[tuple[Percent, ...], RANGE] = (0, 1)
+    """Likewise."""
     link: tuple[Link, ...] = ()
+    """Tables of `client` (a name or number) and any of those three keys, for one office."""
     # "packet" gains real loss, without which a full link looks 4% or more too quick. It is off
     # because it needs root. Turn it on for figures that depend on the links: journal/shapers.md.
     shaper: Literal["stream", "packet", "none"] = "stream"
+    """`stream` imitates packet loss. `packet` has real loss, and needs root."""
     tier_mbps: Positive = 1000
+    """Between servers, under the packet shaper."""
     tier_rtt_ms: NonNegative = 1
+    """Likewise."""
     tier_loss_percent: Percent = 0.01
+    """Likewise."""
     registry: Literal["sqlite", "etcd"] = "sqlite"
+    """`etcd` starts three members."""
     sites: Annotated[int, Meta(ge=1, le=64)] | msgspec.UnsetType = msgspec.UNSET
+    """Divides the servers, in order, into this many equal sites."""
     test_data: str | msgspec.UnsetType = msgspec.UNSET
+    """A test folder for every office, or one with a sub-folder for each that has its own."""
 
 
 class Job(Section, frozen=True):
     model: Model
     seed: Annotated[int, Meta(ge=0, le=2**62)] = 1
+    """Of the first adapters, the data's order, and a local run's deal and links."""
     train: Train = field(default_factory=Train)
     wire: Wire = field(default_factory=Wire)
     server: Server = field(default_factory=Server)

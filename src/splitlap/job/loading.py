@@ -39,7 +39,7 @@ def with_settings(job: Job, settings: Iterable[str]) -> Job:
 def _convert(table: dict[str, Any], settings: Iterable[str], source: str) -> Job:
     for setting in settings:
         _apply_setting(table, setting)
-    job = convert(table, Job, source, "docs/job-file.md lists the keys")
+    job = convert(table, Job, source, "docs/reference/keys.md lists the keys")
     parts.find("correction", job.train.correction)
     if job.train.optimizer is not None:
         parts.find("optimizer", job.train.optimizer)

@@ -18,6 +18,15 @@ from splitlap.job.keys import (
     is_unset,
 )
 
+FIXED = (
+    *("seed", "model.client_layers", "model.adapter", "model.lora_rank"),
+    *("model.name", "model.lora_targets", "model.cuts", "model.learns_a"),
+    *("model.freezes_first", "model.start_from", "model.start_digest", "model.start_rank"),
+    *("train.sequence_length", "train.prose_length", "train.micro_batch", "train.chat_epochs"),
+    *("train.optimizer", "train.correction", "model.cover", "train.text"),
+    *("train.replay",),
+)
+
 
 def continued(saved: Job, new: Job) -> Job:
     """`new`, for a job that began as `saved`: a derived key that it leaves out keeps its value."""
@@ -36,14 +45,8 @@ def continued(saved: Job, new: Job) -> Job:
 
 def require_resumable(saved: Job, new: Job) -> None:
     """Refuses a change to what the saved weights and the ledger's indices depend on."""
-    fixed = ["seed", "model.client_layers", "model.adapter", "model.lora_rank", "model.name"]
-    fixed += ["model.lora_targets", "model.cuts", "model.learns_a", "model.freezes_first"]
-    fixed += ["model.start_from", "model.start_digest", "model.start_rank"]
-    fixed += ["train.sequence_length", "train.prose_length", "train.micro_batch"]
-    fixed += ["train.chat_epochs", "train.optimizer", "train.correction", "model.cover"]
-    fixed += ["train.text", "train.replay"]
     new = _without_lower_cover(saved, new)
-    for key in fixed:
+    for key in FIXED:
         before, after = attrgetter(key)(saved), attrgetter(key)(new)
         if not is_unset(new, key) and after not in (before, msgspec.UNSET):
             was = "unset" if before is msgspec.UNSET else repr(before)
