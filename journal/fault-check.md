@@ -81,7 +81,7 @@ Two earlier upgrades do not count: the stand-in release lacked its entry points,
 |---|---|
 | A power loss took a commit's line, and all of the next short generation, from every server's log. `audit` then said that three offices had resumed from an unsaved checkpoint. The record showed the commit. | Fixed in b983b1a3. A checkpoint that servers cut just before such a gap is no violation. |
 | After such a gap, `audit` lists much of the job as not checked. | Open. Syncing the log as a generation begins should close it, but would add a wait for the disk to each regrouping. Not tried. |
-| In the upgrade, each half of the offices restarted in turn, within a job of four minutes. The job took them for two shifts, and ended with its model in doubt, since it held nothing out to balance on. | By the [rules for shifts](../docs/absent-offices.md#hours-that-never-overlap). Nothing was lost, and `approve` released it. |
+| In the upgrade, each half of the offices restarted in turn, within a job of four minutes. The job took them for two shifts, and ended with its model in doubt, since it held nothing out to balance on. | By the [rules for shifts](../docs/absent-offices.md). Nothing was lost, and `approve` released it. |
 
 These looked like faults, and were the checker's:
 

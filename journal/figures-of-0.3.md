@@ -92,3 +92,52 @@ Commit 94ae7aaf has all of these. No target rests on any of them now, and none w
 | `full-size`, and its offices that sent noise | The same. `benchmarks.gpu` tries a GPU. | [first-release-figures.md](first-release-figures.md) |
 | `deadline` | It answered one question of design. | [figures-before-the-fixes.md](figures-before-the-fixes.md) |
 | `busy`, and federated LoRA in `benchmarks/federated/` | It needs phi-1_5 and a dozen cores for hours, which were not to be had. **So this version has no comparison with federated LoRA.** | [busy.md](busy.md) |
+
+## Tables that the manual had until 0.5.0
+
+Here *the release* is 0.2.0.
+
+### `quillmark`: a base model and prose
+
+phi-1_5's shape with random weights, 400 offices, and 16 servers of 8 cores at 1 Gbit/s, on separate machines under the stream shaper. Each row is one audited slice of a job of a billion tokens, on the same servers.
+With one layer, the offices shared 14 machines. With deep cuts the 20 largest had 4 cores each, and the others about 1.3.
+
+| | commit | slice | trips a second | days by the tier; by the last office | a server's GiB |
+|---|---|---|---|---|---|
+| The release | 85adabe | 241 s | 5.7 | 3.9; 4.1 | 10.2 |
+| Lockstep, with one layer | 619bcf71 | 234 s | 10.9 | 2.1; 2.1 | 6.6 |
+| `client_layers = 1` | 94ae7aaf | 241 s | 15.2 | 1.5; 1.5 | 6.7 |
+| That commit's defaults, which chose 1 to 22 layers | 94ae7aaf | 600 s | 30.4 | 0.74; 0.84 | 7.5 |
+
+So one layer has 2.6x the release's pace, against a target of 2.5x. Those deep cuts, which [a merge's cover](merge-cover.md) now rules out as a default, have 5.3x, and **2.8x** lockstep's, where the target is 4x. The days leave out replacing names, which offices do while they train.
+
+[Deep cuts learn less from a token](../docs/benchmarks.md#what-is-learnt), and may need 1.2 to 1.4 times the tokens of one layer. Charged for that, the lead over the release is **3.8** to 4.4x against a target of 4x, and the days are **1.0 to 1.2** against 1.
+
+In another slice at defaults, a server was killed and restarted. The tier **rolled back 3,217 trips,** updated again after 8 s, and had that server back after 50 s. In all it lost 147 s.
+The [journal](real-size.md) says what binds.
+
+### `corner`: real weights
+
+Commit d87dd111 and the release ran [alternately](corner.md) at their defaults, which give so short a job one layer. Every run was audited. Figures are medians, with their ranges.
+
+| | the release | this version |
+|---|---|---|
+| Two servers, 24 offices and random weights, on 32 idle cores with AVX2 only, three runs each: trips a second | 0.41 (0.40 to 0.42) | 0.76 (0.70 to 0.82) |
+| One server of 5 cores, four offices and real weights, on a busy machine, four runs each: trips a second | 0.44 (0.26 to 0.49) | 0.43 (0.27 to 0.63) |
+| its export's gain | 0.195 (0.160 to 0.202) | 0.197 (0.152 to 0.215) |
+
+So on one small server, **no gain has been shown.** The first row's runs probably had a lag, which so short a job no longer gets, and were not repeated without it.
+
+### `waits`: everything besides training
+
+Seconds on 3 cores of a busy machine, under the stream shaper, with pythia-14m unless a row says otherwise. One run each, at commit 556db65a.
+
+| | usual size | ten times it |
+|---|---|---|
+| `plan` for 16 and 160 offices | 87 | 179 |
+| `preview` of 2 and 20 MB, names kept | 8 | 37 |
+| `check` of the same | 10 | 34 |
+| `preview` and `check` of 40 kB, with pseudonyms | 15, 17 | |
+| `run` until training begins at 16 offices, new and resumed | 42, 22 | |
+| `export` of pythia-14m and SmolLM2-135M, as an adapter | 6 | 9 |
+| merged | 7 | 13 |

@@ -141,7 +141,7 @@ compute. A job takes the longer of its two bounds.
 | overlapped | 1.9 | 0.6 | 1.9 | 0.6 |
 
 To keep up, a GPU server must do 2.5 micro-batches a second. The link's bound assumes no loss, which
-[can double](../docs/links.md#how-a-connection-uses-its-link) that office's step.
+[can double](../docs/local-runs.md#links) that office's step.
 
 ## `waits`: everything besides training
 

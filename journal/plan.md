@@ -36,7 +36,7 @@ against one run's.
 | The first scoring no longer counted, as it comes before the first update; a newer scheduler too | graphs | -4, +3, +7% | +6, +10, +4% |
 
 An office's passes took about 4 ms a trip more in a run than in a loop, which became a constant. Four
-cases were then added, which nothing was tuned to. [The docs](../docs/plan.md#accuracy) have all ten, at 8b010f8.
+cases were then added, which nothing was tuned to. [The docs](../docs/job-file.md#planning) have all ten, at 8b010f8.
 An earlier round, on slightly older code, gave -14 to -25% for large-trips, -7 to -18% for many, and -7 to +9% for deep.
 
 ## A correction that lost

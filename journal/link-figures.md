@@ -1,24 +1,6 @@
-# Shaped links
+# Links and shapers: behaviour and figures
 
-`splitlap run`, `compare` and `demo` put each client behind a slow, distant, lossy link.
-
-```toml
-[local]
-shaper = "stream"          # or "packet", or "none"
-mbps = [20, 50]            # a number, or a range to draw from once for each client
-rtt_ms = [80, 300]
-loss_percent = [0, 1]
-tier_mbps = 1000           # between servers, under the packet shaper
-tier_rtt_ms = 1
-tier_loss_percent = 0.01
-
-[[local.link]]             # sets one client's link; a key left out keeps its drawn value
-client = "client-3"        # a name, or an index from 0
-mbps = 2
-```
-
-The job's `seed` fixes the draws, so both modes get the same links. Rate and loss apply each way, and all of a
-client's connections share its link. The rate counts headers: a packet of 1,500 bytes carries 1,448.
+What a connection does on a shared or lossy link, and how true the two shapers are, as measured up to commit 1c1a22ae.
 
 ## How a connection uses its link
 
