@@ -1,6 +1,6 @@
 """Everything about one simulated job that follows from its seed."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import KW_ONLY, dataclass, field, replace
 from random import Random
 from typing import Literal
 
@@ -56,6 +56,7 @@ class Scenario:
     servers: int = 2
     faults: tuple[Fault, ...] = ()
     costs: Costs = Costs(TRIP_BYTES, 2 * TRIP_BYTES, TRIP_BYTES // 4, TRIP_BYTES, 4)  # noqa: RUF009
+    _: KW_ONLY
     drafts: bool = False
     server_compute: float = 0.005  # seconds for one micro-batch in one pass
     step_compute: float = 0  # seconds for a server's part of a step

@@ -29,7 +29,8 @@ def applied(*faults, **keys):
     job = make_job(Train(sequence_length=TOKENS, batch=BATCH, **keys))
     offices = tuple(OfficeSpec(f"client-{n}", 40, 0, 0.5) for n in range(12))
     costs = replace(COSTS, lanes=LANES)
-    result = simulate(Scenario(job, offices, SERVERS, faults, costs, True, TRIP_SECONDS / 2, 0.03))
+    timing = {"server_compute": TRIP_SECONDS / 2, "tier_delay": 0.03}
+    result = simulate(Scenario(job, offices, SERVERS, faults, costs, drafts=True, **timing))
     lines = (x for each in result.events.values() for x in each if x["event"] == "apply")
     return sorted((x for x in lines if x["side"] == "server"), key=lambda x: x["time"])
 
@@ -40,7 +41,7 @@ def share_of_capacity(lines):
 
 
 def test_lanes_wait_for_no_version_if_gradients_may_lag():
-    assert share_of_capacity(applied()) < 0.7 < 0.92 < share_of_capacity(applied(max_lag=4))
+    assert share_of_capacity(applied()) < 0.6 < 0.92 < share_of_capacity(applied(max_lag=4))
 
 
 @pytest.mark.parametrize("max_lag", [1, 4])

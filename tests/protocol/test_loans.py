@@ -26,7 +26,15 @@ FOUR_LANES = replace(COSTS, lanes=4)
 def scenario(*sizes, budget_trips=2**14, **keys):
     job = make_job(Train(sequence_length=TOKENS, window=12, **keys), budget_trips)
     offices = tuple(OfficeSpec(f"client-{n}", size, 0) for n, size in enumerate(sizes))
-    return Scenario(job, offices, SERVERS, (), replace(COSTS, lanes=1), True, TRIP_SECONDS / 2)
+    return Scenario(
+        job,
+        offices,
+        SERVERS,
+        (),
+        replace(COSTS, lanes=1),
+        drafts=True,
+        server_compute=TRIP_SECONDS / 2,
+    )
 
 
 @pytest.mark.parametrize(
