@@ -167,10 +167,20 @@ class Study:
         return crossing.changed(torch.zeros_like(flat), crossing.coded(flat))
 
     def gradients(self, client: Tensor, server: Tensor, rows: Tensor) -> tuple[Tensor, Tensor]:
-        """Summed over the tokens. With `wire.bits` the tensors are coded, drafted and refreshed."""
-        labels = self.row_of[rows[:, 1:]].flatten()
-        tape = self.lower.trace(client, self.stem.embed(rows[:, :-1]))
-        graph = self.upper.trace(server, self.coded(1, tape.outputs).requires_grad_())
+        (lower,), upper = self.one_pass([(client, rows)], server)
+        return lower, upper
+
+    def one_pass(
+        self, trips: list[tuple[Tensor, Tensor]], server: Tensor
+    ) -> tuple[list[Tensor], Tensor]:
+        """Returns each trip's gradient for its own client block, and their sum for the server's.
+
+        With `wire.bits` the tensors are coded, drafted and refreshed.
+        """
+        labels = self.row_of[torch.cat([rows[:, 1:] for _, rows in trips])].flatten()
+        tapes = [self.lower.trace(client, self.stem.embed(rows[:, :-1])) for client, rows in trips]
+        hidden = self.coded(1, torch.cat([tape.outputs for tape in tapes]))
+        graph = self.upper.trace(server, hidden.requires_grad_())
         output = graph.outputs.detach().flatten(0, 1)
         if self.job.wire.bits:
             sent = self.coded(output_kind(True), output)
@@ -178,12 +188,13 @@ class Study:
             answer += self.head.expected(output)[0] - self.draft.expected(sent)[0]
         else:
             losses, answer = self.head.loss(output, labels.clamp_min(0))
-            self.losses.append(float(losses[labels >= 0].mean()))
-        upper, back = graph.backward((answer * (labels >= 0)[:, None]).view_as(tape.outputs), True)
+            each = zip(losses.chunk(len(trips)), labels.chunk(len(trips)), strict=True)
+            self.losses += [float(own[ids >= 0].mean()) for own, ids in each]
+        upper, back = graph.backward((answer * (labels >= 0)[:, None]).view_as(hidden), True)
         assert upper is not None and back is not None
-        lower = tape.backward(self.coded(4, back), True)[0]
-        assert lower is not None
-        return lower, upper
+        pairs = zip(tapes, self.coded(4, back).chunk(len(trips)), strict=True)
+        lower = (tape.backward(own, True)[0] for tape, own in pairs)
+        return [each for each in lower if each is not None], upper
 
     def loss(self, client: Tensor, server: Tensor) -> float:
         losses = []
@@ -218,20 +229,25 @@ class Study:
         inbox: dict[int, Merge] = defaultdict(lambda: Merge(learnt.layout.size, layers))
         for version, trips in enumerate(self.batches()):
             total, progress = torch.zeros_like(server), version / self.versions
-            for rows, late, cut in trips:
-                held = max(0, version - late // 2) // every * every
-                next_merge, due = (
-                    min(self.versions, (version + wait) // every * every + every) - 1
-                    for wait in (0, (late + 1) // 2)
-                )
-                served, weights = passes[min(next(lags), version)]
-                block, at = copies[held], len(client) * cut // layers
-                block = torch.cat([block[:at], served[at:]]) if cut < layers else block
-                own, theirs = self.gradients(block, weights, rows)
-                total, own = total.add_(theirs), learnt.evened(own)
-                inbox[due].add(own, 0, cut)
-                inbox[due].ages.append(due - held)
-                inbox[next_merge].add(own, cut, layers)
+            for lag, together in self.in_passes(trips, lags):
+                served, weights = passes[min(lag, version)]
+                held = [max(0, version - trip.late // 2) // every * every for trip in together]
+                edges = [len(client) * trip.cut // layers for trip in together]
+                given = [
+                    (torch.cat([copies[copy][:at], served[at:]]), trip.rows)
+                    for copy, at, trip in zip(held, edges, together, strict=True)
+                ]
+                lowers, theirs = self.one_pass(given, weights)
+                total.add_(theirs)
+                for (_, late, cut), own, copy in zip(together, lowers, held, strict=True):
+                    next_merge, due = (
+                        min(self.versions, (version + wait) // every * every + every) - 1
+                        for wait in (0, (late + 1) // 2)
+                    )
+                    evened = learnt.evened(own)
+                    inbox[due].add(evened, 0, cut)
+                    inbox[due].ages.append(due - copy)
+                    inbox[next_merge].add(evened, cut, layers)
             step = server_step(job, progress, self.batch * length, 1, fmean(options.lags))
             change = self.crossed(upper.change(self.crossed(total), step))
             if (merge := inbox.pop(version, None)) and (count := len(merge.ages)):
@@ -254,6 +270,14 @@ class Study:
             passes.appendleft((client, server + change if any(options.lags) else server))
             copies.pop(version - every - options.late[1] // 2, None)
             yield client, server
+
+    def in_passes(self, trips: list[Trip], lags: Iterator[int]) -> Iterator[tuple[int, list[Trip]]]:
+        """Gives each trip its lag. Those with the same one run together, unless they are coded."""
+        by_lag, most = defaultdict(list), 1 if self.job.wire.bits else self.per_pass
+        for trip in trips:
+            by_lag[next(lags)].append(trip)
+        for lag, alike in by_lag.items():
+            yield from ((lag, alike[at : at + most]) for at in range(0, len(alike), most))
 
     def shared_optimizer(self) -> BlockOptimizer:
         with ExitStack() as scaled:
