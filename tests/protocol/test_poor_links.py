@@ -12,6 +12,7 @@ from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.protocol.messages import Gradient
+from splitlap.protocol.shard.session import Stage
 
 QUICK = tuple(OfficeSpec(f"good-{n}", 10**4, 0) for n in range(3))
 
@@ -78,7 +79,7 @@ def test_nobody_waits_long_for_a_quick_office_whose_link_has_just_faltered():
     world = World(Scenario(make_job(Train(sequence_length=TOKENS, window=4, batch=1)), QUICK, 1))
     shard = run(world, 5).tier.generation.members["server-0"].shard
     session = next(x for x in shard.sessions.values() if x.awaited_gradients)
-    trip = next(x for x in session.trips.values() if x.output and x.gradient is None)
+    trip = next(x for x in session.trips.values() if x.stage is Stage.AT_OFFICE)
     shard.trips.take_gradient(trip, Gradient(trip.seq, b"", b"\1"), now := world.clock.now + 3)
     shard.carried(session.link, 10**6, now)
     assert not session.is_prompt and not session.needs_longer(now)

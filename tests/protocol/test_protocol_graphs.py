@@ -27,14 +27,14 @@ OFFICES, GRAPH_TRIPS = 12, 3
 @pytest.fixture
 def backward_passes(monkeypatch):
     """For each, whether it had its graph."""
-    kept, start = [], Pipeline._start
+    kept, start = [], Pipeline._backward
 
-    def noting(self, task):
-        if task and task.kind == "backward":
+    def noting(self, *given):
+        if task := start(self, *given):
             kept.append(task.trips[0].graph is not None)
-        return start(self, task)
+        return task
 
-    monkeypatch.setattr(Pipeline, "_start", noting)
+    monkeypatch.setattr(Pipeline, "_backward", noting)
     return kept
 
 

@@ -627,7 +627,7 @@ class Member:
                 item.wants_draft = trip.session.client in (self.job.wire.drafted or ())
             return Task("forward", items, work.spare_bytes)
         for item, trip in zip(items, trips, strict=True):
-            item.output, item.gradient, item.mask = trip.output, trip.gradient or b"", trip.mask
+            item.output, item.gradient, item.mask = trip.output, trip.gradient, trip.mask
             item.graph, item.examine = trip.graph, trip.examine
             item.stops, item.weights = trip.session.stops, trip.weights
             item.starting_output = trip.starting_output

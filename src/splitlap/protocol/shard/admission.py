@@ -128,6 +128,9 @@ class Workload:
     def note_answer(self, seconds: float) -> None:
         self.answering += 0.05 * (seconds - self.answering)
 
+    def note_turnaround(self, seconds: float) -> None:
+        self.turnaround += 0.05 * (seconds - self.turnaround)
+
     def most_forwarded(self, slots: int) -> int:
         """Counts the trips that keep the link full, with one version's `slots` in hand."""
         in_hand = min(slots, self._trips_in(BACKLOG_SECONDS))

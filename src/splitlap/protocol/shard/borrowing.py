@@ -51,7 +51,7 @@ class Borrowing:
         self._shunned_until: dict[str, float] = {}
         self._next_number = 0
         self._last_loan: dict[str, int] = {}  # for which each lender was chosen
-        self._next_turn = 0.0  # among this server's forward passes, at which it may lend another
+        self._next_place = 0.0  # among this server's forward passes, at which it may lend another
 
     @property
     def spares_own_lanes(self) -> bool:
@@ -103,8 +103,8 @@ class Borrowing:
         if graph is None:
             self._last_loan[lender] = number
         if work.kind == "forward" and (reach := self.servers_worth) > 1:
-            turn = max(self._next_turn, work.trips[0].turn - self.costs.lanes * reach)
-            self._next_turn = turn + len(work.trips) * reach / (reach - 1)
+            place = max(self._next_place, work.trips[0].place - self.costs.lanes * reach)
+            self._next_place = place + len(work.trips) * reach / (reach - 1)
         self._open[number] = ToLender(lender, loan, work, now + self._patience(lender))
         self.core.emit(self._open[number])
 
@@ -148,8 +148,8 @@ class Borrowing:
         Lenders run a loan before their own passes, so more would hold their offices back.
         With no lag they have time to spare, since they wait for each version.
         """
-        turn = max((trip.turn for trip in self.pipeline.forwarded), default=inf)
-        return self._is_rationed and turn + self.costs.lanes < self._next_turn
+        place = max((trip.place for trip in self.pipeline.forwarded), default=inf)
+        return self._is_rationed and place + self.costs.lanes < self._next_place
 
     @property
     def _is_rationed(self) -> bool:

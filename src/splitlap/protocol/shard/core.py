@@ -45,7 +45,7 @@ from splitlap.protocol.shard.lane_waits import lane_waits
 from splitlap.protocol.shard.lending import GuestPass, Lending
 from splitlap.protocol.shard.pipeline import Outcome, Pass, Pipeline
 from splitlap.protocol.shard.scoring import Scoring
-from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session, Trip
+from splitlap.protocol.shard.session import SHORT_PATIENCE_SECONDS, Session, Stage, Trip
 from splitlap.protocol.shard.stand_ins import StandIns
 from splitlap.protocol.shard.tallying import Tallying
 from splitlap.protocol.shard.trips import Trips
@@ -132,7 +132,7 @@ class Shard(Core):
             case m.Activation():
                 self._take_activation(session, message)
             case m.Gradient(seq) if trip := session.trips.get(seq):
-                if trip.gradient is None and trip.output:
+                if trip.stage is Stage.AT_OFFICE:
                     self.trips.take_gradient(trip, message, now)
                 else:
                     self.expel(link, "it sent a gradient out of turn")
@@ -182,8 +182,7 @@ class Shard(Core):
         elif seq in session.trips or not session.may_send(seq, self.job.train.epochs):
             self.expel(session.link, "it sent a micro-batch twice, or one that it does not have")
         else:
-            self.trips.accept(session, seq, message.payload, self.now)
-            session.trips[seq].reference = message.reference
+            self.trips.accept(session, message, self.now)
 
     def _decline(self, session: Session, seq: int, reason: str) -> None:
         if trip := session.trips.get(seq):
@@ -456,56 +455,80 @@ class Shard(Core):
         return session.is_scoring or bool(session.trips or session.uncollected)
 
     def _advance(self) -> None:
+        """Gives out credit and slots, starts every pass that can start, and tells the leader."""
         pipeline, now = self.pipeline, self.now
         self.trips.drop_stale(now)
         self.anchors.advance(now)
         expiring = pipeline.expiring(now)
         # A server never sits on slots that another could fill.
         slots, self._free_slots = self._free_slots, 0
-        paused = self.scoring.needs_room or self.collection.needs_room
-        # A trip would set out on a shared block that is already as old as it may be.
-        outdated = len(self._merging) >= max(1, pipeline.bound)
-        slots_wanted, waiting = self.desk.grant(
-            0 if outdated else None if pipeline.bound else slots, paused, pipeline.version, now
-        )
-        slots_wanted *= not outdated
-        self.tallying.merging = bool(self._merging and (pipeline.max_lag or not pipeline.bound))
-        # The other servers stand idle too while a version waits for this one's reserved trips.
-        sets_pace = len(self.addresses) == 1 or self.borrowing.servers_worth > 1
-        share = 1 + pipeline.max_lag if pipeline.max_lag or sets_pace else RESERVED_SHARE
-        reservable = self._slots_a_version() * share
-        graphs = self.trips.graphs.most_at_once(
-            int(self._spare_bytes() * self.borrowing.servers_worth), reservable
-        )
-        if not (pipeline.max_lag or self.desk.plan.servers_limit):
-            graphs = 0  # they save the server work, but each version waits for its trips
-        pipeline.ration, pace = 0, self.desk.workload.pace
-        if pipeline.is_slow:
-            graphs = 0  # or a version would wait for a whole trip of its
-            pipeline.ration = max(1, int(RATION_SECONDS / pace)) if pace else 1
+        slots_wanted, waiting = self._grant_credit(slots)
+        graphs = self._graphs_to_rely_on()
+        pipeline.ration = self._ration()
         if graphs:
             self.trips.graphs.give_up_late(now)
         if pipeline.bound:
-            pipeline.most_reserved = graphs and graphs + 1  # the next one's slot is then in hand
+            pipeline.most_reserved = graphs + 1 if graphs else 0  # the next one's slot is in hand
             slots_wanted = pipeline.slot(slots, expiring, now)
-        self.borrowing.advance(now)
-        if self.borrowing.spares_own_lanes:
-            self._borrow(bool(graphs))
-        while len(self.running) < self.costs.lanes and (task := self._next_pass(bool(graphs))):
-            self.running.append(task)
-            self._note_turn(task)
-            self.emit(task)
-        self._borrow(bool(graphs))
-        is_stepping = outdated or pipeline.version > pipeline.weights_version
-        exchanges, spare = is_stepping and len(self.addresses) > 1, self._spare_bytes()
-        lacks_slots = bool(slots_wanted or (outdated and waiting))
-        waits = lane_waits(self.trips, self.running, spare, lacks_slots, exchanges)
-        self._lane_clock.note(waits, now)
+        self._start_passes(relies_on_graphs=graphs > 0)
+        self._note_waits(slots_wanted, waiting)
+        self.tallying.merging = bool(self._merging and (pipeline.max_lag or not pipeline.bound))
         awaited = len(expiring) + self.stand_ins.due()
         tally_at = self.tallying.next_at(awaited, bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
             self.tallying.send(slots_wanted, awaited, waiting, now, self.stand_ins.drift)
+
+    @property
+    def _is_block_outdated(self) -> bool:
+        """Whether a trip would set out on a shared block that is already as old as it may be."""
+        return len(self._merging) >= max(1, self.pipeline.bound)
+
+    def _grant_credit(self, slots: int) -> tuple[int, int]:
+        """Returns the slots wanted, and the clients waiting. With K = 0 credit needs a slot."""
+        paused = self.scoring.needs_room or self.collection.needs_room
+        if self._is_block_outdated:
+            _, waiting = self.desk.grant(0, paused, self.pipeline.version, self.now)
+            return 0, waiting
+        most = None if self.pipeline.bound else slots
+        return self.desk.grant(most, paused, self.pipeline.version, self.now)
+
+    def _graphs_to_rely_on(self) -> int:
+        """Returns how many trips get their slots before their forward passes."""
+        pipeline, worth = self.pipeline, self.borrowing.servers_worth
+        if pipeline.is_slow:
+            return 0  # or a version would wait for a whole trip of its
+        if not (pipeline.max_lag or self.desk.plan.servers_limit):
+            return 0  # they save the server work, but each version waits for its trips
+        # The other servers stand idle too while a version waits for this one's reserved trips.
+        sets_pace = len(self.addresses) == 1 or worth > 1
+        share = 1 + pipeline.max_lag if pipeline.max_lag or sets_pace else RESERVED_SHARE
+        spare = int(self._spare_bytes() * worth)
+        return self.trips.graphs.most_at_once(spare, self._slots_a_version() * share)
+
+    def _ration(self) -> int:
+        if not self.pipeline.is_slow:
+            return 0
+        pace = self.desk.workload.pace
+        return max(1, int(RATION_SECONDS / pace)) if pace else 1
+
+    def _start_passes(self, relies_on_graphs: bool) -> None:
+        self.borrowing.advance(self.now)
+        if self.borrowing.spares_own_lanes:
+            self._borrow(relies_on_graphs)
+        while len(self.running) < self.costs.lanes and (task := self._next_pass(relies_on_graphs)):
+            self.running.append(task)
+            self._note_turn(task)
+            self.emit(task)
+        self._borrow(relies_on_graphs)
+
+    def _note_waits(self, slots_wanted: int, waiting: int) -> None:
+        is_outdated = self._is_block_outdated
+        is_stepping = is_outdated or self.pipeline.version > self.pipeline.weights_version
+        exchanges = is_stepping and len(self.addresses) > 1
+        lacks_slots = bool(slots_wanted or (is_outdated and waiting))
+        waits = lane_waits(self.trips, self.running, self._spare_bytes(), lacks_slots, exchanges)
+        self._lane_clock.note(waits, self.now)
 
     def _borrow(self, relies_on_graphs: bool) -> None:
         """Sends lenders the passes that need no graph of this server's."""
@@ -514,7 +537,7 @@ class Shard(Core):
             if relies_on_graphs:
                 work = pipeline.next_pass_with_graphs(spare, (), now, _lacks_graph)
             else:
-                spare *= self.trips.graphs.last()
+                spare = self.budget.total if self.trips.graphs.last() else 0
                 work = pipeline.next_pass(self._most_forwarded(), spare, (), now, _lacks_graph)
             if work is None:
                 return

@@ -9,7 +9,7 @@ from math import ceil
 
 from splitlap.protocol.shard.admission import Budget, Workload
 from splitlap.protocol.shard.pipeline import Outcome, Pipeline
-from splitlap.protocol.shard.session import Trip
+from splitlap.protocol.shard.session import Stage, Trip
 
 TURNAROUNDS_AWAITED = 2
 
@@ -70,8 +70,7 @@ class Graphs:
         """Gives such a trip's slot to another. It is refreshed, if it outlasts its graph."""
         since = now - TURNAROUNDS_AWAITED * self.workload.turnaround - self.workload.pace
         for trip in self.pipeline.forwarded:
-            is_ready = trip.gradient is not None and (trip.scheduled or trip.replay)
-            if trip.output and trip.output_at < since and not is_ready:
+            if trip.stage in (Stage.AT_OFFICE, Stage.AWAITS_SLOT) and trip.output_at < since:
                 self.pipeline.unreserve(trip)
                 if not self.pipeline.max_lag:
                     self.let_go(trip)

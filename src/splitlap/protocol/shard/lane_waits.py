@@ -15,11 +15,9 @@ def lane_waits(
     Call it once every pass that can start has started. `exchanges` is true during a step.
     """
     pipeline, graph_bytes, lanes = trips.pipeline, trips.graphs.offered_bytes, trips.costs.lanes
-    repeats = graph_bytes and sum(
-        isinstance(each, Pass) and each.kind == "forward" and each.spare_bytes < graph_bytes
-        for each in running
-    )
-    is_full = 0 < graph_bytes >= spare_bytes - graph_bytes * len(running)
+    is_full = graph_bytes > 0 and graph_bytes >= spare_bytes - graph_bytes * len(running)
+    forward = (each for each in running if isinstance(each, Pass) and each.kind == "forward")
+    repeats = sum(each.spare_bytes < graph_bytes for each in forward) if is_full else 0
     cause: Wait
     if not (lacks_slots or pipeline.arrived or (exchanges and pipeline.scheduled())):
         cause = "offices"
@@ -29,4 +27,4 @@ def lane_waits(
         cause = "room for graphs"
     else:
         cause = "versions"
-    return {cause: 1 - len(running) / lanes, "repeats": is_full * repeats / lanes}
+    return {cause: 1 - len(running) / lanes, "repeats": repeats / lanes}

@@ -24,9 +24,9 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.outcomes import Accumulate
 from splitlap.protocol.outcomes import Outcome as Outcome
 from splitlap.protocol.shard.admission import Costs
-from splitlap.protocol.shard.session import Session, Trip
+from splitlap.protocol.shard.session import Session, Stage, Trip
 
-_TURN = attrgetter("turn")
+_PLACE = attrgetter("place")
 LONGEST_PASSED_OVER_SECONDS = 10  # or an office's last trip waits for most of the others' work
 
 
@@ -63,26 +63,29 @@ class Pipeline:
         self.ration = 0  # if it is slow, the most micro-batches in a pass, and the most slots
         self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
-        self._turns = count()
+        self._places = count()
+
+    def note_answer(self, seconds: float) -> None:
+        self.slowest_seconds = max(self.slowest_seconds, seconds)
 
     def add_returned(self, trip: Trip) -> None:
         if trip in self._reserved:
             self._reserved.remove(trip)
-        insort(self._queue_of(trip), trip, key=_TURN)
+        insort(self._queue_of(trip), trip, key=_PLACE)
 
     def unreserve(self, trip: Trip) -> None:
         if trip in self._reserved:
             self._reserved.remove(trip)
-            trip.scheduled = False
+            trip.lose_slot()
 
     def lose_slots(self) -> None:
         """Takes back the slots of trips that wait for a lane.
 
         Their version has closed without them, and the next may not wait either.
         """
-        for trip in [trip for trip in self._ready if not (trip.in_pass or trip.replay)]:
+        for trip in [x for x in self._ready if x.stage is Stage.AWAITS_LANE and not x.replay]:
             self._ready.remove(trip)
-            trip.scheduled = False
+            trip.lose_slot()
             self.add_returned(trip)
 
     def remove(self, trip: Trip) -> None:
@@ -91,9 +94,9 @@ class Pipeline:
             self.arrived.remove(trip)
         else:
             del self.forwarded[trip]
-        if trip.gradient is not None:
+        if trip.has_gradient:
             queue = self._queue_of(trip)
-            del queue[bisect_left(queue, trip.turn, key=_TURN)]
+            del queue[bisect_left(queue, trip.place, key=_PLACE)]
 
     def redo(self, trip: Trip) -> None:
         """Enforces *accepted*: a trip that aged here has its forward pass again, and no drop."""
@@ -102,7 +105,8 @@ class Pipeline:
             self._stamp(trip)
             return
         self.remove(trip)
-        trip.computed_at, trip.output, trip.gradient, trip.scheduled = None, b"", None, False
+        trip.start_over()
+        trip.computed_at = None
         self.arrived.append(trip)
 
     def put_back(self, trip: Trip) -> None:
@@ -133,14 +137,14 @@ class Pipeline:
 
     def is_due(self, trip: Trip) -> bool:
         """Tells whether the open version is the last that its graph or its pass can serve."""
-        return trip.scheduled and trip.weights_at == self.version - self.max_lag
+        return trip.has_slot and trip.weights_at == self.version - self.max_lag
 
     def due(self) -> int:
         return sum(map(self.is_due, self.forwarded))
 
     def stale(self) -> list[Trip]:
         """Lists the trips whose gradient is back, but too old to run."""
-        return [t for t in self._expired() if t.gradient is not None and not t.in_pass]
+        return [t for t in self._expired() if t.has_gradient and not t.in_pass]
 
     def slot(self, slots: int, expiring: list[Trip], now: float) -> int:
         """Gives out slots, and returns how many more it could use."""
@@ -148,14 +152,14 @@ class Pipeline:
         # once, so it has them again instead, unless that would go on for ever.
         if self.is_slow:
             expiring = [t for t in expiring if t.redone and not self.on_current_weights]
-        slots += sum(t.gradient is not None and not (t.scheduled or t.replay) for t in expiring)
+        slots += sum(t.stage is Stage.AWAITS_SLOT for t in expiring)
         standing = self._standing
         aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:slots]))
         del standing[: len(aging)]
         taken = aging + _take_most_deserving(standing, slots - len(aging), now)
         for trip in taken:
-            trip.scheduled = True
-            insort(self._ready, trip, key=_TURN)
+            trip.take_slot()
+            insort(self._ready, trip, key=_PLACE)
         return len(standing) + self._reserve(slots - len(taken), now)
 
     def scheduled(self) -> int:
@@ -164,7 +168,7 @@ class Pipeline:
     def park(self, silent: Iterable[Session]) -> None:
         """Discounts trips that wait for a silent client, lest they hold up forward passes."""
         self._parked = sum(
-            bool(trip.output) and trip.gradient is None and self.is_fresh(trip)
+            trip.stage is Stage.AT_OFFICE and self.is_fresh(trip)
             for session in silent
             for trip in session.trips.values()
         )
@@ -176,10 +180,9 @@ class Pipeline:
             age = self.age(trip)
             if age < self.bound:
                 break
-            is_ours = trip.gradient is not None or (trip.redone and not trip.output)
+            is_ours = trip.has_gradient or (trip.redone and trip.stage is Stage.FORWARD)
             if age == self.bound and (is_ours or trip.is_held(now)):
-                if trip.expiring_since is None:
-                    trip.expiring_since = now
+                trip.hold_version(now)
                 trips.append(trip)
         return trips
 
@@ -190,8 +193,7 @@ class Pipeline:
         away = (trip for trip in old if trip.is_awaited(now)) if self.bound else ()
         trips = [x for x in away if 0 <= self.bound - self.age(x) <= x.barriers_to_come(now)]
         for trip in trips:
-            if trip.expiring_since is None:
-                trip.expiring_since = now
+            trip.hold_version(now)
         return len(trips)
 
     def insisting(self, now: float) -> int:
@@ -208,9 +210,8 @@ class Pipeline:
         may_run: Callable[[Trip], bool] | None = None,
     ) -> Pass | None:
         """Starts a backward pass, or with none to do a forward one."""
-        return self._start(
-            self._backward(running, may_run) or self._run_ahead(most_forwarded, spare, running, now)
-        )
+        backward = self._backward(running, may_run)
+        return backward or self._run_ahead(most_forwarded, spare, running, now)
 
     def next_pass_with_graphs(
         self,
@@ -224,40 +225,35 @@ class Pipeline:
         With no lag, scheduled trips leave once there are `spare` bytes, so that we wait less. With
         a lag they leave when a lane would idle, so that they lag less, even with no graph.
         """
-        due = [trip for trip in self.arrived if trip.scheduled or trip.replay]
+        due = [trip for trip in self.arrived if not trip.needs_slot]
         may_leave = due and (spare or self.max_lag) and self.can_use(self.weights_version)
         backward = self._backward(running, may_run) if self.max_lag or not may_leave else None
         if backward or not may_leave:
-            return self._start(backward)
+            return backward
         (trip,) = _take_most_deserving(due, 1, now)
         self.arrived.remove(trip)
-        return self._start(self._forward([trip], spare))
+        return self._forward([trip], spare)
 
     def next_backward(self, may_run: Callable[[Trip], bool]) -> Pass | None:
         """Returns a backward pass of such trips, for a lane that is not this server's."""
-        return self._start(self._backward((), may_run))
-
-    def _start(self, task: Pass | None) -> Pass | None:
-        for trip in task.trips if task else ():
-            trip.in_pass = True
-        return task
+        return self._backward((), may_run)
 
     def _reserve(self, slots: int, now: float) -> int:
         if not self.most_reserved:
             while self._reserved:
                 self.unreserve(self._reserved[-1])
             return 0
-        waiting = [trip for trip in self.arrived if not (trip.scheduled or trip.replay)]
+        waiting = [trip for trip in self.arrived if trip.needs_slot]
         room = max(
             0, min(len(waiting), self.most_reserved - self.scheduled() - len(self._standing))
         )
         for trip in _take_most_deserving(waiting, min(room, slots), now):
-            trip.scheduled = True
+            trip.take_slot()
             self._reserved.append(trip)
         return max(0, room - slots)
 
     def _queue_of(self, trip: Trip) -> list[Trip]:
-        return self._ready if trip.scheduled or trip.replay else self._standing
+        return self._standing if trip.stage is Stage.AWAITS_SLOT else self._ready
 
     def _expired(self) -> list[Trip]:
         return list(takewhile(lambda trip: not self.is_fresh(trip), self.forwarded))
@@ -278,29 +274,32 @@ class Pipeline:
     ) -> Pass | None:
         if self.version - self.weights_version > self.max_lag:
             return None
-        ready = [trip for trip in filter(may_run, self._ready) if not trip.in_pass]
+        ready = [trip for trip in filter(may_run, self._ready) if trip.stage is Stage.AWAITS_LANE]
         if not ready or self._waits_to_fill("backward", len(ready), running):
             return None
-        first = ready[0]
-        if first.graph is not None:
-            trips = [first]
-        else:
-            kind = (first.replay, first.draft)  # a pass has one head
-            trips = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
-        version = self.weights_version
-        if first.graph is not None or not self.on_current_weights:
-            version = self.version - self.age(first)
-            trips = [trip for trip in trips if trip.computed_at == version]
+        trips, version = self._sharing_a_pass(ready)
         # The version waits for its longest backward pass, so those also count on lanes that a
         # shorter kind is about to leave.
         long = sum(isinstance(each, Pass) and each.kind == "backward" for each in running)
         trips = trips[: self._share(len(ready), self.costs.lanes - long)]
         aged = any(trip.redone or trip.computed_at != version for trip in trips)
         for trip in trips:
-            trip.examine, trip.weights_at = trip.session.conduct.examines_next(), version
+            trip.begin_backward(version)
             if self.on_current_weights and trip.graph is None and (trip.redone or self.is_slow):
                 self.redo(trip)  # so that the pass has K versions in which to end
         return Pass("backward", trips, version, aged=aged)
+
+    def _sharing_a_pass(self, ready: list[Trip]) -> tuple[list[Trip], int]:
+        """Returns the trips that can go back with the first, and the version of their weights."""
+        first = ready[0]
+        own_version = self.version - self.age(first)
+        if first.graph is not None:
+            return [first], own_version
+        kind = (first.replay, first.draft)  # a pass has one head
+        alike = [t for t in ready if (t.replay, t.draft) == kind and t.graph is None]
+        if self.on_current_weights:
+            return alike, self.weights_version
+        return [trip for trip in alike if trip.computed_at == own_version], own_version
 
     def _run_ahead(
         self, most_forwarded: int, spare: int, running: Sequence[object], now: float
@@ -320,7 +319,7 @@ class Pipeline:
 
     def _forward(self, trips: list[Trip], spare: int) -> Pass:
         for trip in trips:
-            trip.turn, trip.weights_at = next(self._turns), self.weights_version if spare else None
+            trip.begin_forward(next(self._places), self.weights_version if spare else None)
             self._stamp(trip)
         return Pass("forward", trips, self.weights_version, spare)
 

@@ -3,12 +3,14 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from splitlap.protocol.ledger import LONGEST_DELAY_SECONDS, Account, BlockId, unsent, unsent_in
-from splitlap.protocol.messages import BLOCKS_KEPT
+from splitlap.protocol.messages import BLOCKS_KEPT, Gradient
+from splitlap.protocol.outcomes import Outcome
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.conduct import Conduct
 from splitlap.protocol.status import ClientLoad
@@ -225,6 +227,45 @@ class Session:
         self.credits.append(base)
         self.bases[base.merges] = self.bases.get(base.merges, 0) + 1
 
+    def use_credit(self, now: float) -> Base:
+        """Takes an Activation, and returns the block that it set out on."""
+        self.used += 1
+        self.heard_at, self.last_answer = now, now - self.credited_at.popleft()
+        if self.used == 1:  # a gradient takes two tensors
+            self.has_poor_link = 2 * self.last_answer > self.hold_seconds
+        return self.credits.popleft()
+
+    def note_output(self, now: float) -> None:
+        self.expect(now)
+        self.awaited_gradients += 1
+
+    def note_gradient(self, trip: "Trip", is_fresh: bool, now: float) -> None:
+        self.awaited_gradients -= 1
+        self.heard_at, self.is_prompt = now, now < trip.held_until
+        if self.is_prompt:
+            self.has_poor_link = False
+        took = self.last_turnaround = now - trip.output_at
+        self.turnaround += 0.25 * (took - self.turnaround)
+        if is_fresh:
+            self.fresh_turnaround += 0.25 * (took - self.fresh_turnaround)
+
+    def note_applied(self, seq: int) -> None:
+        self.server_set = self.server_set.plus(seq)
+
+    def note_result(self, now: float) -> None:
+        self.expect(now)
+        self.stale_rounds, self.starting = 0, False
+        self.unflushed += 1
+
+    def note_stale(self, trip: "Trip", now: float) -> None:
+        if trip.output_at >= self.dropped_at:
+            self.stale_rounds, self.dropped_at = self.stale_rounds + 1, now
+            if self.stale_rounds > 1:  # once is an outage
+                self.has_poor_link = True
+
+    def rest(self, until: float) -> None:
+        self.resting_until = until
+
     def release(self, base: Base) -> None:
         """Stops counting a micro-batch that has joined a merge, or will not."""
         self.bases[base.merges] -= 1
@@ -232,7 +273,7 @@ class Session:
             del self.bases[base.merges]
 
     def owes_tensor_since_collect(self) -> bool:
-        awaited = (trip for trip in self.trips.values() if trip.output and trip.gradient is None)
+        awaited = (trip for trip in self.trips.values() if trip.stage is Stage.AT_OFFICE)
         earlier = any(trip.output_at < self.asked_at for trip in awaited)
         return earlier or self.used < self.granted_at_collect
 
@@ -281,6 +322,20 @@ class Session:
         return max(0, self.wanted - self.granted - max(0, must_keep - self.deferred))
 
 
+class Stage(Enum):
+    """Where an accepted micro-batch is. It goes through these in order.
+
+    It goes back only if its pass comes to nothing, or if it ages or loses its slot while it waits.
+    """
+
+    ARRIVED = auto()  # its Activation waits for a lane
+    FORWARD = auto()  # on a lane
+    AT_OFFICE = auto()  # its Output has left, and the office is computing the loss
+    AWAITS_SLOT = auto()  # its Gradient is back, and no version has room for it yet
+    AWAITS_LANE = auto()  # it has a slot, or is a replay and needs none
+    BACKWARD = auto()  # on a lane. Then it joins the open version, and its Result leaves
+
+
 @dataclass(slots=True, eq=False)
 class Trip:
     session: Session
@@ -288,11 +343,12 @@ class Trip:
     base: Base
     activation: bytes
     replay: bool  # the server's half exists, so only the client is to get a gradient
-    scheduled: bool
+    has_slot: bool  # it may get one as early as its credit
     waiting_since: float  # for its forward pass, and later for a slot
+    stage: Stage = Stage.ARRIVED
     computed_at: int | None = None
     weights_at: int | None = None  # the version that its graph or its backward pass is on
-    turn: int = 0  # its place in the order of forward passes
+    place: int = 0  # in the order of forward passes
     output: bytes = b""
     draft: bool = False
     output_at: float = 0
@@ -301,30 +357,87 @@ class Trip:
     late: bool = False  # more than K versions passed before the office answered
     redone: bool = False  # its forward pass runs again, since it aged in this server's own hands
     examine: bool = False
-    gradient: bytes | None = None
+    gradient: bytes = b""
     mask: bytes = b""
     reference: bytes = b""  # this and the next are for feedback, as its office sent them
     weights: tuple[float | None, ...] = ()
     starting_output: bytes = b""  # for that reference
     tokens: int = 0
     expiring_since: float | None = None
-    in_pass: bool = False
     graph: Any = None  # the shell may keep it, while the budget has room to spare
     graph_bytes: int = 0
+
+    @property
+    def alive(self) -> bool:
+        return self.session.trips.get(self.seq) is self
+
+    @property
+    def in_pass(self) -> bool:
+        return self.stage in (Stage.FORWARD, Stage.BACKWARD)
+
+    @property
+    def has_gradient(self) -> bool:
+        return self.stage in (Stage.AWAITS_SLOT, Stage.AWAITS_LANE, Stage.BACKWARD)
+
+    @property
+    def needs_slot(self) -> bool:
+        return not (self.has_slot or self.replay)
+
+    # Its steps from stage to stage.
+
+    def begin_forward(self, place: int, weights_at: int | None) -> None:
+        self.stage, self.place, self.weights_at = Stage.FORWARD, place, weights_at
+
+    def take_output(self, outcome: Outcome, version: int, now: float) -> None:
+        self.stage, self.output_in, self.output_at = Stage.AT_OFFICE, version, now
+        self.output, self.draft = outcome.payload, outcome.draft
+        self.starting_output = outcome.reference
+        self.held_until = now + self.session.hold_seconds
+
+    def take_gradient(self, message: Gradient, is_late: bool, now: float) -> None:
+        self.stage = Stage.AWAITS_SLOT if self.needs_slot else Stage.AWAITS_LANE
+        self.gradient, self.mask, self.tokens = message.payload, message.mask, message.tokens
+        self.weights, self.late, self.waiting_since = message.weights, is_late, now
+
+    def take_slot(self) -> None:
+        self.has_slot = True
+        if self.stage is Stage.AWAITS_SLOT:
+            self.stage = Stage.AWAITS_LANE
+
+    def begin_backward(self, weights_at: int) -> None:
+        self.stage, self.weights_at = Stage.BACKWARD, weights_at
+        self.examine = self.session.conduct.examines_next()
+
+    # And back.
+
+    def leave_pass(self) -> None:
+        """It is where it was before the pass, unless the pass's outcome takes it further."""
+        self.stage = Stage.ARRIVED if self.stage is Stage.FORWARD else Stage.AWAITS_LANE
+        self.weights_at = None
+
+    def lose_slot(self) -> None:
+        self.has_slot = False
+        if self.stage is Stage.AWAITS_LANE:
+            self.stage = Stage.AWAITS_SLOT
+
+    def start_over(self) -> None:
+        self.stage, self.output, self.gradient, self.has_slot = Stage.ARRIVED, b"", b"", False
+
+    # How long a version waits for it.
+
+    def hold_version(self, now: float) -> None:
+        if self.expiring_since is None:
+            self.expiring_since = now
 
     def is_held(self, now: float) -> bool:
         """Tells whether even a checkpoint waits for its gradient, as that wait is brief."""
         return now < min(self.held_until, self.output_at + USUAL_HOLDS * LEAST_HOLD_SECONDS)
 
     def is_awaited(self, now: float) -> bool:
-        is_away = bool(self.output) and self.gradient is None
+        is_away = self.stage is Stage.AT_OFFICE
         return is_away and (now < self.held_until or self.session.needs_longer(now))
 
     def barriers_to_come(self, now: float) -> int:
         """Estimates, generously, the checkpoints that cannot wait for its gradient."""
         longest = 2 * max(self.session.last_answer, self.session.last_turnaround)
         return int(max(0, self.output_at + longest - now) / LONGEST_DELAY_SECONDS)
-
-    @property
-    def alive(self) -> bool:
-        return self.session.trips.get(self.seq) is self

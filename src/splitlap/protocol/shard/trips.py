@@ -1,5 +1,8 @@
 """An accepted micro-batch from its Activation to its one ending: a Result, or a reported drop.
 
+The methods are in the order of its stages (`session.Stage`). Between them, `pipeline.py` gives it a
+slot and picks it for a pass, and `server/worker.py` computes that.
+
 A gradient joins the open version only in `finish_backward`, and only then is tensor 4 sent. A
 trip is dropped as stale only if K versions passed while its office had it.
 """
@@ -43,130 +46,128 @@ class Trips:
         self.ages: Counter[int] = Counter()
         self.graphs = Graphs(pipeline, budget, desk.workload)
 
-    def accept(self, session: Session, seq: int, payload: bytes, now: float) -> None:
-        session.used += 1
-        session.last_answer = now - session.credited_at.popleft()
-        self.pipeline.slowest_seconds = max(self.pipeline.slowest_seconds, session.last_answer)
-        if session.used == 1:  # a gradient takes two tensors
-            session.has_poor_link = 2 * session.last_answer > session.hold_seconds
+    def accept(self, session: Session, message: m.Activation, now: float) -> None:
+        seq, base = message.seq, session.use_credit(now)
+        self.pipeline.note_answer(session.last_answer)
         # A stalled client's credit no longer counts as open.
         self.desk.workload.note_answer(min(session.last_answer, session.stall_seconds))
-        session.heard_at = now
-        replay = not ledger.is_new(session.server_set, Ranges((seq, seq + 1)))
-        trip = Trip(
+        trip = session.trips[seq] = Trip(
             session,
             seq,
-            session.credits.popleft(),
-            payload,
-            replay,
-            scheduled=not self.pipeline.bound,
+            base,
+            message.payload,
+            replay=not ledger.is_new(session.server_set, Ranges((seq, seq + 1))),
+            has_slot=not self.pipeline.bound,
             waiting_since=now,
+            reference=message.reference,
         )
-        session.trips[seq] = trip
         self.pipeline.arrived.append(trip)
         self._log("accept", trip)
 
-    def take_gradient(self, trip: Trip, message: m.Gradient, now: float) -> None:
-        session = trip.session
-        trip.gradient, trip.mask, trip.tokens = message.payload, message.mask, message.tokens
-        trip.weights, trip.waiting_since = message.weights, now
-        trip.late = not ledger.is_fresh(trip.output_in, self.pipeline.version, self.pipeline.bound)
-        self.pipeline.add_returned(trip)
-        session.awaited_gradients -= 1
-        session.heard_at, session.is_prompt = now, now < trip.held_until
-        session.has_poor_link &= not session.is_prompt
-        took, workload = now - trip.output_at, self.desk.workload
-        session.last_turnaround = took
-        self.pipeline.slowest_seconds = max(self.pipeline.slowest_seconds, took)
-        session.turnaround += 0.25 * (took - session.turnaround)
-        workload.turnaround += 0.05 * (took - workload.turnaround)
-        if not self.pipeline.is_fresh(trip):
-            return
-        session.fresh_turnaround += 0.25 * (took - session.fresh_turnaround)
-        # A client for which the tier had to wait long rests, so that it cannot set everyone's pace.
-        # Several such share that allowance.
-        held = 0 if trip.expiring_since is None else now - trip.expiring_since
-        if held > BRIEF_HOLD_SECONDS:
-            # Unless the job's end waits for it anyway: the others would only run dry early.
-            if self.pipeline.ends_with_data and session.is_last_in_plan(self.desk.plan.left):
-                return
-            alike = {x for x in self.desk.sessions if x.resting_until and not x.is_prompt}
-            session.resting_until = now + REST_FOR_EACH_SECOND_HELD * held * len(alike | {session})
-            self.desk.review(session)
-
-    def leave_pass(self, task: Pass) -> None:
-        for trip in task.trips:
-            trip.in_pass, trip.weights_at = False, None
-            if not trip.alive:
-                self.budget.release(self.desk.bytes_of(trip.session))
-
     def finish_forward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
-        pipeline = self.pipeline
         for trip, outcome in zip(task.trips, outcomes, strict=True):
             if outcome.refusal:
                 self.decline(trip, outcome.refusal)
             if not trip.alive:
                 continue
-            trip.output_in = pipeline.version
             self.graphs.keep(trip, outcome, task.version)
-            trip.output, trip.draft, trip.output_at = outcome.payload, outcome.draft, now
-            trip.held_until = now + trip.session.hold_seconds
-            trip.session.expect(now)
-            trip.session.awaited_gradients += 1
-            trip.starting_output = outcome.reference
+            trip.take_output(outcome, self.pipeline.version, now)
+            trip.session.note_output(now)
             output = m.Output(trip.seq, trip.output, trip.draft, outcome.fine, outcome.reference)
             self.core.emit(ToClient(trip.session.link, output))
 
+    def take_gradient(self, trip: Trip, message: m.Gradient, now: float) -> None:
+        session, pipeline = trip.session, self.pipeline
+        is_late = not ledger.is_fresh(trip.output_in, pipeline.version, pipeline.bound)
+        trip.take_gradient(message, is_late, now)
+        pipeline.add_returned(trip)
+        is_fresh = pipeline.is_fresh(trip)
+        session.note_gradient(trip, is_fresh, now)
+        pipeline.note_answer(session.last_turnaround)
+        self.desk.workload.note_turnaround(session.last_turnaround)
+        if is_fresh and trip.expiring_since is not None:
+            self._rest_if_slow(session, now - trip.expiring_since, now)
+
+    def _rest_if_slow(self, session: Session, held_seconds: float, now: float) -> None:
+        """A client for which the tier had to wait long rests, or it would set everyone's pace.
+
+        Several such share that allowance.
+        """
+        if held_seconds <= BRIEF_HOLD_SECONDS:
+            return
+        if self.pipeline.ends_with_data and session.is_last_in_plan(self.desk.plan.left):
+            return  # the job's end waits for it anyway, and the others would only run dry early
+        alike = {x for x in self.desk.sessions if x.resting_until and not x.is_prompt}
+        session.rest(now + REST_FOR_EACH_SECOND_HELD * held_seconds * len(alike | {session}))
+        self.desk.review(session)
+
     def finish_backward(self, task: Pass, outcomes: list[Outcome], now: float) -> None:
+        """The pass has one summed gradient, so all of it joins or none. The rest run again."""
         trips = {}
         for trip, outcome in zip(task.trips, outcomes, strict=True):
             if outcome.refusal:
                 self.decline(trip, outcome.refusal)
             else:
                 trips[trip] = outcome
-        # The pass has one summed gradient, so all of it joins or none. The rest run again.
-        pipeline = self.pipeline
-        lag, outdated = pipeline.version - task.version, not pipeline.can_use(task.version)
-        if not all(t.alive and pipeline.is_fresh(t) and (t.replay or not outdated) for t in trips):
-            for trip in trips:
-                self.graphs.let_go(trip)
-            if outdated:
-                pipeline.lose_slots()
+        is_outdated = not self.pipeline.can_use(task.version)
+        if all(self._may_end(trip, is_outdated) for trip in trips):
+            if trips and not task.trips[0].replay:
+                self._join(task, trips)
+            for trip, outcome in trips.items():
+                self._apply(trip, task)
+                self._send_result(trip, outcome, now)
             return
-        if trips and not task.trips[0].replay:
-            each = [(trip.session.client, trip.tokens) for trip in trips]
-            padding = sum(each.padding for each in trips.values() if not each.is_prose)
-            tokens = sum(trip.tokens for trip in trips)
-            task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender), lag)
-            self.core.emit(task.joined)
-            self.done += len(trips)
-        for trip, outcome in trips.items():
-            session = trip.session
-            session.conduct.accept()
-            self.anchors.note(trip)
-            if not trip.replay:
-                session.server_set = session.server_set.plus(trip.seq)
-                self.ages[self.pipeline.age(trip)] += 1
-            self._log(
-                "replay" if trip.replay else "apply",
-                trip,
-                side="server",
-                computed_at=trip.computed_at,
-                applied_at=self.pipeline.version,
-                lag=lag,
-                tokens=trip.tokens,
-                **({"lender": task.lender} if task.lender else {}),
-                **({"kept_graph": True} if trip.graph is not None else {}),
-            )
-            self.results += 1
-            self.result_tokens += trip.tokens
-            self._remove(trip)
-            session.expect(now)
-            session.stale_rounds, session.starting = 0, False
-            session.unflushed += 1
-            self.collection.note_result(trip, outcome.padding, outcome.is_prose)
-            result = m.Result(trip.seq, outcome.payload, self.collection.merges)
-            self.core.emit(ToClient(session.link, result, True))
+        for trip in trips:
+            self.graphs.let_go(trip)
+        if is_outdated:
+            self.pipeline.lose_slots()
+
+    def _may_end(self, trip: Trip, is_outdated: bool) -> bool:
+        return trip.alive and self.pipeline.is_fresh(trip) and (trip.replay or not is_outdated)
+
+    def _join(self, task: Pass, trips: dict[Trip, Outcome]) -> None:
+        each = [(trip.session.client, trip.tokens) for trip in trips]
+        padding = sum(outcome.padding for outcome in trips.values() if not outcome.is_prose)
+        tokens, lag = sum(trip.tokens for trip in trips), self.pipeline.version - task.version
+        task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender), lag)
+        self.core.emit(task.joined)
+        self.done += len(trips)
+
+    def _apply(self, trip: Trip, task: Pass) -> None:
+        trip.session.conduct.accept()
+        self.anchors.note(trip)
+        if not trip.replay:
+            trip.session.note_applied(trip.seq)
+            self.ages[self.pipeline.age(trip)] += 1
+        self._log(
+            "replay" if trip.replay else "apply",
+            trip,
+            side="server",
+            computed_at=trip.computed_at,
+            applied_at=self.pipeline.version,
+            lag=self.pipeline.version - task.version,
+            tokens=trip.tokens,
+            **({"lender": task.lender} if task.lender else {}),
+            **({"kept_graph": True} if trip.graph is not None else {}),
+        )
+
+    def _send_result(self, trip: Trip, outcome: Outcome, now: float) -> None:
+        """The office's half of the gradient then waits for a merge, in `collection.py`."""
+        self.results += 1
+        self.result_tokens += trip.tokens
+        self._remove(trip)
+        trip.session.note_result(now)
+        self.collection.note_result(trip, outcome.padding, outcome.is_prose)
+        result = m.Result(trip.seq, outcome.payload, self.collection.merges)
+        self.core.emit(ToClient(trip.session.link, result, True))
+
+    # What can befall it on the way.
+
+    def leave_pass(self, task: Pass) -> None:
+        for trip in task.trips:
+            trip.leave_pass()
+            if not trip.alive:
+                self.budget.release(self.desk.bytes_of(trip.session))
 
     def close_version(self, now: float) -> None:
         self.done = 0
@@ -175,9 +176,7 @@ class Trips:
     def drop_stale(self, now: float) -> None:
         for trip in self.pipeline.stale():
             session = trip.session
-            if trip.output_at >= session.dropped_at:
-                session.stale_rounds, session.dropped_at = session.stale_rounds + 1, now
-                session.has_poor_link |= session.stale_rounds > 1  # once is an outage
+            session.note_stale(trip, now)
             if trip.late:
                 self.core.emit(ToClient(session.link, m.Drop(trip.seq, self.pipeline.age(trip))))
                 self.drop(trip, "stale")
