@@ -5,14 +5,13 @@ from random import Random
 
 import pytest
 import torch
+from taking_turns import CRASHED
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.storage.files import write_file
 
 ANSWERS = {"snow": "north", "sand": "south", "rice": "east"}
-CRASH = FaultPlan(fault=(Fault(kind="kill", target="server-1", on="commit", nth=3),))
 
 
 def question(draws, cue):
@@ -32,12 +31,13 @@ def job_of_answers(lab, draws, *settings):
     )
 
 
-@pytest.mark.parametrize(("entry", "faults"), [("start", [CRASH]), ("start_and_forget", [])])
-def test_the_model_that_is_handed_over_gives_every_offices_answer(lab, entry, faults):
+@pytest.mark.parametrize("entry", ["start_and_crash", "start_and_forget"])
+def test_the_model_that_is_handed_over_gives_every_offices_answer(lab, entry):
     job = job_of_answers(lab, draws := Random(0))
-    summary = lab.complete(job, *faults, entry=f"taking_turns:{entry}")
+    summary = lab.complete(job, entry=f"taking_turns:{entry}")
     assert summary.succeeded and not summary.is_doubted
-    later = {each["client"] for each in lab.events("server-*", "anchor") if each["generation"] > 1}
+    ended = int((lab.folder / CRASHED).read_text()) if entry == "start_and_crash" else 1
+    later = {x["client"] for x in lab.events("server-*", "anchor") if x["generation"] > ended}
     assert later >= {"client-1", "client-2"}
     assert answers_of(lab.out / "model", draws) == [*ANSWERS.values()]
 
