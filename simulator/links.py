@@ -48,7 +48,6 @@ class Registry:
         self.clock, self.commit = clock, Commit()
         self.seen_at: dict[str, float] = {}
         self.unreached_at: dict[tuple[str, str], float] = {}  # by leader and follower
-        self.members_until: dict[int, float] = {}  # the lease of each generation's members
         self._lease = ("", 0.0)
 
     def unreached_by(self, leader: str) -> list[str]:

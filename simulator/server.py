@@ -18,7 +18,7 @@ from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.lifecycle import state
-from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, knows_roster
+from splitlap.protocol.outage import knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.kept import Kept
 
@@ -135,9 +135,7 @@ class Server:
             self._carry_out(effect)
 
     def _carry_out(self, effect: Effect) -> None:
-        # A periodic renewal draws nothing, or its period would decide every seed's history.
-        jitter = 2 if isinstance(effect, f.RenewMembers) else self.rng.uniform(1, 3)
-        soon = partial(self.term.after, self.tier.scenario.tier_delay * jitter)
+        soon = partial(self.term.after, self.tier.scenario.tier_delay * self.rng.uniform(1, 3))
         match effect:
             case Log():
                 self.tier.referee.record(self.name, self.rules.view.generation, effect)
@@ -147,8 +145,6 @@ class Server:
                 soon(self._renew, inquires)
             case f.Release(holder) if self.clock.now >= self.machine.registry_lost_until:
                 self.process.after(self.network.delay(), self.registry.release, holder)
-            case f.RenewMembers(asked_at):
-                soon(self._renew_members, asked_at)
             case f.Follow(leader, join):
                 soon(self._dial, leader, join)
             case f.Prepare():
@@ -189,9 +185,6 @@ class Server:
         if self.member:
             self.member.close()
             self.lobby.keep(self.member)
-            if self.clock.now >= self.machine.registry_lost_until:
-                leases, number = self.registry.members_until, self.member.generation
-                leases[number] = min(leases[number], self.clock.now)
         self.member, self._leads, self._early = None, None, []
         while self.links:
             self.links.popitem()[1].close()
@@ -223,14 +216,6 @@ class Server:
         if answers:
             self.rules.unreached_by(self.registry.unreached_by(self.name) if inquires else ())
         self.tell_rules(self.rules.elected, self.registry.hold(self.name) if answers else None)
-
-    def _renew_members(self, asked_at: float) -> None:
-        if self.clock.now >= self.machine.registry_lost_until:
-            self._hold_members()
-            self.rules.members_renewed(asked_at)
-
-    def _hold_members(self) -> None:
-        self.registry.members_until[self.commit.generation] = self.clock.now + MEMBERS_LEASE_SECONDS
 
     # Links.
 
@@ -425,7 +410,6 @@ class Server:
                 self.tier.referee.record(
                     self.name, record.generation, Log("commit", commit_fields(record))
                 )
-            self._hold_members()
             generation = self.tier.generation = Generation(self, members, base)
             for server in members[1:]:
                 self.send(server, generation)

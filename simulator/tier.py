@@ -241,13 +241,9 @@ class Tier:
             self._require_within(LONGEST_REGROUPING_SECONDS, "a regrouping", self._running_at)
 
     def _check_revocations(self) -> None:
-        """`revoke` outwaits a member that lacks the registry only while a lease names it."""
+        """A member that lacks the registry serves no office for longer than `revoke` waits."""
         for name, server in self.processes.items():
             if server.member and server.process.alive:
-                leased_until = self.registry.members_until[server.member.generation]
-                since = max(leased_until, server.rules.view.seen_at, server.process.paused_until)
-                is_outwaited = self.clock.now - since < REVOKE_SECONDS
-                require(is_outwaited, "revoked", "{} could be training a revoked office", name)
                 since = max(server.rules.view.seen_at, server.process.paused_until)
                 is_blind = self.clock.now - since >= REVOKE_SECONDS
                 require(not (is_blind and server.member.links), "revoked", "{} kept offices", name)

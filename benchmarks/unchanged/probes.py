@@ -6,6 +6,7 @@ Each probe imports the product itself, so that one can run although another's na
 import dataclasses
 import hashlib
 import json
+import os
 import random
 import subprocess
 import sys
@@ -64,6 +65,8 @@ def lockstep() -> Results:
     from splitlap.lab.notes import write_case_notes
     from splitlap.operator.checkpoints import load_checkpoint
 
+    # With more cores, a node's threads follow the machine's load, and so does their rounding.
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
     _model()
     write_case_notes(Path("notes"), offices=1, notes=6, seed=1)
     Path("jobs").mkdir()

@@ -1,7 +1,6 @@
 """Planned stops, sick servers, sites and outages: quick seeds, and each rule broken in turn."""
 
 from itertools import product
-from math import inf
 from random import Random
 
 import pytest
@@ -15,7 +14,7 @@ from simulator.referee import Violation
 from simulator.scenario import Fault, OfficeSpec, Scenario
 from simulator.world import World
 from splitlap.job import Checkpoint
-from splitlap.protocol import generation, outage, probation, replication
+from splitlap.protocol import generation, probation, replication
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import Outage
 from splitlap.protocol.probation import Probation, Stalls
@@ -26,13 +25,6 @@ HARMLESS, SICK, SITES, STORM = (range(kind, 800, 4) for kind in range(4))
 
 def nothing(*_):
     return {}
-
-
-def the_lease_is_never_renewed(self, effect, real=Failover.emit):
-    if isinstance(effect, generation.f.RenewMembers):
-        self.members_renewed(effect.asked_at)
-    else:
-        real(self, effect)
 
 
 MUTATIONS = {
@@ -48,7 +40,6 @@ MUTATIONS = {
     "no outage is ridden out": (Outage, "may_ride", nothing, HARMLESS, "outage undid work"),
     "an old roster will do": (simulated, "knows_roster", lambda *_: True, HARMLESS, "kept offices"),
     "no drain when cut off": (generation, "CUT_OFF_DRAIN_SECONDS", 0, HARMLESS, "undid work"),
-    "an outage has no limit": (outage, "OUTAGE_SECONDS", inf, STORM, "a revoked office"),
 }
 
 
@@ -82,16 +73,9 @@ def test_a_long_outage_undoes_nothing_though_a_newcomer_is_first_to_the_lease():
     assert (len(members(run(world, 450))), world.tier.failures) == (4, 0)
 
 
-@pytest.mark.parametrize(
-    ("change", "evidence"),
-    [
-        ((generation, "RIVAL_SECONDS", 0), r"\(4, 1\)"),
-        ((Failover, "emit", the_lease_is_never_renewed), "a revoked office"),
-    ],
-)
-def test_that_outage_notices_what_few_seeds_do(change, evidence, monkeypatch):
-    monkeypatch.setattr(*change)
-    with pytest.raises(AssertionError, match=evidence):
+def test_that_outage_notices_what_few_seeds_do(monkeypatch):
+    monkeypatch.setattr(generation, "RIVAL_SECONDS", 0)
+    with pytest.raises(AssertionError, match=r"\(4, 1\)"):
         test_a_long_outage_undoes_nothing_though_a_newcomer_is_first_to_the_lease()
 
 

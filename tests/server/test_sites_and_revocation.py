@@ -1,6 +1,5 @@
 """`invite --site`, copies that spread to a second site, and whom `revoke` waits for."""
 
-import asyncio
 from pathlib import Path
 
 import msgspec
@@ -10,10 +9,6 @@ from test_upkeep import JOB, story  # noqa: F401
 
 from splitlap.errors import UserError
 from splitlap.lab.local_cluster import local_sites
-from splitlap.operator import holdings
-from splitlap.protocol.outage import OUTAGE_SECONDS
-from splitlap.storage.commit import ALIVE_LEASES
-from splitlap.storage.members_lease import MembersLease
 
 # ruff: noqa: F811
 
@@ -54,52 +49,3 @@ def test_a_run_deals_its_servers_to_sites_in_order_and_sends_offices_no_new_key(
     with pytest.raises(UserError, match=r"local\.sites"):
         local_sites(list("ab"), 3)
     assert b"sites" not in msgspec.msgpack.encode(JOB)
-
-
-class Clock:
-    """The command's own. `then` runs once it has waited a minute."""
-
-    def __init__(self, then):
-        self.now, self._then = 0, [then]
-
-    def monotonic(self):
-        return self.now
-
-    def sleep(self, seconds):
-        self.now += max(seconds, 20)
-        if self.now >= 60 and self._then:
-            self._then.pop()()
-
-
-@pytest.mark.parametrize("name", ["office", "c --now"])
-@pytest.mark.parametrize("news", ["none", "it answers", "it reads etcd", "its generation ends"])
-def test_revoke_waits_for_a_member_that_may_be_riding_out_an_outage(
-    story, monkeypatch, capsys, name, news
-):
-    @story
-    async def _(tier):
-        await tier.start(*"abc")
-        tier.office()
-        tier.save(1, "abc", running=True)
-        registry, loop = tier.cluster.shared, asyncio.get_running_loop()
-        (lease := MembersLease(registry, "1", 1, "abc")).hold()
-
-        def lose_etcd():
-            registry.release(*next(iter(registry.holders(ALIVE_LEASES + "b").items())))
-
-        def answer():
-            asyncio.run_coroutine_threadsafe(tier.start("b"), loop).result()
-            lose_etcd()
-
-        tier.stop("b")
-        lose_etcd()
-        events = {
-            "none": lambda: None,
-            "it answers": answer,
-            "it reads etcd": lambda: registry.hold(ALIVE_LEASES + "b", "b", 600),
-            "its generation ends": lease.release,
-        }
-        monkeypatch.setattr(holdings, "time", clock := Clock(events[news]))
-        assert await tier.run(f"revoke cluster {name}") == 0
-        assert clock.now >= 60 and (clock.now > OUTAGE_SECONDS) == (news == "none")
-        assert "s for b, which cannot be told" in capsys.readouterr().err

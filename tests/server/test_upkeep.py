@@ -924,7 +924,10 @@ def test_the_operator_tells_a_server_that_is_cut_off(story, monkeypatch, command
             await dialler.greet(dialler.home)
 
 
-@pytest.mark.parametrize("command", ["revoke cluster office", "invite cluster office --replace"])
+@pytest.mark.parametrize(
+    "command",
+    ["revoke cluster office", "invite cluster office --replace", "revoke cluster c --now"],
+)
 @pytest.mark.parametrize(("is_silent", "is_running"), [(True, True), (True, False), (False, True)])
 def test_the_operator_outwaits_a_server_that_cannot_be_told(
     story, monkeypatch, command, is_silent, is_running
@@ -934,9 +937,9 @@ def test_the_operator_outwaits_a_server_that_cannot_be_told(
 
     @story
     async def _(tier):
-        await tier.start("a", "b")
+        await tier.start(*"abc")
         tier.office()
-        tier.save(1, "ab", running=is_running)
+        tier.save(1, "abc", running=is_running)
         if is_silent:
             tier.stop("b")
         assert await tier.run(command) == 0

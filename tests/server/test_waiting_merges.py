@@ -75,7 +75,7 @@ def test_the_last_merge_steps_b_and_reports_a_sum_that_this_makes_too_old():
 @pytest.mark.parametrize("bound", [0, 3, 10])
 def test_stops_drop_no_gradient_of_a(bound):
     batching = Batching(["s"])
-    batching.tallies["s"] = Tally(can_hold=True)
+    batching.tallies["s"] = Tally()
     assert [batching.holding(True, is_over) for is_over in (False, True)] == ["idle", "last"]
     job, ages = job_with(bound), []
     replica = shared(job)
@@ -112,7 +112,9 @@ def test_a_resume_with_a_lower_k_drops_and_reports_a_sum_that_is_too_old_for_it(
 
 
 def test_a_sum_of_unknown_age_from_an_earlier_release_is_dropped():
-    merge(earlier := shared(job_with()), None)
+    merge(earlier := shared(job_with()), Merging())
+    while not earlier._optimizer.rare.age:
+        merge(earlier, Merging())
     state = {key: tensor for key, tensor in earlier.optimizer_state().items() if key != AGE}
     merge(replica := shared(job_with(), state=state), Merging())
     assert replica.made.dropped
@@ -124,7 +126,7 @@ ONLY_B = Layout(NAMES[1::2], LAYOUT.shapes[1::2])
 @pytest.mark.parametrize(("contributors", "others", "waits"), [(1, 7, 1), (4, 4, 0), (2, 0, 0)])
 def test_a_cut_with_too_few_offices_leaves_its_sum_for_the_next_merge(contributors, others, waits):
     batching, replica = Batching(["s"]), shared(job_with(learns_a=False), layout=ONLY_B)
-    batching.tallies["s"] = Tally(contributors=contributors, could_contribute=others, can_hold=True)
+    batching.tallies["s"] = Tally(contributors=contributors, could_contribute=others)
     assert merge(replica, Merging(is_unmixed=batching.holding(False) == "unmixed")).any() != waits
     assert merge(replica, Merging(), count=0).any() == waits
 
@@ -136,12 +138,6 @@ def test_an_office_that_has_moved_counts_once_towards_a_merges_four(second, is_m
         few = frozenset(names)
         batching.tallies[server] = Tally(contributors=2, could_contribute=3, few_contributors=few)
     assert batching.has_mixed_merge() == is_mixed
-
-
-def test_no_merge_is_held_beside_a_server_that_would_step_on_it():
-    batching = Batching(["new", "old"])
-    batching.tallies["new"] = Tally(contributors=1, could_contribute=7, can_hold=True)
-    assert batching.holding(False) is None
 
 
 def test_no_layer_steps_on_too_few_micro_batches_when_offices_have_their_own_cuts():

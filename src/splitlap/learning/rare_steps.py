@@ -20,6 +20,7 @@ from splitlap.learning.layout import Layout, is_a, widest_input
 SUM, COUNTS, AGE = "gathered", "gathered_counts", "gathered_age"
 EQUAL_INPUTS = 1300  # at which A has B's rate. Its entries shrink with their root, and so its rate
 DAMPING_SHARE, WARM_UP_STEPS = 0.4, 3
+TOO_OLD = 2**30  # for any K
 
 
 class StepOfA(NamedTuple):
@@ -40,20 +41,19 @@ class RareSteps:
         }
         self.steps, self._squared_rates, self._cover = 0, 0.0, 0.0
         self._bound = job.train.bound
-        # Of the oldest gradient that A has yet to step on. Servers of 0.3.0 keep no count.
-        self.age: int | None = 0
+        self.age = 0  # of the oldest gradient that A has yet to step on
         self.drops = 0
 
-    def expect(self, oldest: int | None) -> None:
-        """Notes the age of a merge's oldest gradient, or None if some server cannot tell."""
-        if oldest is not None and (self.age is None or self.age > self._bound):  # K was lowered
+    def expect(self, oldest: int) -> None:
+        """Notes the age of a merge's oldest gradient."""
+        if self.age > self._bound:  # K was lowered
             self._drop()
             oldest = self._bound  # which a sum that waits for B may have reached
-        self.age = None if oldest is None else max(oldest, self.age or 0)
+        self.age = max(oldest, self.age)
 
     def keeps_pace(self, rate: float, tokens: float) -> bool:
         """Tells whether steps like this one would bring A its text within K."""
-        return self.age is None or self._is_covered(rate, tokens, self._steps_left)
+        return self._is_covered(rate, tokens, self._steps_left)
 
     @property
     def can_spare_a_step(self) -> bool:
@@ -62,14 +62,13 @@ class RareSteps:
     @property
     def _steps_left(self) -> int:
         """Counts those up to A's own. One is kept for the job's end, since it may be resumed."""
-        return max(1, self._bound - (self.age or 0))
+        return max(1, self._bound - self.age)
 
     def note_step(self, has_stepped: bool) -> None:
         """Counts a step of the block, in which A `has_stepped` or not."""
-        if self.age is not None:
-            self.age = 0 if has_stepped else self.age + 1
-            if self.age > self._bound:
-                self._drop()
+        self.age = 0 if has_stepped else self.age + 1
+        if self.age > self._bound:
+            self._drop()
 
     def _is_covered(self, rate: float, tokens: float, merges: int) -> bool:
         """Goes by Kish's effective sample size: text that weighs little hides little."""
@@ -106,11 +105,11 @@ class RareSteps:
     def state(self) -> dict[str, Tensor]:
         counts = torch.tensor([self.steps, self._squared_rates, self._cover])
         sums = {f"{name}/{SUM}": total.to("cpu", copy=True) for name, total in self._sums.items()}
-        return sums | {COUNTS: counts, AGE: torch.tensor(-1 if self.age is None else self.age)}
+        return sums | {COUNTS: counts, AGE: torch.tensor(self.age)}
 
     def load(self, state: dict[str, Tensor]) -> None:
         steps, self._squared_rates, self._cover = state[COUNTS].tolist()
         self.steps, age = int(steps), int(state.get(AGE, -1))
-        self.age = None if age < 0 else age
+        self.age = age if age >= 0 else TOO_OLD  # release 0.3.0 kept no count
         for name, total in self._sums.items():
             total.copy_(state[f"{name}/{SUM}"])

@@ -1,9 +1,8 @@
 """Which servers have the kept checkpoints: for `status`, and so that `revoke` strands none."""
 
 import asyncio
-import sys
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import closing, suppress
 from functools import cache
 
@@ -15,13 +14,12 @@ from splitlap.protocol.generation import LEAVE_SECONDS
 from splitlap.protocol.lifecycle import state
 from splitlap.protocol.lifecycle.retention import only_on
 from splitlap.protocol.lifecycle.state import listed, still_awaiting
-from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, REGISTRY_SILENCE_SECONDS
+from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.replication import COPIES, elsewhere, site_name, sites_of
 from splitlap.protocol.status import Sighting
 from splitlap.server import peers
 from splitlap.storage.checkpoints import Reference, copy_name
 from splitlap.storage.commit import (
-    ALIVE_LEASES,
     UNWRITABLE,
     Commit,
     RegistryLost,
@@ -32,11 +30,9 @@ from splitlap.storage.etcd_gateway import MEMBER_SECONDS
 from splitlap.storage.etcd_reads import read_afresh
 from splitlap.storage.files import locked, make_folder
 from splitlap.storage.jobs import all_jobs, supplies_of
-from splitlap.storage.members_lease import leased_members
 from splitlap.storage.ownership import awaited_notice
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.sightings import read_sightings
-from splitlap.text import printable
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.transfer import FILES_PATH, require_listed
 
@@ -178,12 +174,10 @@ def announce(cluster: Cluster, names: Sequence[str], is_revoked: bool = False) -
     if asyncio.run(peers.tell(addresses, cluster.credentials, news)):
         return
     has_office = any(each.role == "client" for each in ended)
-    if not (has_office or is_revoked):
-        return
-    unaware = _untold(cluster, roster.servers.keys() - {*names}, news)
-    if unaware & _leased(cluster, unaware) or (has_office and _may_be_training(cluster)):
+    others = roster.servers.keys() - {*names}
+    may_be_unaware = has_office or (is_revoked and _untold(cluster, others, news))
+    if may_be_unaware and _may_be_training(cluster):
         _outwait_last_look(cluster, began)
-        _outwait_outage(cluster, unaware, news, began + MEMBERS_LEASE_SECONDS)
 
 
 def _outwait_last_look(cluster: Cluster, since: float) -> None:
@@ -192,35 +186,6 @@ def _outwait_last_look(cluster: Cluster, since: float) -> None:
     failing = 2 * MEMBER_SECONDS * len(cluster.settings.endpoints)
     until = since + max(REGISTRY_SILENCE_SECONDS, failing) + SLACK_SECONDS
     time.sleep(max(0, until - time.monotonic()))
-
-
-def _outwait_outage(
-    cluster: Cluster, unaware: set[str], news: peers.TellKnown, until: float
-) -> None:
-    """Waits until each of those members has the news, reads the registry, or cannot be training."""
-    has_waited = False
-    while time.monotonic() < until:
-        with suppress(RegistryUnavailable):
-            unaware -= {x.removeprefix(ALIVE_LEASES) for x in cluster.shared.holders(ALIVE_LEASES)}
-        if not (awaited := unaware & _leased(cluster, unaware)):
-            if unaware and has_waited:  # their generation has only just ended
-                _outwait_last_look(cluster, time.monotonic())
-            return
-        if not has_waited:
-            notice = (
-                f"Waiting up to {until - time.monotonic():.0f} s for {', '.join(sorted(awaited))}, "
-                "which cannot be told and may be training without the registry."
-            )
-            print(printable(notice), file=sys.stderr)
-        has_waited = True
-        time.sleep(1)
-        unaware = _untold(cluster, unaware, news)
-
-
-def _leased(cluster: Cluster, otherwise: Iterable[str]) -> set[str]:
-    with suppress(RegistryUnavailable):
-        return leased_members(cluster.shared)
-    return set(otherwise)
 
 
 def _untold(cluster: Cluster, servers: set[str], news: peers.TellKnown) -> set[str]:

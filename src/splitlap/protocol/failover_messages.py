@@ -134,13 +134,6 @@ class Renew(Effect):
 
 
 @dataclass(slots=True)
-class RenewMembers(Effect):
-    """The lease that names the members. If that works, answer with `members_renewed`."""
-
-    asked_at: float
-
-
-@dataclass(slots=True)
 class Release(Effect):
     holder: str  # of the leader's lease
 

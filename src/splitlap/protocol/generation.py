@@ -40,12 +40,12 @@ from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.protocol.lineup import TOO_SLOW, Lineup
 from splitlap.protocol.outage import (
     CUT_OFF_DRAIN_SECONDS,
-    MEMBERS_RENEWAL_SECONDS,
     REGISTRY_SILENCE_SECONDS,
     Outage,
     has_registry,
     knows_roster,
     needs_witness,
+    seconds_to_ride,
 )
 from splitlap.protocol.probation import Stalls
 from splitlap.protocol.replication import COPIES, Replication, spread
@@ -140,7 +140,7 @@ class Failover(Core):
         if self.leader is not None:
             parts.append(self.replication.site_notice(self.view.sites, self._together))
         if self._rides_outage:
-            seconds = self.outage.seconds_left(self.now) + REGISTRY_SILENCE_SECONDS
+            seconds = seconds_to_ride(self.view, self.now) + REGISTRY_SILENCE_SECONDS
             parts.append(f"Unsaved work is kept without the registry for {seconds:.0f} s more.")
         if self._short_since < inf:
             parts.append(f"{', '.join(sorted(self._unreached_by))} cannot reach {self.name}.")
@@ -164,8 +164,6 @@ class Failover(Core):
             is_passing = can_save and now - self.outage.shared_at < RIVAL_SECONDS
             if holder not in (None, self.name) and not is_passing:
                 self.end("another server has become the leader", now)
-            elif holder and self.leader and now - self.outage.leased_at > MEMBERS_RENEWAL_SECONDS:
-                self.emit(f.RenewMembers(now))
         elif self.phase == "campaigning":
             if holder is None or (holder == self.name and now < self._stands_from):
                 self.end(self.view.obstacle, now)
@@ -322,9 +320,6 @@ class Failover(Core):
             self._steer_at = self._accompanied_at = now
             self._held_up_seconds = 0
             leader.cadence.expect(self.checkpoint_bytes / SAVED_BYTES_A_SECOND)
-
-    def members_renewed(self, asked_at: float) -> None:
-        self.outage.leased_at = max(self.outage.leased_at, asked_at)
 
     def replicate(self, checkpoint: int, now: float) -> None:
         """Starts storing a checkpoint. It may be committed after the answer, `Replicated`."""
@@ -528,7 +523,7 @@ class Failover(Core):
 
     def _open(self, holders: tuple[str, ...] = ()) -> None:
         self.phase, self._members, self._is_member = "leading", self._able, True
-        self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(self._able, self.now)
+        self._heard_at = dict.fromkeys(self._able, self.now)
         if self._loading - self._together:
             self._departure_at = self.now
         self.replication.end()

@@ -4,8 +4,6 @@
 - If no server of the generation can reach it, none could save or lead any better. So they ride out
   the outage together: the open checkpoint waits, and its compare-and-swap still fences it.
 - A server that lacks it while another has it is cut off after a few seconds.
-- A member of release 0.3.0 trains on meanwhile. So the leader keeps the members' names in the
-  registry under a lease that outlasts any such training, and `revoke` waits for those named there.
 """
 
 from math import inf
@@ -16,8 +14,6 @@ REGISTRY_SILENCE_SECONDS = 12.0
 STALE_VIEW_SECONDS = 4.0  # a call that hangs shows in this long before it fails
 OUTAGE_SECONDS = 300.0
 CUT_OFF_DRAIN_SECONDS = 20.0  # for the others to save the work of a follower that is cut off
-MEMBERS_RENEWAL_SECONDS = 10.0
-MEMBERS_LEASE_SECONDS = 360.0  # more than all of those together
 NO_WITNESS = "no other server answers, so this one may have been revoked"
 
 
@@ -38,20 +34,19 @@ def needs_witness(servers: int) -> bool:
     return servers > 2
 
 
+def seconds_to_ride(view: View, now: float) -> float:
+    return view.seen_at + OUTAGE_SECONDS - now
+
+
 class Outage:
     def __init__(self) -> None:
         self.shared_at = -inf  # when its generation was last known to be riding out an outage
-        # As the leader.
-        self.leased_at = -inf  # when it asked for the last renewal of the members' lease
-        self.in_touch: set[str] = set()  # followers that have the registry
-
-    def seconds_left(self, now: float) -> float:
-        return self.leased_at + OUTAGE_SECONDS - now
+        self.in_touch: set[str] = set()  # a leader's followers that have the registry
 
     def may_ride(self, view: View, together: int, now: float) -> bool:
         """Tells whether a leader, with that many servers in all, may ride out this outage."""
         is_shared = not (has_registry(view, now) or self.in_touch)
-        return is_shared and 2 * together > view.alive and self.seconds_left(now) > 0
+        return is_shared and 2 * together > view.alive and seconds_to_ride(view, now) > 0
 
     def is_cut_off(self, view: View, now: float) -> bool:
         return bool(view.obstacle) and self._is_long(view.seen_at, now)

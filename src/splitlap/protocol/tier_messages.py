@@ -79,7 +79,7 @@ class Tally(Message, frozen=True):
     folded: int = 0  # micro-batches in this generation's contributions, or retired
     folded_tokens: int = 0
     lent: dict[str, int] = field(default_factory=dict)  # trips with a pass or graph, by lender
-    can_hold: bool = False  # it heeds `Close.holding`, which servers of 0.3.0 do not
+    can_hold: Retired = True
     # Each office's micro-batches left, and whether it keeps up, if either has changed.
     work: dict[str, tuple[int, bool]] = field(default_factory=dict)
     outlasting: int = 0  # trips on poor links, which only a checkpoint may make any older
@@ -236,8 +236,7 @@ class Close(Message, frozen=True):
     trips: int = 0  # in this version, as far as the leader has heard
     settles: bool = False  # the servers first tell each other which lent gradients they took
     beside_merge: bool = False  # some server has yet to finish the last merge
-    # Whether the merge may have to wait for more. None: some server could not follow that.
-    holding: Holding | None = None
+    holding: Holding | None = None  # of a merge: whether it may have to wait for more
     anchored: Retired = field(default_factory=dict)
     anchors: int = 0  # that this server is to run in the next version
     probes: Retired = False

@@ -185,13 +185,13 @@ class Replica:
     ) -> Tensor:
         """Steps on every server, by `share` of the rate. Returns the weights as a new tensor.
 
-        A merge has no `merging` while a server of 0.3.0 takes part.
+        Only the shared block's steps have a `merging`.
         """
         self.made, self.factors = Made(), Factors()
-        if (rare := self._optimizer.rare) is None:
+        if (rare := self._optimizer.rare) is None or merging is None:
             return self._step(batch, progress, share, merging)
         steps, steps_of_a, drops = self._optimizer.steps, rare.steps, rare.drops
-        rare.expect(self._tiers_oldest(merging.oldest) if merging else None)
+        rare.expect(self._tiers_oldest(merging.oldest))
         self._step(batch, progress, share, merging)
         if rare.steps > steps_of_a:
             self.made = self.made._replace(age=rare.age)

@@ -123,8 +123,7 @@ class SharedBlock:
         )
         kind, pace = close.holding, close.merge_pace or close
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
-        given = merging if close.holding else None
-        weights = self.replica.step(pace.batch, pace.progress, share_of_merge(close), given).cpu()
+        weights = self.replica.step(pace.batch, pace.progress, share_of_merge(close), merging).cpu()
         if not self.replica.is_waiting:
             self._in_sum.clear()
         if not weights.abs().max() <= LARGEST_WEIGHT:

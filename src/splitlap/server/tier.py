@@ -18,7 +18,6 @@ from splitlap.protocol.generation import LEASE_SECONDS, Failover
 from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
-from splitlap.protocol.outage import MEMBERS_RENEWAL_SECONDS
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard import kept
 from splitlap.protocol.tier_messages import Copied
@@ -44,7 +43,6 @@ from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit, Kept
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import BackgroundLog, keep_stranded
-from splitlap.storage.members_lease import MembersLease
 from splitlap.storage.profiles import read_offices
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.text import printable
@@ -78,7 +76,7 @@ class Tier:
         self._change = asyncio.Event()
         self._left = asyncio.Event()
         self.anchors = kept.Kept()  # which it may inherit while its engine loads
-        self._releases: set[asyncio.Future[None]] = set()  # of leases, under way
+        self._releases: set[asyncio.Future[None]] = set()  # of the leader's lease, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
         # What lasts until the next `End`.
         self._salvage: f.Offer | None = None
@@ -86,7 +84,6 @@ class Tier:
         self._tasks: set[asyncio.Task[None]] = set()
         self._cleanup = ExitStack()
         self._committer: Committer | None = None
-        self._lease: MembersLease | None = None
         self._prepared: tuple[Job, Contents] | None = None
         self._early: deque[tuple[str, Message]] = deque()  # came before all had met
         self._stranded: dict[str, bytes] = {}  # members' log lines, for the open checkpoint
@@ -200,10 +197,8 @@ class Tier:
                 self._spawn(self._campaign(stands))
             case f.Renew(inquires):
                 self._spawn(self._renew(inquires))
-            case f.RenewMembers(asked_at) if self._lease:
-                self._spawn(self._renew_members(self._lease, asked_at))
             case f.Release(holder):
-                self._release(self.watch.resign(holder))
+                self._resign(holder)
             case f.Follow(leader, join):
                 self._spawn(self._follow(leader, join))
             case f.Prepare():
@@ -232,16 +227,15 @@ class Tier:
             case f.Left():
                 self._left.set()
             case f.End(reason, was_member):
-                if self._lease:
-                    self._release(_free(self._lease))
                 self._clear_away()
                 if reason and was_member:
                     self.log.write("regroup", self.watch.commit.generation, reason=reason)
                     _log.info("The generation is over: %s.", printable(reason.rstrip(".")))
                 self.log.flush()
 
-    def _release(self, work: Coroutine[Any, Any, None]) -> None:
-        self._releases.add(task := self._poller.watch(asyncio.create_task(work), None))
+    def _resign(self, holder: str) -> None:
+        task = self._poller.watch(asyncio.create_task(self.watch.resign(holder)), None)
+        self._releases.add(task)
         task.add_done_callback(self._releases.discard)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
@@ -267,7 +261,7 @@ class Tier:
     def _clear_away(self) -> None:
         while self._tasks:
             self._tasks.pop().cancel()
-        self.member = self.notices.status = self._committer = self._prepared = self._lease = None
+        self.member = self.notices.status = self._committer = self._prepared = None
         self._cleanup.close()
         self.meeting.clear()
         self._early.clear()
@@ -299,15 +293,6 @@ class Tier:
             if self._rules.phase == "gathering":
                 self._rules.still_loading(await self.watch.loading())
         self._rules.elected(holder, time.monotonic())
-
-    async def _renew_members(self, lease: MembersLease, asked_at: float) -> None:
-        with suppress(RegistryUnavailable):
-            await asyncio.to_thread(lease.hold)
-            self._rules.members_renewed(asked_at)
-
-    def _lease_of(self, begin: Begin) -> MembersLease:
-        watch = self.watch
-        return MembersLease(watch.registry, watch.commit.job, begin.generation, begin.members)
 
     async def _time_passes(self) -> None:
         self._rules.timed(await self._engine.seconds_a_micro_batch(), time.monotonic())
@@ -350,7 +335,6 @@ class Tier:
                 if message.upgraded:
                     self.watch.server.upgraded.set()
                 self._rules.invited()
-                self._lease = self._lease_of(message)
                 self._spawn(self._serve_under(leader, message))
             case peers.ProbePeers():
                 self._spawn(self._probe(leader, message))
@@ -512,8 +496,6 @@ class Tier:
             fields = commit_fields(start.record) | {"base_checkpoint": base.number}
             fields |= {"base_version": base.version, "base_merges": base.merges}
             self.log.write("commit", start.record.generation, **fields, salvaged=True)
-        self._lease = self._lease_of(begin)
-        await asyncio.to_thread(self._lease.hold)
         for server in members[1:]:
             self._send(server, begin)
         member = await self._take_part(self.name, begin, start)
@@ -606,11 +588,3 @@ class Tier:
         self.copies.download_seconds = 0
         self.announce()
         return member
-
-
-async def _free(lease: MembersLease) -> None:
-    """Releases it once the registry answers, since etcd renews every lease when it restarts."""
-    while True:
-        with suppress(RegistryUnavailable):
-            return await asyncio.to_thread(lease.release)
-        await asyncio.sleep(MEMBERS_RENEWAL_SECONDS)

@@ -288,7 +288,7 @@ class Listener:
             if closed.refused:
                 self._note(caller, closed.reason)
             status = HTTPStatus.FORBIDDEN if closed.refused else HTTPStatus.SERVICE_UNAVAILABLE
-            if closed.release:  # an office of 0.1.0 would give up for good at FORBIDDEN
+            if closed.release:  # a caller gives up for good at FORBIDDEN
                 status = HTTPStatus.UPGRADE_REQUIRED
             response = websocket.reject(status, closed.reason)
         opening.require_open()

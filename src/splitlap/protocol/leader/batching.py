@@ -128,15 +128,12 @@ class Batching:
         enough = contributors >= FEWEST_CONTRIBUTORS or not self.total("could_contribute")
         return enough and contributors > 0
 
-    def holding(self, is_idle: bool, is_over: bool = False) -> Holding | None:
+    def holding(self, is_idle: bool, is_over: bool = False) -> Holding:
         """Says how to take the merge that closes now. A barrier cannot wait for more offices."""
-        if not all(tally.can_hold for tally in self.tallies.values()):
-            return None
         if is_idle:
             return "last" if is_over else "idle"
-        return (
-            "unmixed" if self.total("could_contribute") and not self.has_mixed_merge() else "usual"
-        )
+        is_unmixed = self.total("could_contribute") and not self.has_mixed_merge()
+        return "unmixed" if is_unmixed else "usual"
 
     def _in_transit(self, server: str) -> int:
         return self._granted[server] - self.tallies[server].slots_received

@@ -148,7 +148,6 @@ class Collection:
                     tokens += sum(each.tokens for each in held.values())
         are_few = len(self._contributors) < FEWEST_CONTRIBUTORS
         return {
-            "can_hold": True,
             "oldest": oldest,
             "contributors": len(self._contributors),
             "few_contributors": frozenset(self._contributors if are_few else ()),

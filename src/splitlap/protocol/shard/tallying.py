@@ -28,7 +28,7 @@ class Tallying:
         lent: Callable[[], dict[str, int]],
     ):
         self.core, self.trips, self.idle, self.servers = core, trips, idle, servers
-        self.last, self._lent = t.Tally(can_hold=True), lent
+        self.last, self._lent = t.Tally(), lent
         self.slots_received, self.merging = 0, False
         self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
         self._changed: dict[str, Account] | None = None  # and a merge's
