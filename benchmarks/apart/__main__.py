@@ -4,9 +4,11 @@
 2. `start` on every machine. Each runs its part of every arm, and packs its logs of each.
 3. Copy those files back, and `gather` them into the scenario's measures.
 
+`table` then shows where an arm's time went, beside the hardware's limit.
+
 Servers are dealt to their machines, and offices to the others, behind the stream shaper. The first
 of those also runs etcd. `--set local.shaper=packet` gives offices real loss, but no cut links.
-Nothing is exported or scored. Links between machines are not shaped, and cannot be cut.
+Links between machines are not shaped, and cannot be cut.
 To time another version, from 0.2 on, run all three steps with its `src` on PYTHONPATH.
 """
 
@@ -19,6 +21,7 @@ from benchmarks.__main__ import add_request_options
 from benchmarks.apart.gather import gather
 from benchmarks.apart.machine import take_part
 from benchmarks.apart.prepare import Order, prepare
+from benchmarks.apart.table import table
 from splitlap.errors import RunError, UserError
 
 
@@ -50,6 +53,8 @@ def parse() -> argparse.Namespace:
     step = steps.add_parser("gather")
     step.add_argument("out", type=Path, metavar="DIR")
     step.add_argument("logs", type=Path, nargs="+", metavar="LOGS", help="searched to any depth")
+    step = steps.add_parser("table")
+    step.add_argument("out", type=Path, metavar="RUN", help="an arm's folder, once it is gathered")
     return parser.parse_args()
 
 
@@ -64,6 +69,8 @@ def main() -> int:
             prepare(order, given.corpus.resolve(), out, given.only)
         elif given.step == "start":
             take_part(out, str(given.address), given.only, given.work.resolve(), given.logs)
+        elif given.step == "table":
+            print(table(out))
         else:
             gather(out, given.logs)
     except (UserError, RunError) as error:

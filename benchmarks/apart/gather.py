@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from benchmarks.apart.machine import FIGURES_FILE, RECORDS
+from benchmarks.apart.machine import FIGURES_FILE, MACHINES_FILE, RECORDS
 from benchmarks.apart.prepare import Order
 from benchmarks.bench import Bench, Request
 from benchmarks.capacity import add_up
@@ -25,6 +25,7 @@ from splitlap.operator.cluster import Cluster
 from splitlap.operator.status import read_status
 from splitlap.storage.checkpoints import RECORD_FILE, Reference
 from splitlap.storage.commit import HEAD_FILE, HEAD_KEY, Commit
+from splitlap.storage.files import write_file
 
 
 def gather(out: Path, logs: list[Path]) -> None:
@@ -64,17 +65,18 @@ class _Gathering(Bench):
         (folder / FAULTS).write_bytes(b"".join(lines))
         _restore_registry(self.request.out / "arms" / name, folder)
         started = min(each["started"] for each in machines.values())
-        ended = max(each["ended"] for each in machines.values())
+        directed = machines[order.offices[0]]
+        ended = directed.get("finished", directed["ended"])
         with patch("splitlap.operator.checkpoints.fetch_copy", _verified_record):
             status = read_status(folder)
             assert status is not None
             figures = run_figures(summarise(status, folder / "nodes", [started], ended), folder)
-        if stopped := machines[order.offices[0]]["stopped"]:
-            figures |= Slice(folder, stopped).figures() | {"stop_seconds": ended - stopped}
-        busy = {host: each["busy_share"] for host, each in machines.items()}
-        busiest = max(busy.get(host, 0) for host in order.offices)
-        figures["notes"].append(f"the busiest machine of offices was {busiest:.0%} busy")
-        return figures | {"busy_shares": busy} | (fault_figures(folder) if faults else {})
+        write_file(folder / MACHINES_FILE, msgspec.json.encode({"hosts": hosts, "of": machines}))
+        if stopped := directed.get("stopped"):
+            figures |= Slice(folder, stopped).figures()
+            figures["stop_seconds"] = directed["ended"] - stopped
+            figures["notes"].append(f"`benchmarks.apart table {folder}` shows where the time went")
+        return figures | (fault_figures(folder) if faults else {})
 
     def _unpack(self, name: str, host: str, folder: Path) -> Any:
         file = f"{name}@{host}.tar.xz"

@@ -27,6 +27,7 @@ from splitlap.storage.registry import Registry, RegistryUnavailable, open_regist
 
 MEETING_SECONDS = 600
 FIGURES_FILE = "machine.json"
+MACHINES_FILE = "machines.json"  # all of those, once they are gathered
 RECORDS = "records"
 OF_A_NODE = ("events*", LOG, HEAD_FILE, STATUS_FILE)
 PACKED = (FIGURES_FILE, FAULTS, RECORDS, *(f"nodes/*/{name}" for name in OF_A_NODE))
@@ -68,7 +69,7 @@ def _run_arm(
             training = takes_part and Training(nodes, order, job, address, cluster, run)
             _meet(registry, "ready", address, machines)
             if training:
-                figures = training.run(registry, arm.faults, run.parent / "cluster")
+                figures = training.run(registry, arm, run.parent / "cluster")
             elif not arm.trains and address in order.servers:
                 figures = measure_capacity(job, run)
         _meet(registry, "done", address, machines if keeps_etcd else 0)

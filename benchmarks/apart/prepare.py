@@ -34,6 +34,7 @@ class Arm(msgspec.Struct):
     trains: bool  # or else it measures capacity
     faults: FaultPlan
     etcd: RegistrySettings
+    to_its_end: bool = False  # after the slice, it is resumed with a limit, and exported
 
     def job_in(self, out: Path, work: Path) -> Job:
         """Finds the job's files in `out`, which may have moved. A random model goes in `work`."""
@@ -125,7 +126,8 @@ class _Preparing(Bench):
         with TemporaryDirectory() as scratch:
             etcd = LocalEtcd(Path(scratch), order.offices[:1]).settings
         etcd = replace(etcd, endpoints=(f"https://{order.offices[0]}:{order.port}",))
-        order.arms[name] = Arm(job, work is not measure_capacity, faults, etcd)
+        to_its_end = inputs.get("to_its_end", False)
+        order.arms[name] = Arm(job, work is not measure_capacity, faults, etcd, to_its_end)
         # No etcd runs yet, so the roster waits in a file for the machine that will start it.
         folder = self.request.out / "arms" / name
         operator = init_cluster(folder, job, RegistrySettings(path=str(folder / "registry.sqlite")))

@@ -1,16 +1,19 @@
 """One machine's nodes during a run, and its share of the faults."""
 
+import threading
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
-import psutil
 from msgspec.structs import replace
 
+from benchmarks.apart.director import TICK_SECONDS, Director, has_begun
+from benchmarks.apart.limit import multiply_adds_a_trip, peak_multiply_adds
 from benchmarks.apart.links import own_links
-from benchmarks.apart.prepare import Order, role
+from benchmarks.apart.prepare import Arm, Order, role
+from benchmarks.apart.sampler import Sampler
 from splitlap.job import Job
 from splitlap.lab import local_cluster
 from splitlap.lab.cores import plan_cores, usable_cores
@@ -23,13 +26,12 @@ from splitlap.lab.launcher import Launcher
 from splitlap.lab.nodes import LOG, Node, Supervisor
 from splitlap.lab.outputs import FAULTS
 from splitlap.lab.run import CLIENT_EXIT_SECONDS, HEAVY_MODULES, NODE_MODULES
-from splitlap.operator.control import request_stop
+from splitlap.operator.control import current_job
 from splitlap.protocol.status import Status
 from splitlap.storage.commit import STATUS_FILE
 from splitlap.storage.registry import Registry, RegistryUnavailable
 
-STATUS_KEY = "bench/status"
-TICK_SECONDS = 0.25
+STATUS_KEY, OVER_KEY = "bench/status", "bench/over"
 OFFICE_CORES = 4  # at most
 # The offices of release 0.2 take no policy.
 POLICY = ["--policy", str(local_cluster.ANY_JOB)] if hasattr(local_cluster, "ANY_JOB") else []
@@ -49,12 +51,15 @@ class Training:
     ) -> None:
         """Does all that takes long, so that the machines can start their nodes together."""
         self._run, self._passed_on = run, dict[Path, bytes]()
-        self._seconds, self._stops = order.seconds, address == order.offices[0]
+        self._order, self._address = order, address
+        self._status: Status | None = None
+        self._peak = peak_multiply_adds() if address in order.servers else None
         hosts = order.hosts(job)
         launcher = cleanup.enter_context(Launcher())
         launcher.preload([*HEAVY_MODULES, *NODE_MODULES])
         model = start_step(cleanup, launcher, check_model, job)()
         launcher.preload(model.modules)
+        self._model = model.folder
         data = prepare_offices(job, run) if address in order.offices else {}
         self._network = own_links(cleanup, job, hosts, address)
         self._supervisor = Supervisor(enrol=lambda _: True, invited=lambda _: True)
@@ -99,39 +104,47 @@ class Training:
             self._nodes[name] = Node(name, role(name), folder, launcher, launch)
             self._supervisor.add(self._nodes[name])
 
-    def run(self, registry: Registry, faults: FaultPlan, operator: Path) -> dict[str, Any]:
-        """Runs until the job ends. A slice, and the times of its faults, begin after a scoring."""
-        started, status, busy, peak = time.time(), None, [], 0.0
-        began = stopped = None
+    def run(self, registry: Registry, arm: Arm, operator: Path) -> dict[str, Any]:
+        """Runs until the director, which is on the offices' first machine, has done."""
+        director = Director(operator, self._model, lambda: self._status)
+        sampler, started = Sampler(self._pids, self._address), time.time()
+        if self._address == self._order.offices[0]:
+            work = director, registry, arm.to_its_end
+            threading.Thread(target=self._direct, args=work, daemon=True).start()
+        with sampler.running():
+            self._tend(registry, arm.faults)
+        self._supervisor.stop("client", CLIENT_EXIT_SECONDS)
+        self._supervisor.stop("server")
+        figures = {"started": started, **director.moments, "samples": sampler.samples}
+        if director.moments:
+            job = current_job(operator)
+            figures |= {"job": job, "multiply_adds": multiply_adds_a_trip(Path(self._model), job)}
+        return figures | {"cores": len(usable_cores()), "peak": self._peak}
+
+    def _direct(self, director: Director, registry: Registry, to_its_end: bool) -> None:
+        try:
+            director.direct(self._order.seconds, to_its_end)
+        finally:
+            registry.put(OVER_KEY, b"yes")
+
+    def _tend(self, registry: Registry, faults: FaultPlan) -> None:
+        is_over, is_timed = False, not self._order.seconds
         with Injector(faults, self._nodes, self._network, self._run / FAULTS) as injector:
-            while not (status and status.ending):
+            while not is_over:
                 time.sleep(TICK_SECONDS)
                 with suppress(RegistryUnavailable):
-                    status = self._share_status(registry)
-                if began or not self._seconds or (status and status.losses and status.version):
-                    began = began or time.time()
-                    injector.tick(time.monotonic(), status)
-                    is_over = self._seconds and time.time() > began + self._seconds
-                    if is_over and self._stops and not stopped:
-                        stopped = time.time()
-                        request_stop(operator)
+                    status = self._status = self._share_status(registry)
+                    is_over = bool(status and status.ending and registry.get(OVER_KEY))
+                if self._status and self._status.ending:
+                    continue  # offices exit now
+                is_timed = is_timed or bool(self._status and has_begun(self._status))
+                if is_timed:
+                    injector.tick(time.monotonic(), self._status)
                 self._supervisor.tend(time.monotonic())
-                peak = max(peak, self._largest_office_mib())
-                percent = psutil.cpu_percent()
-                if status and 0 < status.progress < 1:
-                    busy.append(percent / 100)
-            ended = time.time()
-            self._supervisor.stop("client", CLIENT_EXIT_SECONDS)
-            self._supervisor.stop("server")
-        share = sum(busy) / max(1, len(busy))
-        times = {"started": started, "stopped": stopped, "ended": ended}
-        return times | {"busy_share": share, "peak_office_mib": peak}
 
-    def _largest_office_mib(self) -> float:
-        with suppress(OSError, ValueError, psutil.Error):
-            pid = int((self._run / "nodes" / "client-0" / "pid").read_text())
-            return psutil.Process(pid).memory_info().rss / 2**20
-        return 0
+    def _pids(self) -> list[int]:
+        processes = (node.process for node in self._supervisor.nodes.values())
+        return [x.pid.result() for x in processes if x and x.running and x.pid.done()]
 
     def _share_status(self, registry: Registry) -> Status | None:
         """The leader's machine passes it on. Asking the leader would cost it a handshake each."""

@@ -4,6 +4,9 @@ It needs separate machines: `python -m benchmarks.apart prepare assistant --seco
 not told of that end, so it gets the settings of a whole one. Each office has a few chats among its
 notes, and every twentieth has only chats. Half-way through the slice, a quarter of the offices are
 switched off. The model is random, and only timed. The arms after the second run only if named.
+
+`whole` has every phase of a job. A server is killed and comes back, the offices that left return,
+and after `stop` the job is resumed with a limit, so that it has a round, a verdict and an export.
 """
 
 import random
@@ -26,6 +29,8 @@ from splitlap.storage.files import write_file
 SEEDS = (1,)
 CHAT_SHARE, ONLY_CHATS_EVERY, LEAVING_EVERY = 0.03, 20, 4
 QUESTION_SHARE, ANSWER_SHARE = 0.14, 0.06  # of the piece of text that a chat is made from
+FACTS_EVERY, FACTS = 50, 12  # offices, of which one has so many short answers that want a round
+DEATH_AT, LEAVING_AT, AWAY = 0.3, 0.7, 0.2  # of `whole`'s slice
 ARMS = {
     "async": (),
     "lockstep": ("train.mode=sync",),
@@ -42,28 +47,44 @@ def measure(bench: Bench) -> Iterator[Measure]:
         )
     use_offices(bench)
     runs = run_arms(bench, endure, bench.request.seconds / 2)
+    use_offices(bench, facts=True)
+    faults = _faults_of_whole(bench, bench.request.seconds)
+    settings, inputs = ("train.rounds=1",), {"faults": faults, "to_its_end": True}
+    if whole := bench.arm("whole", endure, *settings, optional=True, **inputs):
+        yield from slice_measures("whole", whole)
     yield from (Measure(f"{name}: stop", run["stop_seconds"], "s") for name, run in runs.items())
     yield from measures(runs)
 
 
-def use_offices(bench: Bench, characters: int = PIECE_CHARACTERS, most: int | None = None) -> None:
+def use_offices(
+    bench: Bench, characters: int = PIECE_CHARACTERS, most: int | None = None, facts: bool = False
+) -> None:
     local, corpus = bench.job.local, bench.request.corpus
-    deal = partial(_deal, corpus, characters, most, local.clients or 1, local.skew)
-    folder = bench.request.out / f"offices-{local.clients}-{local.skew}"
+    deal = partial(_deal, corpus, characters, most, local.clients or 1, local.skew, facts)
+    folder = bench.request.out / f"offices-{local.clients}-{local.skew}{'-facts' * facts}"
     bench.use(path_setting("local.data", made(folder, deal)))
 
 
 def run_arms(
     bench: Bench, work: Callable[..., dict[str, Any]], leaves_at: float
 ) -> dict[str, Figures]:
-    leaving = range(LEAVING_EVERY - 1, bench.job.local.clients or 0, LEAVING_EVERY)
-    kills = (Fault(kind="kill", target=f"client-{n}", at=leaves_at, seconds=1e6) for n in leaving)
-    faults, runs = FaultPlan(fault=tuple(kills)), {}
+    faults, runs = FaultPlan(fault=_leaving(bench, leaves_at, 1e6)), {}
     for name, settings in ARMS.items():
         optional = name not in ("async", "lockstep")
         if run := bench.arm(name, work, *settings, optional=optional, faults=faults):
             runs[name] = run
     return runs
+
+
+def _leaving(bench: Bench, at: float, seconds: float) -> tuple[Fault, ...]:
+    leaving = range(LEAVING_EVERY - 1, bench.job.local.clients or 0, LEAVING_EVERY)
+    return tuple(Fault(kind="kill", target=f"client-{n}", at=at, seconds=seconds) for n in leaving)
+
+
+def _faults_of_whole(bench: Bench, seconds: float) -> FaultPlan:
+    victim = f"server-{bench.job.local.servers - 1}"
+    death = Fault(kind="kill", target=victim, at=DEATH_AT * seconds, seconds=1)
+    return FaultPlan(fault=(death, *_leaving(bench, LEAVING_AT * seconds, AWAY * seconds)))
 
 
 def measures(runs: dict[str, Figures]) -> Iterator[Measure]:
@@ -85,7 +106,13 @@ def measures(runs: dict[str, Figures]) -> Iterator[Measure]:
 
 
 def _deal(
-    corpus: Path, characters: int, most: int | None, offices: int, skew: float, out: Path
+    corpus: Path,
+    characters: int,
+    most: int | None,
+    offices: int,
+    skew: float,
+    facts: bool,
+    out: Path,
 ) -> None:
     pieces = [
         text[start : start + characters]
@@ -105,6 +132,10 @@ def _deal(
             _chat(x) if draws.random() < share and len(x) == characters else {"text": x}
             for x in own
         ]
+        if facts and number % FACTS_EVERY == FACTS_EVERY // 2:
+            rows += (
+                _turns(f"Where is file {number}-{n} kept?", "In room 7.") for n in range(FACTS)
+            )
         (folder := out / f"client-{number}").mkdir(parents=True)
         write_file(folder / "notes.jsonl", msgspec.json.Encoder().encode_lines(rows))
 
@@ -112,5 +143,9 @@ def _deal(
 def _chat(piece: str) -> dict[str, Any]:
     asked = round(QUESTION_SHARE * len(piece))
     answer = piece[asked : asked + round(ANSWER_SHARE * len(piece))]
-    turns = ("user", f"What follows? {piece[:asked]}"), ("assistant", answer)
+    return _turns(f"What follows? {piece[:asked]}", answer)
+
+
+def _turns(question: str, answer: str) -> dict[str, Any]:
+    turns = ("user", question), ("assistant", answer)
     return {"messages": [{"role": role, "content": content} for role, content in turns]}

@@ -335,6 +335,7 @@ async def _set_up(
     else:
         _log.info("Getting the base model and reading your files. This can take some minutes.")
     learner = await asyncio.wrap_future(compute.submit(prepare, options, settings, other))
+    log.write("reached", 0, point="layers")
     is_blind = learner.snapshot.manifest.is_blind
     _log.log(logging.WARNING if is_blind else logging.INFO, "%s", learner.snapshot.describe())
     if copies := await asyncio.to_thread(learner.test.copies_in, learner.snapshot):

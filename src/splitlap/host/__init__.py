@@ -55,6 +55,7 @@ __all__ = [
     "lower_priority",
     "make_private_folder",
     "mapped",
+    "name_thread",
     "on_terminate",
     "open_private",
     "read_at",

@@ -26,7 +26,11 @@ def use_cores(cores: int) -> None:
 
 
 def executor(name: str, cores: int, threads: int = 1) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(threads, name, initializer=use_cores, initargs=(cores,))
+    def begin() -> None:
+        host.name_thread(name)
+        use_cores(cores)
+
+    return ThreadPoolExecutor(threads, name, initializer=begin)
 
 
 class HeapTrimmer:

@@ -65,6 +65,7 @@ class Gathering:
         """Returns once the job is resolved. Raises `RegistryUnavailable`."""
         await asyncio.to_thread(profiles.note_office, self.registry, name, profile)
         self._offices = {**self._offices, name: profile}
+        self._log("reached", point="introduction", client=name)
         while not self.over.is_set():
             try:
                 await asyncio.wait_for(self.over.wait(), LONGEST_SECONDS)
@@ -120,10 +121,12 @@ class Gathering:
                 timing = threads.submit(server_speed, base, cores, self._require_unresolved)
                 speed = await asyncio.wrap_future(timing)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
+        self._log("reached", point="timing")
         self._is_delicate = await asyncio.to_thread(
             _needs_fine_bits, base, job, self._require_unresolved
         )
         self._speed = speed
+        self._log("reached", point="probe")
 
     def _require_unresolved(self) -> None:
         """Ends a probe that can change nothing, or a slow server would miss the job's start."""

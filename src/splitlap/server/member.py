@@ -512,7 +512,8 @@ class Member:
         self, ours: dict[str, Settlement], merge: PartialMerge, terms: list[Term]
     ) -> dict[str, Settlement]:
         """Adds the gradients that their homes took to this server's part of the closed version."""
-        theirs = exchange(self.replica._collective, ours)
+        with self.replica.stopwatch.timing("loans"):
+            theirs = exchange(self.replica._collective, ours)
         for done, joined in self.shard.lending.gradients(theirs):
             self._accumulate(done, joined)
             if self._has_shared_part(done):
@@ -587,7 +588,7 @@ class Member:
         fields = step_event(
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
-        fields |= replica.made._asdict() | replica.factors.logged()
+        fields |= replica.made._asdict() | replica.factors.logged() | replica.stopwatch.lap()
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
@@ -818,5 +819,6 @@ class Member:
 
     async def _report_copied(self, at_barrier: asyncio.Future[AtBarrier]) -> None:
         digest = (await at_barrier).digest
+        self.log.write("reached", self.generation, point="copy")
         await asyncio.to_thread(self.log.sync)  # so that the audit can account for what commits
         self.to_leader(t.Copied(digest))

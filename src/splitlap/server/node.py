@@ -163,13 +163,16 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
                 await supplies.start()
         with activity.doing("check"):
             await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
+        log.write("reached", watch.commit.generation, point="model")
         await node.gathering.run(folder, options.cores, options.device)
+        log.write("reached", watch.commit.generation, point="decision")
         with activity.doing("layers"):
             engine = await asyncio.to_thread(
                 Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
             )
             await engine.load(watch.job)
             await asyncio.to_thread(require_unchanged, node.model, folder)
+        log.write("reached", watch.commit.generation, point="layers")
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
 

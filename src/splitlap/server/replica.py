@@ -204,9 +204,10 @@ class Replica:
         return int(self._gather(self._gradient.new_tensor([own]), [1] * len(self._sizes)).max())
 
     def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
-        (sent, rounded), terms = self._crossing.pieces(self._gradient), []
-        if rounded is not None:  # so that rounding needs no wider tolerance
-            terms.append(Term(checksums.change(checksum(self._gradient), rounded)))
+        with self.stopwatch.timing("coding"):
+            (sent, rounded), terms = self._crossing.pieces(self._gradient), []
+            if rounded is not None:  # so that rounding needs no wider tolerance
+                terms.append(Term(checksums.change(checksum(self._gradient), rounded)))
         with self.stopwatch.timing("reduce"):
             total = self._reduce(sent)
         if self._waiting:
@@ -252,9 +253,10 @@ class Replica:
         own = self.weights.split(self._sizes)[self._collective.rank]
         with self.stopwatch.timing("optimizer"):
             change = self._optimizer.change(gradient, step, norm, own)
-        change = self._crossing.coded(hardshrink(change, SMALLEST_CHANGE))
+            change = self._crossing.coded(hardshrink(change, SMALLEST_CHANGE))
         with self.stopwatch.timing("gather"):
             changes = self._gather(change, self._crossing.lengths)
+        with self.stopwatch.timing("adding"):
             self.weights = self._crossing.changed(self.weights, changes)
         return self.weights
 

@@ -417,6 +417,7 @@ class Tier:
             keep_stranded, self.watch.folder, reference.generation, number, stranded, is_salvage
         )
         problem = await self.copies.keep(reference, sources, lines if stranded else None)
+        self.log.write("reached", reference.generation, point="store", checkpoint=number)
         self._to_leader(leader, f.Stored(number, problem, is_salvage))
 
     # Following.
@@ -585,6 +586,7 @@ class Tier:
         engine, to_leader = self._engine, partial(self._to_leader, leader)
         await engine.load(begin.job)
         start = await engine.fitted(start, begin.job)
+        self.log.write("reached", begin.generation, point="checkpoint")
         stepped_bytes = start.server.nbytes + start.client.nbytes
         silence = f.SILENCE_SECONDS + stepped_bytes / SLOWEST_STEP_BYTES_A_SECOND
         try:

@@ -18,7 +18,7 @@ STOP_SIGNALS = {
 START_METHOD = "fork"  # for `multiprocessing`
 DEAF_TO_CTRL_C: Mapping[str, Any] = {"process_group": 0}  # for `Popen`
 
-PR_SET_PDEATHSIG = 1
+PR_SET_PDEATHSIG, PR_SET_NAME = 1, 15
 NICENESS = 10
 TIMERS = {"file": signal.ITIMER_PROF, "part": signal.ITIMER_VIRTUAL}
 
@@ -34,6 +34,11 @@ def after_fork(action: Callable[[], object]) -> None:
 def lower_priority() -> None:
     """Of the calling thread, and of all that it starts."""
     os.nice(NICENESS)
+
+
+def name_thread(name: str) -> None:
+    """Names the calling thread, and all that it starts, for `top -H` and profilers."""
+    ctypes.CDLL(None).prctl(PR_SET_NAME, name.encode())
 
 
 def end_with(parent: int) -> bool:

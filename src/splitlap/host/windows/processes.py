@@ -62,6 +62,10 @@ def _job_around(process: Any, flags: int) -> Any:
     return job
 
 
+def name_thread(name: str) -> None:
+    pass
+
+
 def end_with(parent: int) -> bool:
     """The parent is given the only handle to this process's job."""
     own = win32api.GetCurrentProcess()

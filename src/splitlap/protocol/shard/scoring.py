@@ -66,6 +66,7 @@ class Scoring:
         self._largest = max(map(self._bytes_of, self.due), default=self._largest)
         for session in self.due:
             session.is_scoring = True
+        self.core.log("reached", point="scoring", offices=len(self.due))
         block = EARLIER if order.kept else UNTRAINED
         self._block = m.Block(block, earlier, True, False) if earlier else self.feed.saved
 
@@ -80,6 +81,7 @@ class Scoring:
             session.base_loss = None
             self._begin(session, now)
         if not self.due and not self._under_way:
+            self.core.log("reached", point="scores")
             self.core.emit(Send(t.Scored()))
             self._order = None
 
