@@ -11,16 +11,22 @@ from tempfile import TemporaryDirectory
 from benchmarks.bench import trip_length
 from splitlap.job import Job
 
-TURNS, SUMS, TRIALS = 20_000_000, 24, 4
-PRODUCTS = 64  # in one instruction
+TURNS, SUMS, TRIALS = 40_000_000, 12, 4
+# By the processor's flag: the registers, the products in one step, and that step for sum `n`.
+STEPS = {
+    "avx512_vnni": ("zmm", 64, "vpdpbusd {r}12,{r}13,{r}{n};"),
+    "avx2": ("ymm", 32, "vpmaddubsw {r}12,{r}13,{r}14; vpaddw {r}14,{r}{n},{r}{n};"),
+}
 
 
 def peak_multiply_adds() -> float | None:
-    """Returns those of a second, in a loop on registers on all cores at once. It needs VNNI."""
-    if "avx512_vnni" not in Path("/proc/cpuinfo").read_text():
+    """Returns those of a second, in a loop on registers on all cores at once."""
+    flags = Path("/proc/cpuinfo").read_text().split()
+    if not (usable := [each for flag, each in STEPS.items() if flag in flags]):
         return None
-    filling = "".join(f"vmovups {4 * n}(%1),%%zmm{n};" for n in range(SUMS + 2))
-    sums = "".join(f"vpdpbusd %%zmm{SUMS},%%zmm{SUMS + 1},%%zmm{n};" for n in range(SUMS))
+    registers, products, step = usable[0]
+    filling = "".join(f"vmovups {4 * n}(%1),%%{registers}{n};" for n in range(SUMS + 2))
+    sums = "".join(step.format(r=f"%%{registers}", n=n) for n in range(SUMS))
     loop = f'"{filling} .p2align 6; 1: {sums} dec %0; jnz 1b; vzeroupper"'
     source = f'void run(long n, char *x) {{ __asm__ volatile({loop} : "+r"(n) : "r"(x) : "cc"); }}'
     with TemporaryDirectory() as folder:
@@ -35,7 +41,7 @@ def peak_multiply_adds() -> float | None:
             began = time.perf_counter()
             list(threads.map(lambda _: run(ctypes.c_long(TURNS), values), range(cores)))
             seconds.append(time.perf_counter() - began)
-    return cores * TURNS * SUMS * PRODUCTS / min(seconds)
+    return cores * TURNS * SUMS * products / min(seconds)
 
 
 def multiply_adds_a_trip(folder: Path, job: Job) -> int:
