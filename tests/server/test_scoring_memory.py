@@ -30,7 +30,7 @@ def test_each_office_gets_its_own_order_and_layers_from_one_copy_of_the_block(ki
         orders = [m.Block((1, 2), block, True, False)] * OFFICES
     tracemalloc.start()
     for link, order in enumerate(orders):
-        Member._carry_out(member, ToClient(link, order))
+        Member._to_office(member, ToClient(link, order))
     held = tracemalloc.get_traced_memory()[0]
     tracemalloc.stop()
     assert held < 2 * SIZE

@@ -9,6 +9,7 @@ import os
 import shutil
 import threading
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -1072,9 +1073,10 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             await leader.take_commit()
             begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
             member = Mock(_channels={0: Mock()}, _marks=begin.marks)
-            Member._carry_out(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
+            Member._to_office(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
             welcome = member._channels[0].send.call_args.args[0]
             channel = Mock(receive=AsyncMock(side_effect=[welcome, ChannelClosed("")]))
+            office._take_welcome = partial(Office._take_welcome, office)
             with suppress(ChannelClosed):
                 await Office._listen(office, channel)
             tier.stop(name)

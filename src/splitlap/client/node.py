@@ -68,6 +68,10 @@ TOOK_NO_PART = (
     "box, its text is not in the model. To add it, ask the operator for `splitlap resume`."
 )
 LEFT_OUT = "Job {} does not include this office. Waiting for one that does."
+BAD_PAYLOAD = (
+    "%s sent something unusable (%s). Going back to what is saved. "
+    "If this happens again, tell the operator."
+)
 
 _log = logging.getLogger(__name__)
 
@@ -232,83 +236,101 @@ async def _sit_out_job(dialler: Dialler, error: Exception) -> None:
 
 async def _train(dialler: Dialler, compute: Executor, log: EventLog) -> Ending:
     """Through any number of connections. "stopped" means that another job has taken its place."""
-    options, office = dialler.options, None
-    snapshot = options.job_folder / SNAPSHOT
-    on_trial = not snapshot.exists()
-    incarnation = 0  # the process's, or an older copy would pass for a new one after a resume
+    sessions = _Sessions(dialler, compute, log)
     while True:
         channel, settings = await _connect(dialler)
-        if settings.id != options.job:
+        if settings.id != dialler.options.job:
             channel.close()
             return "stopped"
-        try:
-            if not settings.resolved:
-                office, resolved = None, await introduce(dialler, channel, settings, compute)
-                if resolved is None or _objection(options, resolved):
-                    channel.close()
-                    continue
-                settings = resolved
-            if office is None or office.is_astray or office.settings != lasting(settings):
-                office = None  # its memory is needed for the new one
-                gc.collect()  # an error that ended its session refers to it
-                with telling_progress(channel, options.hours):
-                    office = await _set_up(dialler, settings, compute, log)
-                on_trial = on_trial or office.learner.snapshot.is_fresh  # after a damaged one
-            office.take_new_parts()
-        except OutOfHours:
-            office = None
-            channel.close("the office's working hours are over")
-            continue
-        await office.catch_up()
-        if not settings.ending and dialler.leaves_if_untrusted(channel):
-            continue
-        office.core.incarnation = incarnation
-        try:
-            ending = await office.session(channel)
-        except UserError:
-            if on_trial and not office.core.generation:  # or it would hide the right --data
-                await asyncio.to_thread(office.parts.stop)
-                snapshot.unlink(missing_ok=True)
-            raise
-        except FilesExcluded:
-            on_trial = on_trial and not office.core.generation
-            incarnation = office.core.incarnation
-            office, ending = None, None  # setting up again withdraws them
-        except CodecError as error:
-            on_trial = on_trial and not office.core.generation
-            _log.warning(
-                "%s sent something unusable (%s). Going back to what is saved. "
-                "If this happens again, tell the operator.",
-                printable(dialler.address),
-                error,
-            )
-            incarnation = office.core.incarnation
-            office, ending = None, None  # half of that message may have been acted on
-            dialler.avoid()
-            await asyncio.sleep(BAD_PAYLOAD_SECONDS)
-        else:
-            incarnation = office.core.incarnation
-            on_trial = on_trial and not office.core.generation  # a later `Office` starts at 0
-        if office is not None and (other := office.other_text):
-            if options.reread:
-                _log.warning(
-                    OTHER_TEXT if options.reread == "changes" else "Adding the whole folder."
-                )
-            office = None
-            with suppress(OutOfHours):  # the servers will say so again
-                office = await _set_up(dialler, settings, compute, log, other)
-        if office is not None:
-            await office.sit_out_pause()
-            await office.wait_if_behind()
-        if ending is not None and ending in LAST_ENDINGS:
+        ending = await sessions.train_over(channel, settings)
+        if ending in LAST_ENDINGS:
             return ending
         if ending is not None:
             channel, settings = await _connect(dialler)
-            if settings.ending and settings.id == options.job:
+            if settings.ending and settings.id == dialler.options.job:
                 why = f"The job has {ending}. Waiting for the operator to resume it."
                 await _stand_by(dialler, channel, why)
             else:
                 dialler.put_back(channel, settings)
+
+
+class _Sessions:
+    """What lasts from one connection of a job to the next."""
+
+    def __init__(self, dialler: Dialler, compute: Executor, log: EventLog) -> None:
+        self._dialler, self._compute, self._log = dialler, compute, log
+        self._office: Office | None = None
+        self._snapshot = dialler.options.job_folder / SNAPSHOT
+        self._on_trial = not self._snapshot.exists()  # until a server has welcomed its text
+        self._incarnation = 0  # the process's, or an older copy would pass for a new one
+
+    async def train_over(self, channel: Channel, settings: m.Settings) -> Ending | None:
+        try:
+            if not settings.resolved:
+                self._office = None
+                resolved = await introduce(self._dialler, channel, settings, self._compute)
+                if resolved is None or _objection(self._dialler.options, resolved):
+                    channel.close()
+                    return None
+                settings = resolved
+            await self._get_ready(channel, settings)
+        except OutOfHours:
+            self._office = None
+            channel.close("the office's working hours are over")
+            return None
+        if not settings.ending and self._dialler.leaves_if_untrusted(channel):
+            return None
+        ending = await self._session(channel)
+        await self._recover(settings)
+        return ending
+
+    async def _get_ready(self, channel: Channel, settings: m.Settings) -> None:
+        if not self._office or self._office.is_astray or self._office.settings != lasting(settings):
+            self._office = None  # its memory is needed for the new one
+            gc.collect()  # an error that ended its session refers to it
+            with telling_progress(channel, self._dialler.options.hours):
+                self._office = await _set_up(self._dialler, settings, self._compute, self._log)
+            if self._office.learner.snapshot.is_fresh:  # after a damaged one
+                self._on_trial = True
+        self._office.take_new_parts()
+        await self._office.catch_up()
+
+    async def _session(self, channel: Channel) -> Ending | None:
+        office = self._office
+        assert office is not None
+        office.core.incarnation = self._incarnation
+        try:
+            return await office.session(channel)
+        except UserError:
+            if self._on_trial and not office.core.generation:  # or it would hide the right --data
+                await asyncio.to_thread(office.parts.stop)
+                self._snapshot.unlink(missing_ok=True)
+            raise
+        except FilesExcluded:
+            self._office = None  # setting up again withdraws them
+        except CodecError as error:
+            _log.warning(BAD_PAYLOAD, printable(self._dialler.address), error)
+            self._office = None  # half of that message may have been acted on
+            self._dialler.avoid()
+            await asyncio.sleep(BAD_PAYLOAD_SECONDS)
+        finally:
+            self._incarnation = office.core.incarnation
+            if office.core.generation:  # a later `Office` starts at 0
+                self._on_trial = False
+        return None
+
+    async def _recover(self, settings: m.Settings) -> None:
+        """Deals with whatever ended the session, before the office dials again."""
+        dialler, reread = self._dialler, self._dialler.options.reread
+        if self._office and (other := self._office.other_text):
+            if reread:
+                _log.warning(OTHER_TEXT if reread == "changes" else "Adding the whole folder.")
+            self._office = None
+            with suppress(OutOfHours):  # the servers will say so again
+                self._office = await _set_up(dialler, settings, self._compute, self._log, other)
+        if self._office:
+            await self._office.sit_out_pause()
+            await self._office.wait_if_behind()
 
 
 async def _wait_for_hours(options: OfficeOptions) -> None:
@@ -328,7 +350,7 @@ async def _set_up(
     compute: Executor,
     log: EventLog,
     other: Account | None = None,
-) -> "Office":
+) -> Office:
     options = dialler.options
     if (options.job_folder / SNAPSHOT).exists() and not options.reread:
         _log.info("Loading the base model, and your text as it was when it was last read.")

@@ -267,7 +267,6 @@ class Office:
             channel.close("the office has failed")
 
     async def _listen(self, channel: Channel) -> Ending | None:
-        manifest = self.learner.snapshot.manifest
         while True:
             message = await channel.receive(FROM_SERVER)
             leads_to_work = isinstance(message, m.Welcome | m.Credit | m.Collect | m.Evaluate)
@@ -285,41 +284,13 @@ class Office:
                 case m.Credit(progress=progress):
                     self._job_progress = progress
                 case m.Saved(account=account):
-                    self._loop.run_in_executor(None, self.log.sync)  # for the audit
-                    self._record()
-                    if self._results:
-                        note_trial(self.dialler.options.folder, "trained")
-                    self.dialler.worked()
-                    total = account.total(self.core.train.epochs)
-                    self.dialler.commentary.progress(
-                        len(account.saved), total, self._job_progress, account.rereads.was_reread
-                    )
+                    self._note_saved(account)
                 case m.Evaluate() | m.HeldOutOutput():
                     self.compute.submit(self._compute, [message], channel, self.core.session)
                     continue
-                case m.Welcome(account=account) if manifest.is_overtaken(account):
-                    if not self.dialler.options.reread:
-                        raise UserError(OVERTAKEN)
-                    self.other_text = account
-                    return None
-                case m.Welcome(generation):
-                    if generation < self.core.generation:
-                        raise ChannelClosed("it is behind the other servers")
-                    if self._mark and self._mark[0] not in message.marks:
-                        self.is_astray = True
+                case m.Welcome():
+                    if not self._take_welcome(message, channel):
                         return None
-                    self._mark = message.marks[-1:]
-                    if self._has_new_parts or not self.core.generation:
-                        self._note_accepted(generation)
-                    self.dialler.served()
-                    job_folder = self.dialler.options.job_folder
-                    self.learner.snapshot.note_ledger(job_folder, message.account)
-                    self._say(f"Training with {self.dialler.address}.")
-                    self.compute.submit(self._compute, [message], channel, self.core.session)
-                    if self.learner.snapshot.has_feedback and not message.takes_feedback:
-                        self.dialler.commentary.say(NO_FEEDBACK, gap=FOLDER_SECONDS)
-                    if message.round:
-                        self._note_round(message.round)
                 case m.Regroup():
                     self._is_regrouping = True
                     return None
@@ -345,6 +316,41 @@ class Office:
                     self._record()
                     return ending
             self._carry_out(self.core.receive(message), channel)
+
+    def _take_welcome(self, welcome: m.Welcome, channel: Channel) -> bool:
+        """Tells whether the office may train, or must first be set up again."""
+        snapshot = self.learner.snapshot
+        if snapshot.manifest.is_overtaken(welcome.account):
+            if not self.dialler.options.reread:
+                raise UserError(OVERTAKEN)
+            self.other_text = welcome.account
+            return False
+        if welcome.generation < self.core.generation:
+            raise ChannelClosed("it is behind the other servers")
+        if self._mark and self._mark[0] not in welcome.marks:
+            self.is_astray = True
+            return False
+        self._mark = welcome.marks[-1:]
+        if self._has_new_parts or not self.core.generation:
+            self._note_accepted(welcome.generation)
+        self.dialler.served()
+        snapshot.note_ledger(self.dialler.options.job_folder, welcome.account)
+        self._say(f"Training with {self.dialler.address}.")
+        self.compute.submit(self._compute, [welcome], channel, self.core.session)
+        if snapshot.has_feedback and not welcome.takes_feedback:
+            self.dialler.commentary.say(NO_FEEDBACK, gap=FOLDER_SECONDS)
+        if welcome.round:
+            self._note_round(welcome.round)
+        return True
+
+    def _note_saved(self, account: Account) -> None:
+        self._loop.run_in_executor(None, self.log.sync)  # for the audit
+        self._record()
+        if self._results:
+            note_trial(self.dialler.options.folder, "trained")
+        self.dialler.worked()
+        total, was_reread = account.total(self.core.train.epochs), account.rereads.was_reread
+        self.dialler.commentary.progress(len(account.saved), total, self._job_progress, was_reread)
 
     def _take_other_text(self, account: Account) -> None:
         self._may_be_behind &= self.learner.snapshot.account(1).precedes(account)

@@ -556,54 +556,79 @@ class Failover(Core):
             self.emit(f.AskToStore(server))
 
     def _steer(self, leader: Leader) -> None:
-        view, now, lineup = self.view, self.now, self.lineup
-        self._steer_at = now + STEER_SECONDS
+        self._steer_at = self.now + STEER_SECONDS
         self._note_save()
+        self._pass_on_view(leader)
+        self._regroup_without_laggards(leader)
+        if self.view.job != leader.job or self.view.upgraded != self._began_upgraded:
+            self._regroup(leader)
+        self._regroup_for_partings(leader)
+        self._regroup_for_newcomers(leader)
+        self._end_if_in_vain(leader)
+
+    def _pass_on_view(self, leader: Leader) -> None:
+        view = self.view
         leader.set_roster(view.clients, view.dismissed)
-        is_alone = needs_witness(len(view.servers)) and not lineup.linked
+        is_alone = needs_witness(len(view.servers)) and not self.lineup.linked
         awaits_witness = is_alone and not view.stop_requested  # none may ever come
-        leader.excuse_absence(awaits_witness or not knows_roster(view.seen_at, now))
+        leader.excuse_absence(awaits_witness or not knows_roster(view.seen_at, self.now))
         if view.stop_requested:
             leader.request("stopped")
         else:
             leader.lift_stop()
-        self._held_up_seconds += STEER_SECONDS * leader.placement.share_held_up(now)
+
+    def _regroup_without_laggards(self, leader: Leader) -> None:
+        self._held_up_seconds += STEER_SECONDS * leader.placement.share_held_up(self.now)
         has_repaid = REGROUP_SECONDS + self._held_up_seconds >= self._regrouping_seconds
-        if laggards := leader.laggards if has_repaid else []:
+        if has_repaid and (laggards := leader.laggards):
             self._leave_out(laggards, leader)
-        if laggards or view.job != leader.job or view.upgraded != self._began_upgraded:
             self._regroup(leader)
-        is_left = self._leave_by < inf or not lineup.leaving.isdisjoint(self._members)
+
+    @property
+    def _loses_a_member(self) -> bool:
+        return self._leave_by < inf or not self.lineup.leaving.isdisjoint(self._members)
+
+    def _regroup_for_partings(self, leader: Leader) -> None:
+        lineup, now = self.lineup, self.now
+        is_left = self._loses_a_member or (self._needs_spares and bool(lineup.leaving))
         is_sick = self.name in self.probation.out(now) and len(self._members) > 1
-        loses_spare = self._needs_spares and bool(lineup.leaving)
-        leader.put_off_regrouping(self._cannot_save and not (is_left or loses_spare))
-        if is_left or loses_spare or is_sick or lineup.must_go(now).keys() & self._members:
+        leader.put_off_regrouping(self._cannot_save and not is_left)
+        if is_left or is_sick or lineup.must_go(now).keys() & self._members:
             self._parting_since = min(self._parting_since, now)
             leader.note_deadline()
             self._regroup(leader)
+
+    def _regroup_for_newcomers(self, leader: Leader) -> None:
         if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
-            self._unscored = leader.history.latest_checkpoint, now
+            self._unscored = leader.history.latest_checkpoint, self.now
         if self._draining and self._join_is_urgent(leader):
             leader.request("regroup", urgent=True)
-        newcomers = set(lineup.eligible(view.servers, now)) - set(self._members)
+        newcomers = set(self.lineup.eligible(self.view.servers, self.now)) - set(self._members)
         if self._is_worth_regrouping(len(newcomers)) and not (self._probing or self._draining):
             self._probe()
-        if lineup.linked or leader.directory.owners or view.alive == 1:
-            self._accompanied_at = now
-        stuck = now - self.replication.stuck_since > STUCK_DRAIN_SECONDS
-        self._unreached_by = (self._unreached_by - lineup.linked) & {*view.servers}
+
+    def _should_yield(self) -> bool:
+        """Tells whether the copies have long lacked a server that might reach another leader."""
+        linked, now = self.lineup.linked, self.now
+        self._unreached_by = (self._unreached_by - linked) & {*self.view.servers}
         is_cause = self._is_short and self._unreached_by
         self._short_since = min(self._short_since, now) if is_cause else inf
-        yields = lineup.linked and now >= max(self._short_since + SHORT_SECONDS, self._yields_from)
+        return bool(linked) and now >= max(self._short_since + SHORT_SECONDS, self._yields_from)
+
+    def _end_if_in_vain(self, leader: Leader) -> None:
+        view, now, yields = self.view, self.now, self._should_yield()
+        if self.lineup.linked or leader.directory.owners or view.alive == 1:
+            self._accompanied_at = now
+        is_stuck = self._draining and now - self.replication.stuck_since > STUCK_DRAIN_SECONDS
         if now - self._accompanied_at > LONELY_SECONDS:
             self._stand_down("no server or office can reach this one")
         elif yields:
             self._yields_from = now + self._yield_gap
             self._yield_gap = min(2 * self._yield_gap, LONGEST_YIELD_GAP_SECONDS)
             self._stand_down("a server that is needed for the copies cannot reach this one")
-        elif is_left and self._is_hopeless:
+        elif self._loses_a_member and self._is_hopeless:
             self.end("a server is leaving, and too few are up to save the tier's work", now)
-        elif is_left and self._draining and stuck and not view.stop_requested:
+        elif self._loses_a_member and is_stuck and not view.stop_requested:
             self.end("the checkpoint before a regrouping cannot be saved", now)
 
     def _join_is_urgent(self, leader: Leader) -> bool:

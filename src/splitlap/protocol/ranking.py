@@ -16,7 +16,7 @@
 """
 
 from statistics import median_high, median_low
-from typing import Self
+from typing import NamedTuple, Self
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from splitlap.protocol.scores import (
     DIVERGED_NATS,
     FINAL_NATS,
     Candidate,
+    Rise,
     Sums,
     chance_between,
     most_of,
@@ -34,6 +35,19 @@ from splitlap.protocol.scores import (
 
 NEARLY_ALL = 0.8  # of the steps since the best
 MOST_HELD = 3
+
+
+class Contest(NamedTuple):
+    """What a new checkpoint is set against, and how far it rose over each. None: few can tell."""
+
+    best: Candidate
+    rival: Candidate | None = None
+    rise: Rise | None = None
+    over_rival: Rise | None = None
+
+    @property
+    def has_unbeaten_rival(self) -> bool:
+        return self.rival is not None and 0 < self.rival.number < self.best.number
 
 
 class Ranking(Struct, frozen=True):
@@ -157,45 +171,63 @@ class Ranking(Struct, frozen=True):
         if new.number == best.number or not (best.number or best.scores):
             return replace(self, best_checkpoint=new.number, rise=0)
 
-        rival = None if self.rival is None else self.row(self.rival)
-        rise, over_rival = rise_between(best, scored, voters), None
-        if rival and rival.number < new.number:
-            over_rival = rise_between(rival, scored, voters)
-        if rival and over_rival and (rise is None or over_rival > rise):
-            # Uncompared, only a few's choice gives way, and only to one that beats this one.
-            is_ruin = over_rival.nats > max(DIVERGED_NATS, 2 * over_rival.chance)
-            goes_back = is_ruin or (rival.number < best.number and over_rival.nats > 0)
-            if rise or not best.number or (goes_back and best.number not in self.held):
-                best, rival, rise, over_rival = rival, best, over_rival, rise
-            elif is_ruin:
-                rise = over_rival
+        contest = self._contest(scored, voters)
+        best, rise = contest.best, contest.rise
         # Offices that came after the best can still compare with no training at all.
         if rise is None and (over_base := rise_between(self.row(0), scored, voters)):
-            if over_base.nats <= 0 and not best.number:
+            if over_base.nats > 0:
+                rise = over_base
+            elif not best.number:
                 return replace(self._placed(new, best), judged=new.number, rise=0)
-            rise = over_base if over_base.nats > 0 else None
+        if _is_no_worse(best, scored, voters) and (rise is None or rise.nats <= 0):
+            return self._with_new_best(contest, new, voters)
+        if rise is None:
+            return self._with_doubt(contest, scored, voters)
+        ranking = replace(self._placed(best, contest.rival), judged=new.number)
+        return replace(ranking, rise=rise.nats, chance=rise.chance, is_early=rise.is_early)
 
-        is_unbeaten = rival is not None and 0 < rival.number < best.number
-        rises = rises_between(best.scores, scored.scores)
-        scorers = len(best.scores) + (len(best.lacks) if best.number else 0)
-        is_no_worse = len(rises) >= most_of(min(scorers, voters)) and median_high(rises) <= 0
-        if is_no_worse and (rise is None or rise.nats <= 0):
-            if not new.speaks_for(voters):
-                rival = best if best.speaks_for(voters) else rival
-                return replace(self._placed(new, rival), rise=0)
-            if rival and (over_rival or not (rival.speaks_for(voters) or is_unbeaten)):
-                rival = None
-            return replace(self._placed(new, rival), judged=new.number, rise=0)
-        if rise is not None:
-            ranking = replace(self._placed(best, rival), judged=new.number)
-            return replace(ranking, rise=rise.nats, chance=rise.chance, is_early=rise.is_early)
-        beats_rival = over_rival is not None and over_rival.nats <= 0
-        if not rival or beats_rival or (len(new.scores) > len(rival.scores) and not is_unbeaten):
+    def _contest(self, scored: Candidate, voters: int) -> Contest:
+        """The rival takes the best's place if this one falls further short of it."""
+        best, rise = self._best, rise_between(self._best, scored, voters)
+        if self.rival is None:
+            return Contest(best, rise=rise)
+        rival = self.row(self.rival)
+        over_rival = rise_between(rival, scored, voters) if rival.number < scored.number else None
+        if over_rival is None or (rise and over_rival <= rise):
+            return Contest(best, rival, rise, over_rival)
+        # Uncompared, only a few's choice gives way, and only to one that beats this one.
+        is_ruin = over_rival.nats > max(DIVERGED_NATS, 2 * over_rival.chance)
+        goes_back = is_ruin or (rival.number < best.number and over_rival.nats > 0)
+        if rise or not best.number or (goes_back and best.number not in self.held):
+            return Contest(best=rival, rival=best, rise=over_rival, over_rival=rise)
+        return Contest(best, rival, over_rival if is_ruin else None, over_rival)
+
+    def _with_new_best(self, contest: Contest, new: Candidate, voters: int) -> Self:
+        best, rival = contest.best, contest.rival
+        if not new.speaks_for(voters):
+            return replace(self._placed(new, best if best.speaks_for(voters) else rival), rise=0)
+        is_strong = rival and (rival.speaks_for(voters) or contest.has_unbeaten_rival)
+        stays = is_strong and not contest.over_rival
+        return replace(self._placed(new, rival if stays else None), judged=new.number, rise=0)
+
+    def _with_doubt(self, contest: Contest, scored: Candidate, voters: int) -> Self:
+        """Too few can compare it with the best, so it may only become the rival."""
+        best, rival, new = contest.best, contest.rival, self.row(scored.number)
+        beats_rival = contest.over_rival is not None and contest.over_rival.nats <= 0
+        has_more_scores = rival is not None and len(new.scores) > len(rival.scores)
+        if rival is None or beats_rival or (has_more_scores and not contest.has_unbeaten_rival):
             rival = new
-        doubt = median_low(rises or [0])
+        doubt = median_low(rises_between(best.scores, scored.scores) or [0])
         is_clear = doubt > FINAL_NATS and doubt > chance_between(best, scored)
         heeds = is_clear and _may_go_back(best, scored, voters)
         return replace(self._placed(best, rival), doubt=doubt, heeds_doubt=heeds)
+
+
+def _is_no_worse(best: Candidate, scored: Candidate, voters: int) -> bool:
+    """Applies rule 2."""
+    rises = rises_between(best.scores, scored.scores)
+    scorers = len(best.scores) + (len(best.lacks) if best.number else 0)
+    return len(rises) >= most_of(min(scorers, voters)) and median_high(rises) <= 0
 
 
 def _unscored(rows: list[Candidate], scored: Candidate) -> dict[int, set[str]]:

@@ -405,16 +405,8 @@ class Member:
         match effect:
             case Log(event, fields):
                 self.log.write(event, self.generation, **fields)
-            case s.ToClient(link, m.Block() | m.Evaluate() as order) if link in self._channels:
-                payload = self._own_layers(order, self._channels[link].peer.name)
-                self._channels[link].send(Spliced(order, payload) if payload else order)
-            case s.ToClient(link, message, report_flush) if link in self._channels:
-                if isinstance(message, m.Welcome):
-                    message = replace(message, marks=self._marks, start=self._start_for(link))
-                if isinstance(message, m.Collect):
-                    self._set_limit(link)
-                flushed = partial(self._flushed, link) if report_flush else None
-                self._channels[link].send(message, flushed)
+            case s.ToClient(link) if link in self._channels:
+                self._to_office(effect)
             case Send(t.Closed(is_merge=True) as closed):
                 lines = b"".join(self._lines.popleft() for _ in range(len(self._lines)))
                 self.to_leader(replace(closed, lines=packed_lines(lines)))
@@ -430,48 +422,130 @@ class Member:
             case ToHome(home, answer):
                 self.loans.answer(home, answer)
             case s.Accumulate():
-                done, self._done = self._done, None
-                assert done is not None
-                self._version_terms.append(Term(done.checksum, effect.count))
-                if not effect.is_lent:
-                    self._run(self._tier, None, self._accumulate, done, effect)
-                if self.job.model.cuts or self.job.model.rehearsal:
-                    self._merge.ages.append(self._served_ages[effect.lag])
-                if not effect.is_lent and self._has_shared_part(done):
-                    merge = self._merge, self._merge_terms
-                    self._run(self._folder, None, self._fold_own, *merge, done, effect)
+                self._join(effect)
             case s.TargetPass() | s.AnchorPass():
                 self._start_anchor(effect)
             case s.JoinAnchor():
                 self._join_anchor(effect)
             case s.Step():
                 self._step(effect)
-            case s.HeldOutPass(requests, of_base):
-                items = [self._item(x.client, payload, held_out=True) for x, payload in requests]
-                for item, (session, _) in zip(items, requests, strict=True):
-                    item.reference = session.reference
-                task, weights = Task("held out", items), self._scored_weights
-                if of_base and self.job.model.adapter == "full":  # which starts from the base
-                    running = asyncio.ensure_future(self._reference.run(self.lanes.run, task))
-                    self.poller.watch(running, partial(self._pass_finished, effect))
-                else:
-                    self._start(effect, task, torch.zeros_like(weights) if of_base else weights)
+            case s.HeldOutPass():
+                self._start_held_out(effect)
             case s.Fold(client):
                 assert self._contribution is not None
                 folded_in = partial(self._folded, client)
                 merge = self._merge, self._merge_terms
                 self._run(self._folder, folded_in, self._fold, *merge, effect, *self._contribution)
-            case s.HangUp(link, reason, last_words) if link in self._channels:
-                channel, self._hang_ups[link] = self._channels.pop(link), effect
-                if last_words is None:
-                    channel.close(reason)
-                else:
-                    channel.send(last_words)
-                    self.poller.spawn(channel.finish())
+            case s.HangUp(link) if link in self._channels:
+                self._hang_up(effect)
+
+    def _to_office(self, sending: s.ToClient) -> None:
+        link, message, channel = sending.link, sending.message, self._channels[sending.link]
+        match message:
+            case m.Block() | m.Evaluate():
+                payload = self._own_layers(message, channel.peer.name)
+                channel.send(Spliced(message, payload) if payload else message)
+                return
+            case m.Welcome():
+                message = replace(message, marks=self._marks, start=self._start_for(link))
+            case m.Collect():
+                self._set_limit(link)
+        channel.send(message, partial(self._flushed, link) if sending.report_flush else None)
+
+    def _hang_up(self, ending: s.HangUp) -> None:
+        channel, self._hang_ups[ending.link] = self._channels.pop(ending.link), ending
+        if ending.last_words is None:
+            channel.close(ending.reason)
+        else:
+            channel.send(ending.last_words)
+            self.poller.spawn(channel.finish())
+
+    # A pass, from its task to the version that its gradient joins.
+
+    def _task(self, work: Pass) -> Task:
+        trips = work.trips
+        items = [self._item(trip.session.client, trip.activation) for trip in trips]
+        if work.kind == "forward":
+            for item, trip in zip(items, trips, strict=True):
+                item.reference = trip.reference
+                item.wants_draft = trip.session.client in (self.job.wire.drafted or ())
+            return Task("forward", items, work.spare_bytes)
+        for item, trip in zip(items, trips, strict=True):
+            item.output, item.gradient, item.mask = trip.output, trip.gradient, trip.mask
+            item.graph, item.examine = trip.graph, trip.examine
+            item.stops, item.weights = trip.session.stops, trip.weights
+            item.starting_output = trip.starting_output
+        return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
+
+    def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
+        own, weights = self._cut_of(client), self.shard.weights
+        weight = weights.raised.get(client, weights.others)
+        codec = self.sizes.held_out_codec if held_out else self.sizes.codec
+        cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
+        return Item(activation, cut=own.layers, cost=cost, weight=weight)
+
+    def _start(self, effect: Pass | s.HeldOutPass, task: Task, weights: Tensor) -> None:
+        self.poller.watch(self._pass(task, weights), partial(self._pass_finished, effect))
+
+    def _pass(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
+        task = replace(task, calmest=self.shard.desk.plan.calmest)
+        if any(item.reference for item in task.items):
+            return asyncio.ensure_future(self._reference.beside(self.lanes.run, task, weights))
+        return self.lanes.run(task, weights)
+
+    def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
+        self._calmest.note([done.calmest])
+        if isinstance(effect, Pass) and done.gradient is not None:
+            done = self._corrected(done, effect.version)
+            self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
+        self._done = done
+        if isinstance(effect, Pass) and effect.kind == "forward":
+            lengths = (self.sizes.codec.length_of(1, trip.activation) for trip in effect.trips)
+            self._trip_costs += map(self.sizes.cost_of, lengths)
+        self._note_pace()
+        self.shard.pass_finished(effect, done.outcomes, time.monotonic())
+        self.poller.now()  # an Accumulate refers to this gradient
+
+    def _corrected(self, done: Done, version: int) -> Done:
+        newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
+        if self.job.train.refreshes or version not in self._weights:  # that one is too old to apply
+            return done
+        then, now = (self._weights[each][-len(done.gradient) :] for each in (version, newest))
+        lower = len(done.gradient) - len(self.replica.weights)
+        before = checksum(done.gradient[lower:])
+        gradient = parts.correction(correction).correct(done.gradient, then, now, newest - version)
+        done.checksum += change(before, checksum(gradient[lower:]))
+        return done.with_gradient(gradient)
+
+    def _join(self, joined: s.Accumulate) -> None:
+        done, self._done = self._done, None
+        assert done is not None
+        self._version_terms.append(Term(done.checksum, joined.count))
+        if self.job.model.cuts or self.job.model.rehearsal:
+            self._merge.ages.append(self._served_ages[joined.lag])
+        if joined.is_lent:
+            return  # its lender adds it, in `_settle`
+        self._run(self._tier, None, self._accumulate, done, joined)
+        if self._has_shared_part(done):
+            merge = self._merge, self._merge_terms
+            self._run(self._folder, None, self._fold_own, *merge, done, joined)
 
     def _accumulate(self, done: Done, joined: s.Accumulate) -> None:
         own, lags = self._sum.add(done), joined.count * joined.lag
         self.replica.accumulate(own, joined.tokens, joined.count, lags, padding=joined.padding)
+
+    # Passes that are no trip's.
+
+    def _start_held_out(self, work: s.HeldOutPass) -> None:
+        items = [self._item(x.client, payload, held_out=True) for x, payload in work.requests]
+        for item, (session, _) in zip(items, work.requests, strict=True):
+            item.reference = session.reference
+        task, weights = Task("held out", items), self._scored_weights
+        if work.of_base and self.job.model.adapter == "full":  # which starts from the base
+            running = asyncio.ensure_future(self._reference.run(self.lanes.run, task))
+            self.poller.watch(running, partial(self._pass_finished, work))
+        else:
+            self._start(work, task, torch.zeros_like(weights) if work.of_base else weights)
 
     def _start_anchor(self, work: s.TargetPass | s.AnchorPass) -> None:
         anchor, item = work.anchor, self._item(work.office, work.anchor.activation)
@@ -507,6 +581,8 @@ class Member:
 
     def _has_shared_part(self, done: Done) -> bool:
         return len(self._sum.below(done)) > 0 or done.rehearsed is not None
+
+    # A version's step, and its merge.
 
     def _settle(
         self, ours: dict[str, Settlement], merge: PartialMerge, terms: list[Term]
@@ -612,28 +688,6 @@ class Member:
         layers = self._cut_of(self._channels[link].peer.name).layers
         return first_layers(self._reference.block, layers, self.job.model.cut)
 
-    def _item(self, client: str, activation: bytes, held_out: bool = False) -> Item:
-        own, weights = self._cut_of(client), self.shard.weights
-        weight = weights.raised.get(client, weights.others)
-        codec = self.sizes.held_out_codec if held_out else self.sizes.codec
-        cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
-        return Item(activation, cut=own.layers, cost=cost, weight=weight)
-
-    def _task(self, work: Pass) -> Task:
-        trips = work.trips
-        items = [self._item(trip.session.client, trip.activation) for trip in trips]
-        if work.kind == "forward":
-            for item, trip in zip(items, trips, strict=True):
-                item.reference = trip.reference
-                item.wants_draft = trip.session.client in (self.job.wire.drafted or ())
-            return Task("forward", items, work.spare_bytes)
-        for item, trip in zip(items, trips, strict=True):
-            item.output, item.gradient, item.mask = trip.output, trip.gradient, trip.mask
-            item.graph, item.examine = trip.graph, trip.examine
-            item.stops, item.weights = trip.session.stops, trip.weights
-            item.starting_output = trip.starting_output
-        return Task("backward", items, replay=trips[0].replay, aged=work.aged, draft=trips[0].draft)
-
     def _run(
         self,
         threads: Executor,
@@ -651,28 +705,6 @@ class Member:
         except Exception:
             self.replica._collective.close()
             raise
-
-    def _start(self, effect: Pass | s.HeldOutPass, task: Task, weights: Tensor) -> None:
-        self.poller.watch(self._pass(task, weights), partial(self._pass_finished, effect))
-
-    def _pass(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
-        task = replace(task, calmest=self.shard.desk.plan.calmest)
-        if any(item.reference for item in task.items):
-            return asyncio.ensure_future(self._reference.beside(self.lanes.run, task, weights))
-        return self.lanes.run(task, weights)
-
-    def _pass_finished(self, effect: Pass | s.HeldOutPass, done: Done) -> None:
-        self._calmest.note([done.calmest])
-        if isinstance(effect, Pass) and done.gradient is not None:
-            done = self._corrected(done, effect.version)
-            self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
-        self._done = done
-        if isinstance(effect, Pass) and effect.kind == "forward":
-            lengths = (self.sizes.codec.length_of(1, trip.activation) for trip in effect.trips)
-            self._trip_costs += map(self.sizes.cost_of, lengths)
-        self._note_pace()
-        self.shard.pass_finished(effect, done.outcomes, time.monotonic())
-        self.poller.now()  # an Accumulate refers to this gradient
 
     def _guest_finished(self, guest: GuestPass, done: Done) -> None:
         self._note_pace()
@@ -693,17 +725,6 @@ class Member:
 
     def _note_pace(self) -> None:
         self.shard.set_pace(self.lanes.seconds_per_micro_batch * fmean(self._trip_costs))
-
-    def _corrected(self, done: Done, version: int) -> Done:
-        newest, correction = self.shard.pipeline.weights_version, self.job.train.correction
-        if self.job.train.refreshes or version not in self._weights:  # that one is too old to apply
-            return done
-        then, now = (self._weights[each][-len(done.gradient) :] for each in (version, newest))
-        lower = len(done.gradient) - len(self.replica.weights)
-        before = checksum(done.gradient[lower:])
-        gradient = parts.correction(correction).correct(done.gradient, then, now, newest - version)
-        done.checksum += change(before, checksum(gradient[lower:]))
-        return done.with_gradient(gradient)
 
     def _stepped(self, weights: Tensor) -> None:
         self.shard.stepped()

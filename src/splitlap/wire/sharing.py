@@ -58,6 +58,11 @@ class _Spell:
     empty_down: float = math.inf
     lossy_lead: int = 0  # looks with more than RARE_LOSS less the others, at the least share
 
+    @property
+    def is_in_vain(self) -> bool:
+        """Whoever fills the link ignores loss too."""
+        return self.lossy_lead > CHANCE_LOOKS
+
 
 class Share:
     """Give it a reading about twice a second."""
@@ -86,17 +91,31 @@ class Share:
             return
         lost = (reading.resent - last.resent) % 2**32
         rate = delivered * reading.packet_bytes / (now - then)
-        if rate > GROWTH * self._best:
-            self._cap, self._free_looks = math.inf, 0
-            if self._spell and self._spell.lossy_lead > CHANCE_LOOKS:  # that sender has gone
-                self._spell.ends_at = now
-        self._best = max(self._best, rate)
-        self._rtts.append(reading.rtt_microseconds / 1e6)
-        self._longest_rtt = max(self._longest_rtt, min(self._rtts))
         # One that runs dry has not shown its link's rate, and leaves room anyway.
         is_full = bool(reading.unsent_bytes and last.unsent_bytes)
         if is_full and lost > OVERFLOW_LOSS * delivered:
             self._overflowed_at = now
+        self._rtts.append(reading.rtt_microseconds / 1e6)
+        self._longest_rtt = max(self._longest_rtt, min(self._rtts))
+        self._note_growth(rate, now)
+        is_confirmed = self._confirm_best(rate, is_full)
+        if self._spell is None:
+            self._free_looks += is_full
+            is_measured = is_confirmed and self._free_looks > FREE_LOOKS
+            if is_measured and now - self._overflowed_at < SPELL_SECONDS:
+                self.most, self._spell = LEAST_SHARE * self._best, _Spell(now + SPELL_SECONDS)
+        elif not self._spell.is_in_vain:
+            self._give_way(self._spell, reading, rate, is_full, lost > RARE_LOSS * delivered, now)
+
+    def _note_growth(self, rate: float, now: float) -> None:
+        if rate > GROWTH * self._best:
+            self._cap, self._free_looks = math.inf, 0
+            if self._spell and self._spell.is_in_vain:  # that sender has gone
+                self._spell.ends_at = now
+        self._best = max(self._best, rate)
+
+    def _confirm_best(self, rate: float, is_full: bool) -> bool:
+        """Tells whether the free connection has come near its best rate, which expires if not."""
         if rate > NEAR * self.most:
             self._free_rates.clear()
         elif is_full:
@@ -105,25 +124,21 @@ class Share:
         if len(self._free_rates) == BEST_LOOKS and not is_confirmed:
             self._best, self._spell = max([*self._free_rates][-FREE_LOOKS:]), None
             self.most = self._cap = math.inf
-        least = LEAST_SHARE * self._best
-        if not (spell := self._spell):
-            self._free_looks += is_full
-            is_measured = is_confirmed and self._free_looks > FREE_LOOKS
-            if is_measured and now - self._overflowed_at < SPELL_SECONDS:
-                self.most, self._spell = least, _Spell(now + SPELL_SECONDS)
-            return
+        return is_confirmed
+
+    def _give_way(
+        self, spell: _Spell, reading: Reading, rate: float, is_full: bool, loses: bool, now: float
+    ) -> None:
         spell.looks += 1
-        if spell.lossy_lead > CHANCE_LOOKS:
-            return
-        is_crowded = is_full and self._queue_stands(spell)
+        least, is_crowded = LEAST_SHARE * self._best, is_full and self._queue_stands(spell)
         if spell.looks <= EMPTYING_LOOKS:
             rtt = (reading.rtt_microseconds + reading.jitter_microseconds) / 1e6
             spell.empty_rtt = min(spell.empty_rtt, rtt)
             spell.empty_down = min([spell.empty_down, *(down for _, down in self._heartbeats)])
         elif self.most <= least or (is_crowded and NEAR * rate < least):
             self._overflowed_at = now  # as it would have, without the cap
-            spell.lossy_lead += 1 if lost > RARE_LOSS * delivered else -1
-        if spell.lossy_lead > CHANCE_LOOKS:  # whoever fills the link ignores loss too
+            spell.lossy_lead += 1 if loses else -1
+        if spell.is_in_vain:
             self.most = self._cap = math.inf
             spell.ends_at = now + STUBBORN_SECONDS
         elif spell.looks >= EMPTYING_LOOKS:

@@ -107,55 +107,56 @@ class Placement:
     ) -> list[tuple[str, str]]:
         """Clients to move, each with its new server. `weigh` gives a client's share of the work."""
         self._review_moves(owners, now)
-        loads = {server: 0.0 for server in self.servers if not self.is_slow(server, now)}
-        if not loads:
+        quick = [server for server in self.servers if not self.is_slow(server, now)]
+        if not quick:
             return []
-        under_way = {
-            client: to
-            for client, (at, to) in self._moved.items()
-            # One that has just come to a slow server, or come back to it, leaves it like the rest.
-            if now - at < MOVE_SECONDS and (self.is_leaving(client) or owners.get(client) in loads)
-        }
+        under_way = self._under_way(owners, quick, now)
         settled = {
             client: server
             for server, report in self.reports.items()
             for client in report.clients
             if owners.get(client) == server and client not in under_way
         }
-        paces = self._mean_paces
+        loads = dict.fromkeys(quick, 0.0)
         for client, server in (settled | under_way).items():
             if server in loads:
-                loads[server] += weigh(client) * paces[server]
+                loads[server] += weigh(client) * self._mean_paces[server]
         moves, mean = [], sum(loads.values()) / len(loads)
         tolerance = (TOLERANCE + median_low(self._scatters.values())) * mean
         is_even = max(loads.values()) - min(loads.values()) <= tolerance
         if is_even and len(loads) == len(self.servers):
             return []
-        # The job's end waits for the large ones, and a move costs each some ten round trips.
-        large = sorted((c for c in settled if weigh(c) > LARGE_SHARE * mean), key=weigh)
-        small = sorted(
-            (c for c in settled if weigh(c) <= LARGE_SHARE * mean), key=weigh, reverse=True
-        )
-        for client in small + large:
-            server = settled[client]
-            if server in loads and loads[server] - min(loads.values()) <= tolerance:
-                continue
-            weight = weigh(client)
-            missed, _, emptiest = min(
-                ((client, to) in self._missed_at, load + weight * paces[to], to)
-                for to, load in loads.items()
-            )
-            added = weight * paces[emptiest]
-            if server in loads:
-                gap = loads[server] - loads[emptiest]
-                if missed or client in self._moved or gap <= max(1.5 * added, tolerance):
-                    continue
-                loads[server] -= weight * paces[server]
-            loads[emptiest] += added
-            self._moved[client] = (now, emptiest)
-            self._expected_by[client] = now + MOVE_SECONDS
-            moves.append((client, emptiest))
+        for client in _in_order_of_moving(settled, weigh, LARGE_SHARE * mean):
+            server, weight = settled[client], weigh(client)
+            if to := self._better_server(client, server, weight, loads, tolerance):
+                if server in loads:
+                    loads[server] -= weight * self._mean_paces[server]
+                loads[to] += weight * self._mean_paces[to]
+                self._moved[client], self._expected_by[client] = (now, to), now + MOVE_SECONDS
+                moves.append((client, to))
         return moves
+
+    def _under_way(self, owners: dict[str, str], quick: list[str], now: float) -> dict[str, str]:
+        """One that has just come to a slow server, or come back to it, leaves it like the rest."""
+        recent = {x: to for x, (at, to) in self._moved.items() if now - at < MOVE_SECONDS}
+        return {x: to for x, to in recent.items() if self.is_leaving(x) or owners.get(x) in quick}
+
+    def _better_server(
+        self, client: str, server: str, weight: float, loads: dict[str, float], tolerance: float
+    ) -> str | None:
+        """`loads` has the quick servers. Any of those is better than a slow one."""
+        if server in loads and loads[server] - min(loads.values()) <= tolerance:
+            return None
+        has_missed, _, emptiest = min(
+            ((client, to) in self._missed_at, load + weight * self._mean_paces[to], to)
+            for to, load in loads.items()
+        )
+        if server not in loads:
+            return emptiest
+        gap, added = loads[server] - loads[emptiest], weight * self._mean_paces[emptiest]
+        if has_missed or client in self._moved or gap <= max(1.5 * added, tolerance):
+            return None
+        return emptiest
 
     def _review_moves(self, owners: dict[str, str], now: float) -> None:
         for client, (at, to) in self._moved.items():
@@ -165,3 +166,11 @@ class Placement:
         self._moved = {
             c: move for c, move in self._moved.items() if now - move[0] < COOL_OFF_SECONDS
         }
+
+
+def _in_order_of_moving(
+    clients: Collection[str], weigh: Callable[[str], float], large: float
+) -> list[str]:
+    """The job's end waits for the large ones, and a move costs each some ten round trips."""
+    first = sorted((x for x in clients if weigh(x) <= large), key=weigh, reverse=True)
+    return first + sorted((x for x in clients if weigh(x) > large), key=weigh)
