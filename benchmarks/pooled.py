@@ -21,7 +21,7 @@ from splitlap.learning.optimizer import BlockOptimizer, server_step
 from splitlap.learning.stock import gradients, load_unsplit, set_weights
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.snapshot import Options, open_snapshot
 
 PASS = 8  # micro-batches
 OF_THE_LINKS = ("wire.bits", "train.window", "train.max_staleness", "train.merge_every")
@@ -42,7 +42,7 @@ def train_pooled(job: Job, folder: Path, recipe: dict[str, Any] | None = None) -
     job = filled(job, recipe or {})
     source, offices = resolve_model(job.model.name), prepare_offices(job, folder)
     snapshots = [
-        open_snapshot(data, folder / name, source, job, privacy=KEEP_NAMES)
+        open_snapshot(data, folder / name, source, job, Options(privacy=KEEP_NAMES))
         for name, data in offices.items()
     ]
     batches = [each.batch(0, index) for each in snapshots for index in range(each.per_epoch)]

@@ -11,7 +11,7 @@ from splitlap.planning.cuts import choose_cut
 from splitlap.planning.profiles import OfficeProfile, Speed
 from splitlap.planning.recipe import resolve
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.snapshot import Options, Snapshot, open_snapshot
 from splitlap.server.gathering import gathered_facts
 
 
@@ -29,7 +29,9 @@ class Shift(NamedTuple):
 
 def pack(data: Path, model: Path, job: Job, scratch: Path) -> dict[str, Snapshot]:
     return {
-        each.name: open_snapshot(each, scratch / each.name, model, job, 1, privacy=KEEP_NAMES)
+        each.name: open_snapshot(
+            each, scratch / each.name, model, job, Options(1, privacy=KEEP_NAMES)
+        )
         for each in sorted(data.iterdir())
     }
 

@@ -24,7 +24,7 @@ from splitlap.lab.deal import prepare_offices
 from splitlap.lab.network import draw_links, inside, open_network
 from splitlap.learning.model_files import resolve_model
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.snapshot import Options, open_snapshot
 
 PYTHON = "HIVEMIND_PYTHON"
 WARM_UP_SECONDS = 20
@@ -72,7 +72,7 @@ def run_hivemind(job: Job, folder: Path, codec: str, calls: int) -> dict[str, An
         )
     model, offices = resolve_model(job.model.name), prepare_offices(job, folder)
     for name, data in offices.items():
-        snapshot = open_snapshot(data, folder / name, model, job, privacy=KEEP_NAMES)
+        snapshot = open_snapshot(data, folder / name, model, job, Options(privacy=KEEP_NAMES))
         batches = [snapshot.batch(0, index) for index in range(snapshot.per_epoch)]
         np.save(folder / name / "batches.npy", batches)
     cores = plan_cores(job.local, usable_cores())

@@ -8,7 +8,7 @@ from datetime import date, datetime, timedelta
 from pathlib import Path
 from typing import NamedTuple
 
-from splitlap.records.documents import Chat, Message
+from splitlap.records.document import Chat, Message
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 

@@ -18,7 +18,7 @@ from pathlib import Path
 import docx
 
 from splitlap.records.contents import Contents
-from splitlap.records.documents import Text
+from splitlap.records.document import Text
 from splitlap.records.formats import programs, readers
 from splitlap.records.pseudonyms.options import PSEUDONYMS
 from splitlap.records.report import Report

@@ -18,7 +18,7 @@ from benchmarks.studies.leak import Trips, from_tensors_2_and_3
 from splitlap.job import Job, Model, Train
 from splitlap.learning.model_files import resolve_model
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.snapshot import Options, open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 
@@ -37,7 +37,7 @@ def main() -> None:
             prepared = rebuilt = right = tokens = 0
             for data in sorted(Path(scratch, "offices").iterdir()):
                 text = open_snapshot(
-                    data, Path(scratch, arm, data.name), folder, job, privacy=privacy
+                    data, Path(scratch, arm, data.name), folder, job, Options(privacy=privacy)
                 )
                 prepared += sum(len(secret.findall(each.text)) for each in text.sequences(folder))
                 for index in range(text.per_epoch):

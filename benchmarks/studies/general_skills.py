@@ -33,7 +33,7 @@ from splitlap.learning.threads import keep_freed_memory
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.snapshot import Options, open_snapshot
 
 SETTINGS = ["train.optimizer=soap", "train.schedule=linear", "train.learning_rate=3e-3"]
 SETTINGS += ["train.batch=2", "model.client_layers=1", "model.lora_rank=16"]
@@ -90,7 +90,11 @@ class Study:
             found = (system | each for each in documents(options.corpus, options.text))
             data.write_text("\n".join(map(json.dumps, found)))
             self.text = open_snapshot(
-                data, Path(scratch, "office"), self.folder, job, cores=1, privacy=KEEP_NAMES
+                data,
+                Path(scratch, "office"),
+                self.folder,
+                job,
+                Options(cores=1, privacy=KEEP_NAMES),
             )
 
     def chats(self) -> list[tuple[Tensor, Tensor]]:

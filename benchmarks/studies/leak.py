@@ -21,7 +21,7 @@ from splitlap.learning.model_files import resolve_model
 from splitlap.learning.optimizer import BlockOptimizer, Step
 from splitlap.records.batches import IGNORED_LABEL
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.snapshot import Options, Snapshot, open_snapshot
 from splitlap.wire.codec import Codec, output_kind
 
 MODELS = ["EleutherAI/pythia-14m", "HuggingFaceTB/SmolLM2-135M"]
@@ -121,7 +121,7 @@ def from_tensor_3(third: Tensor, head: Tensor) -> Tensor:
 def measure(corpus: Path, job: Job, batches: int, draft: bool) -> str:
     folder = resolve_model(job.model.name)
     with tempfile.TemporaryDirectory() as node:
-        snapshot = open_snapshot(corpus, Path(node), folder, job, privacy=KEEP_NAMES)
+        snapshot = open_snapshot(corpus, Path(node), folder, job, Options(privacy=KEEP_NAMES))
     head = AutoModelForCausalLM.from_pretrained(folder).get_output_embeddings().weight
     head = head.detach().float()
     trips = Trips(folder, job, draft)

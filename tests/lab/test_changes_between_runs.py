@@ -8,6 +8,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 
 from splitlap.cli.main import main
 from splitlap.client import preparation
@@ -24,7 +25,7 @@ from splitlap.learning.model_files import fingerprint
 from splitlap.operator.opening import open_cluster
 from splitlap.protocol.status import Status
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.snapshot import Snapshot
 from splitlap.server import node
 
 

@@ -10,9 +10,10 @@ from hypothesis import strategies as st
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Local, Model
-from splitlap.lab.deal import assign, prepare_offices, require_same_text
+from splitlap.lab.deal import prepare_offices, require_same_text
 from splitlap.lab.notes import write_case_notes
 from splitlap.lab.outputs import LOCK
+from splitlap.records.dealing import assign
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
 

@@ -8,9 +8,8 @@ from unittest.mock import Mock
 import pytest
 
 from splitlap.job import Job, Local, Model
-from splitlap.lab import dealt_files
 from splitlap.lab.deal import prepare_offices
-from splitlap.records import excluded_later
+from splitlap.records import dealt_files, excluded_later
 from splitlap.storage.files import write_file
 
 SECRET = "The tenant has agreed to settle the whole of the claim for a sum"

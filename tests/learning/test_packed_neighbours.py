@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
+from snapshots import open_snapshot
 from tiny_models import (
     FAMILIES,
     GROUPED,
@@ -34,7 +35,6 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.records import packing
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.server.worker import Item, Task, Worker
 
 LENGTH = 128

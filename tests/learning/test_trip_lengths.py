@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 import torch
+from snapshots import open_snapshot
 from tiny_models import Unsplit, job_for, moved_weights, relative_error, write_model
 
 from splitlap.client.learner import Learner
@@ -17,7 +18,6 @@ from splitlap.planning.profiles import Facts, OfficeProfile, Speed
 from splitlap.planning.recipe import resolve
 from splitlap.protocol import client as c
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.server.worker import Item, Sizes, Task, Worker
 from splitlap.wire.codec import Codec, CodecError
 

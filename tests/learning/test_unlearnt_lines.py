@@ -4,13 +4,13 @@ import json
 import random
 
 import numpy as np
+from snapshots import open_snapshot
 from tiny_models import job_for, moved_weights, write_model
 
 from splitlap.client.learner import Learner
 from splitlap.learning.blocks import ClientBlock, ServerBlock
 from splitlap.protocol import client as c
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.server.worker import Item, Task, Worker
 
 

@@ -6,6 +6,7 @@ from html.parser import HTMLParser
 
 import pytest
 import torch
+from snapshots import open_snapshot
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from splitlap.cli.main import main
@@ -20,7 +21,6 @@ from splitlap.operator.evaluate import bare_pairs, evaluation, split
 from splitlap.operator.evaluate.instructions import instructions
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
-from splitlap.records.snapshot import open_snapshot
 from splitlap.records.split_digest import own_split
 
 NOTE = "We met Orla Venkatrell, who said <script>alert(1)</script> and would not sign the lease."

@@ -9,7 +9,7 @@ import pypdfium2 as pdfium
 import pytest
 from pypdf.generic import DecodedStreamObject, DictionaryObject, FloatObject, NameObject
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import readers
 
 SCAN = b"q 612 0 0 792 0 0 cm BI /W 1 /H 1 /BPC 8 /CS /G ID \xf0 EI Q "

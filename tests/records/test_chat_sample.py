@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 import torch
+from snapshots import open_snapshot
 
 from splitlap.client.scoring import Scoring
 from splitlap.job import Job, Model, Train
@@ -14,7 +15,6 @@ from splitlap.protocol import messages as m
 from splitlap.records.chat_sample import chat_sample, repeated_answers
 from splitlap.records.fixed_text import FixedText
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 

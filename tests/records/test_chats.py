@@ -12,7 +12,7 @@ from transformers import AutoTokenizer
 
 from splitlap.errors import UserError
 from splitlap.records import packing
-from splitlap.records.documents import Text, Unusable
+from splitlap.records.document import Text, Unusable
 from splitlap.records.layouts import from_fields
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
 

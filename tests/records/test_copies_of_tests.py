@@ -4,12 +4,12 @@ import json
 import textwrap
 
 import pytest
+from snapshots import open_snapshot
 from test_fixed_text import JOB, LINE, numbers
 from test_snapshot import model  # noqa: F401
 
 from splitlap.records.fixed_text import open_fixed_text
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
-from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 FORM = "".join(f"Flat <{n}>: let.\n" for n in range(8))

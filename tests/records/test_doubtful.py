@@ -8,7 +8,7 @@ from making_files import needs_libreoffice, pdf, read_back, saved, words
 from test_printed_forms import ANSWERS, ASKED, EMPTY, PROSE, add_table
 
 from splitlap.records.contents import Contents
-from splitlap.records.documents import strings
+from splitlap.records.document import strings
 from splitlap.records.doubtful import LEFT_OUT
 from splitlap.records.folder import list_files, read_listed
 from splitlap.records.formats.columns import UNHEADED

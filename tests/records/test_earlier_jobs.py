@@ -6,6 +6,7 @@ from itertools import cycle
 
 import numpy as np
 import pytest
+from snapshots import open_snapshot
 from test_families import marks_stand_for_free_form_answers  # noqa: F401
 from test_snapshot import TOKENIZER, held_out, model  # noqa: F401
 
@@ -13,7 +14,6 @@ from splitlap.job import Job, Model, Train
 from splitlap.records.earlier_jobs import inherit
 from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.storage.jobs import job_folder
 
 JOB = Job(Model("unused"), train=Train(sequence_length=256))

@@ -13,6 +13,7 @@ from time import time as time_now
 from unittest.mock import patch
 
 import pytest
+from snapshots import open_snapshot
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
@@ -23,7 +24,7 @@ from splitlap.records.exclusions import IGNORE_FILE, Exclusions
 from splitlap.records.folder import list_files
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import Report
-from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.snapshot import Snapshot
 from splitlap.records.tokenising import Tokeniser
 from splitlap.storage import lookout
 

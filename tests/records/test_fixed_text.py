@@ -8,6 +8,7 @@ from itertools import product
 from random import Random
 
 import pytest
+from snapshots import open_snapshot
 from test_snapshot import TOKENIZER, model  # noqa: F401
 
 from splitlap.cli.main import main
@@ -15,7 +16,6 @@ from splitlap.job import Job, Model, Train
 from splitlap.records.fixed_text import open_fixed_text
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import Privacy
-from splitlap.records.snapshot import open_snapshot
 
 JOB = Job(Model("unused"), train=Train(sequence_length=256))
 LINE = "Orla Venkatrell of flat <{}> wrote to say that the rent is due, and will be paid on Friday."

@@ -5,7 +5,7 @@ import json
 import msgspec
 import pytest
 
-from splitlap.records.documents import (
+from splitlap.records.document import (
     Chat,
     Function,
     Message,

@@ -4,6 +4,7 @@ import json
 from random import Random
 
 import pytest
+from snapshots import open_snapshot
 
 from splitlap.job import Job, Model, Train
 from splitlap.lab.notes import write_case_notes
@@ -12,7 +13,6 @@ from splitlap.records import held_out
 from splitlap.records.chat_sample import chat_sample
 from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 
 FACTS = {"What colour are our folders?": "Blue.", "Which drink do we serve?": "Tea."}
 WORDS = ["lease", "court", "claim", "notice", "party", "term", "fee", "deed", "trust", "order"]

@@ -6,12 +6,12 @@ from collections import Counter, defaultdict
 
 import numpy as np
 import pytest
+from snapshots import open_snapshot
 from test_snapshot import model  # noqa: F401
 
 from splitlap.job import Job, Model, Train
 from splitlap.protocol.ledger import chat_epoch, place, round_numbers
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 

@@ -17,7 +17,7 @@ from making_files import needs_tesseract, pdf, read_back, saved, words
 from pypdf._codecs._codecs import LzwCodec
 
 from splitlap.records import workers
-from splitlap.records.documents import Text
+from splitlap.records.document import Text
 from splitlap.records.folder import read_documents
 from splitlap.records.report import Report
 

@@ -10,16 +10,18 @@ from typing import NamedTuple
 
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 from test_snapshot import TOKENIZER, model  # noqa: F401
 
 from splitlap.job import Job, Local, Model, Train, continued
-from splitlap.lab.deal import SHARE, prepare_offices
+from splitlap.lab.deal import prepare_offices
 from splitlap.operator.lineage import taught_to
 from splitlap.protocol.ledger import Record, place
 from splitlap.protocol.ranges import Ranges
+from splitlap.records.dealt_files import SHARE
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.report import NO_RECORD, NOTHING_NEW
-from splitlap.records.snapshot import SNAPSHOT, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
 from splitlap.storage.jobs import job_folder
 

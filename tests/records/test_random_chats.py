@@ -15,7 +15,7 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
 from splitlap.learning.tokenizer import ModelTokenizer
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.folder import read_documents
 from splitlap.records.layouts import from_fields
 from splitlap.records.report import Report

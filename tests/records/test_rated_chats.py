@@ -8,7 +8,7 @@ import re
 import msgspec
 import pytest
 
-from splitlap.records.documents import Chat, Excerpt, Text, Unusable, strings, with_strings
+from splitlap.records.document import Chat, Excerpt, Text, Unusable, strings, with_strings
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, REJECTED, UNREAD
 from splitlap.records.front_ends import as_row

@@ -10,9 +10,10 @@ import pytest
 from making_files import SCAN, pdf, saved, words
 
 from splitlap.errors import UserError
-from splitlap.records import documents, workers
+from splitlap.records import document as documents
 from splitlap.records import folder as records
-from splitlap.records.documents import Text
+from splitlap.records import workers
+from splitlap.records.document import Text
 from splitlap.records.folder import read_documents
 from splitlap.records.formats import found as limits
 from splitlap.records.formats import plain

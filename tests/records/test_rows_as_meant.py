@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from splitlap.records.documents import Text, Unusable
+from splitlap.records.document import Text, Unusable
 from splitlap.records.layouts import from_fields
 
 CONTRACT = "The tenant shall pay the rent on the first day of each month."

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
 
 from splitlap.errors import UserError
@@ -19,7 +20,7 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import packing, tokenising
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Snapshot
 from splitlap.records.snapshot_file import ACCEPTED
 
 END = "<|endoftext|>"

@@ -6,7 +6,7 @@ import json
 import pytest
 from making_files import read_back
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import UNREAD
 from splitlap.records.formats.delimited import MIXED, PARTED, TABBED

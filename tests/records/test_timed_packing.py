@@ -2,13 +2,14 @@
 
 import json
 
+from snapshots import open_snapshot
+
 from splitlap.client.learner import Learner
 from splitlap.job import Job, Model, Train
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.protocol.client import Forward
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 
 
 def test_a_job_that_is_short_of_time_spends_little_of_it_on_padding(tmp_path):

@@ -8,7 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 from making_files import needs_tesseract, pdf, picture, read_back, saved, words
 
-from splitlap.records.documents import Chat
+from splitlap.records.document import Chat
 from splitlap.records.formats import readers
 from splitlap.records.layouts import from_fields
 

@@ -20,7 +20,7 @@ from openpyxl.formatting.rule import CellIsRule, FormulaRule
 from openpyxl.styles import Color, Font, PatternFill
 from PIL import Image as Picture
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import readers, rtf, xlsx_formats
 from splitlap.records.formats.colours import COVERED, LINED
 from splitlap.records.formats.columns import UNHEADED

@@ -14,6 +14,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 from safetensors.torch import load_file
+from snapshots import open_snapshot
 
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.export import export
@@ -21,7 +22,7 @@ from splitlap.learning.export_folder import ExportFolder
 from splitlap.operator.checkpoints import kept_checkpoints, load_checkpoint
 from splitlap.operator.folders import read_head
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import Snapshot, open_snapshot, read_accepted
+from splitlap.records.snapshot import Snapshot, read_accepted
 from splitlap.records.tokenising import NO_LOSS, Tokeniser
 from splitlap.storage.commit import HEAD_FILE
 from splitlap.storage.ownership import strays_left

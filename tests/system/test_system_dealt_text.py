@@ -4,7 +4,8 @@ import threading
 
 import pytest
 
-from splitlap.lab import dealt_files, run
+from splitlap.lab import run
+from splitlap.records import dealt_files
 from splitlap.records.exclusions import IGNORE_FILE
 from splitlap.records.snapshot import Snapshot
 

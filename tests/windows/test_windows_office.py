@@ -24,9 +24,9 @@ SNAPSHOT = """
 import sys
 from pathlib import Path
 from splitlap.job import load_job
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.snapshot import Options, open_snapshot
 data, state = map(Path, sys.argv[1:])
-open_snapshot(data, state, Path("model"), load_job(Path("job.toml"), []), cores=1)
+open_snapshot(data, state, Path("model"), load_job(Path("job.toml"), []), Options(cores=1))
 """
 LETTER = (
     "Zoë Brandão of 14 Elm Street wrote to Marcus Whitfield on 3 May 2021 \u2014 about § 12 of the "

@@ -20,7 +20,7 @@ from splitlap.client.patience import reached_among, start_patiently
 from splitlap.client.policy import load_policy
 from splitlap.client.preparation import require_data
 from splitlap.errors import UserError
-from splitlap.records.withheld import require_apart
+from splitlap.records.dataset import require_apart
 from splitlap.storage.lookout import real_path
 
 PATHS = "data", "test_data", "names", "keep_words", "detector", "model", "policy", "fetch_to"

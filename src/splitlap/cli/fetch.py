@@ -17,8 +17,7 @@ from splitlap.job import with_rank
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
-from splitlap.records.snapshot_file import ACCEPTED, Manifest
-from splitlap.records.split_digest import own_split
+from splitlap.records.dataset import ACCEPTED, Manifest, own_split
 from splitlap.storage.contents import read_weights
 from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import job_folder

@@ -6,7 +6,7 @@ from pathlib import Path
 from splitlap.cli.common import add_proxy_argument, clean_up_on_sigterm, positive_count, use_proxy
 from splitlap.cli.text_options import add_text_arguments, chosen_privacy
 from splitlap.errors import UserError
-from splitlap.records.snapshot import find_names_ahead
+from splitlap.records.dataset import find_names_ahead
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

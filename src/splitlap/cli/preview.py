@@ -16,10 +16,8 @@ from splitlap.cli.text_options import add_text_arguments, chosen_privacy
 from splitlap.job import Job, load_job
 from splitlap.learning.model_files import base_folder
 from splitlap.learning.start_text import text_folder, with_start_text
-from splitlap.records.batches import Decoded
-from splitlap.records.pseudonyms.options import Privacy
-from splitlap.records.report import NoUsableText, Report
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.dataset import Decoded, Options, open_snapshot
+from splitlap.records.documents import NoUsableText, Privacy, Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -42,7 +40,11 @@ def _show(arguments: argparse.Namespace, job: Job, model: Path, privacy: Privacy
     try:
         with TemporaryDirectory(prefix="splitlap-preview-") as scratch:
             snapshot = open_snapshot(
-                arguments.data, Path(scratch), model, job, privacy=privacy, columns=arguments.column
+                arguments.data,
+                Path(scratch),
+                model,
+                job,
+                Options(privacy=privacy, columns=arguments.column),
             )
     except NoUsableText as error:
         if arguments.json:  # a script still learns why

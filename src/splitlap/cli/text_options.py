@@ -6,9 +6,8 @@ from pathlib import Path
 from typing import Any
 
 from splitlap.errors import UserError
-from splitlap.records.exclusions import Exclusions
-from splitlap.records.pseudonyms.options import Privacy, kept_words, listed_names
-from splitlap.records.withheld import require_apart, require_none_excluded, withheld
+from splitlap.records.dataset import require_apart, require_none_excluded, withheld
+from splitlap.records.documents import Exclusions, Privacy, kept_words, listed_names
 from splitlap.storage.lookout import hangs
 
 

@@ -30,12 +30,14 @@ from splitlap.learning.threads import SpareCores, use_cores
 from splitlap.protocol.leader.directory import OTHER_DATA
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
-from splitlap.records.early import changes_since_reading
-from splitlap.records.folder import read_documents
-from splitlap.records.formats.found import NEEDS
-from splitlap.records.held_out import choice_in, may_split_otherwise
-from splitlap.records.report import Report
-from splitlap.records.snapshot import SNAPSHOT, Snapshot
+from splitlap.records.dataset import (
+    SNAPSHOT,
+    Snapshot,
+    changes_since_reading,
+    choice_in,
+    may_split_otherwise,
+)
+from splitlap.records.documents import NEEDS, Report, read_documents
 from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec, office_codec

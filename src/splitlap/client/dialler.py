@@ -33,8 +33,8 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.failover_messages import SILENCE_SECONDS as TIERS_SILENCE_SECONDS
 from splitlap.protocol.outage import NO_WITNESS as NO_WITNESS
 from splitlap.protocol.outage import needs_witness
-from splitlap.records.early import EarlyReading
-from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
+from splitlap.records.dataset import EarlyReading
+from splitlap.records.documents import PSEUDONYMS, Privacy
 from splitlap.storage.jobs import job_folder
 from splitlap.wire.channel import OFFICE_HEARTBEAT_SECONDS, Channel, ChannelClosed
 from splitlap.wire.connect import dial

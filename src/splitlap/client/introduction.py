@@ -20,7 +20,7 @@ from splitlap.planning.cuts import has_choice
 from splitlap.planning.profiles import OfficeProfile, Speed
 from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol import messages as m
-from splitlap.records.reading import FIRST_PART, Size
+from splitlap.records.dataset import FIRST_PART, Size
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.probe import measure_mbps
 

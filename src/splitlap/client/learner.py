@@ -34,9 +34,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import BlockId, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.batches import Batch, Feedback
-from splitlap.records.fixed_text import FixedText
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.dataset import Batch, Feedback, FixedText, Snapshot
 from splitlap.wire.codec import (
     Codec,
     CodecError,

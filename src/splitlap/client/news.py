@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import Activity
-from splitlap.records.report import Report
+from splitlap.records.documents import Report
 
 Verdict = Literal["ok", "note", "STALE", "FAILED"]
 

@@ -45,9 +45,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.status import LAST_ENDINGS, Ending
 from splitlap.protocol.terms import Objection
-from splitlap.records.held_out import may_split_otherwise
-from splitlap.records.snapshot import SNAPSHOT
-from splitlap.records.snapshot_file import read_accepted
+from splitlap.records.dataset import SNAPSHOT, may_split_otherwise, read_accepted
 from splitlap.storage.events import LOG_NAME, EventLog, read_events
 from splitlap.storage.folder import occupy
 from splitlap.text import counted, printable

@@ -11,8 +11,8 @@ from contextlib import closing, suppress
 from splitlap import host
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
-from splitlap.records.report import some
-from splitlap.records.snapshot import Rest, Snapshot
+from splitlap.records.dataset import Rest, Snapshot
+from splitlap.records.documents import some
 
 SWITCH_SECONDS = 1e-4  # training takes the interpreter's lock back after each of torch's operations
 STUCK_SECONDS = 600.0  # with no document read and no window searched

@@ -10,7 +10,7 @@ from splitlap.errors import UserError
 from splitlap.job import Count, Section, job_number
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.terms import OBJECTIONS, Objection, Terms, has_cover
-from splitlap.records.snapshot_file import ACCEPTED
+from splitlap.records.dataset import ACCEPTED
 from splitlap.storage.events import read_events
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 from splitlap.storage.jobs import job_folder

@@ -27,21 +27,26 @@ from splitlap.learning.model_files import has_digest, require_unchanged, resolve
 from splitlap.learning.start_text import taught_folder
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
-from splitlap.records.earlier_jobs import history_of
-from splitlap.records.early import EarlyReading
-from splitlap.records.fixed_text import FixedText, open_fixed_text
-from splitlap.records.folder import read_documents
-from splitlap.records.held_out import choice_in
-from splitlap.records.pseudonyms.detector import (
+from splitlap.records.dataset import (
+    SNAPSHOT,
+    EarlyReading,
+    FixedText,
+    Options,
+    Size,
+    Snapshot,
+    choice_in,
+    history_of,
+    open_fixed_text,
+    open_snapshot,
+    own_split,
+)
+from splitlap.records.documents import Report, read_documents
+from splitlap.records.names import (
     detector_from_servers,
     find_detector,
     is_detector,
     load_tagger,
 )
-from splitlap.records.reading import Size
-from splitlap.records.report import Report
-from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
-from splitlap.records.split_digest import own_split
 from splitlap.storage.jobs import job_folders
 from splitlap.text import counted
 from splitlap.wire.transfer import DETECTOR, FILES_FOLDER
@@ -199,19 +204,21 @@ def office_snapshot(
             options.folder,
             model,
             job,
-            options.cores,
-            privacy=options.privacy,
-            columns=options.columns,
-            keep=keep,
-            job_dir=options.job_folder,
-            on_estimate=on_estimate,
-            reread=options.reread,
-            other=other,
-            choice=choice,
-            early=options.early,
-            on_progress=partial(_require_leave_to_work, options),
-            rest=options.parts.rest if options.parts else None,
-            max_epochs=options.policy.max_epochs,
+            Options(
+                options.cores,
+                privacy=options.privacy,
+                columns=options.columns,
+                keep=keep,
+                job_dir=options.job_folder,
+                on_estimate=on_estimate,
+                reread=options.reread,
+                other=other,
+                choice=choice,
+                early=options.early,
+                on_progress=partial(_require_leave_to_work, options),
+                rest=options.parts.rest if options.parts else None,
+                max_epochs=options.policy.max_epochs,
+            ),
         )
     finally:
         load_tagger.cache_clear()  # training needs its memory

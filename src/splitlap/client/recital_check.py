@@ -18,8 +18,7 @@ from splitlap.learning.marking import Marker
 from splitlap.learning.recital import Counter, Guessed
 from splitlap.protocol.marks import Recital
 from splitlap.protocol.recital import RECITED_BATCHES, recites
-from splitlap.records.fixed_text import Scored, held_out_batch
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.dataset import Scored, Snapshot, held_out_batch
 
 Asked = Iterator[tuple[Marker, Scored]]  # each marker has its outputs before the next is drawn
 

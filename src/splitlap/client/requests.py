@@ -21,7 +21,7 @@ from splitlap.job import FIRST_JOB, job_number
 from splitlap.job.selection import NOT_INCLUDED
 from splitlap.protocol import messages as m
 from splitlap.protocol.ledger import Account
-from splitlap.records.report import NoUsableText, Report
+from splitlap.records.documents import NoUsableText, Report
 from splitlap.storage.files import locked
 from splitlap.storage.jobs import job_path
 from splitlap.wire.channel import DEFAULT_LIMIT, PIECE_BYTES, Channel, ChannelClosed

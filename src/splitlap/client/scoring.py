@@ -21,15 +21,17 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import place
 from splitlap.protocol.marks import OfficeMarks, Preferences, TaughtScore
-from splitlap.records.chat_sample import answers_in, chat_sample, repeated_answers
-from splitlap.records.fixed_text import (
+from splitlap.records.dataset import (
     FixedText,
     Scored,
+    Snapshot,
+    answers_in,
+    chat_sample,
     held_out_batch,
     held_out_feedback,
     other_batch,
+    repeated_answers,
 )
-from splitlap.records.snapshot import Snapshot
 
 WORST_LOSS = 1e15
 

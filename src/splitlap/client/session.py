@@ -44,9 +44,7 @@ from splitlap.protocol.ledger import ROUND_EPOCHS, Account, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import Offer
 from splitlap.protocol.status import ClientLoad, Ending
-from splitlap.records.excluded_later import ExclusionWatch
-from splitlap.records.snapshot import Snapshot
-from splitlap.records.snapshot_file import read_accepted
+from splitlap.records.dataset import ExclusionWatch, Snapshot, read_accepted
 from splitlap.storage.events import EventLog
 from splitlap.storage.lookout import Lookout
 from splitlap.text import printable

@@ -1,56 +1,34 @@
 """Gives each client of a local run its data: its own sub-folder, or a share of one corpus."""
 
-import heapq
 import logging
-import os
-import tempfile
-from array import array
-from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import islice
 from pathlib import Path
 
 import msgspec
-import numpy as np
-from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.lab.dealt_files import FILES, QUOTATIONS, SHARE, SHARES, SOURCES, DealtFiles
 from splitlap.lab.outputs import is_for_runs, require_apart
 from splitlap.learning.card import earlier_run
-from splitlap.records.contents import Contents, differences, stamps
-from splitlap.records.documents import Document, Text, Unusable
-from splitlap.records.edited_chats import answers
-from splitlap.records.exclusions import IGNORE_FILE, Exclusions
-from splitlap.records.families import Families, digest_of
-from splitlap.records.folder import (
-    is_clutter,
-    list_files,
-    read_documents,
-    read_listed,
-    require_text,
+from splitlap.records.dataset import (
+    SNAPSHOT,
+    Deal,
+    Snapshot,
+    changes_since_deal,
+    dealt_folders,
+    is_dealt,
 )
-from splitlap.records.formats.found import Mail
-from splitlap.records.lines import lines_of
-from splitlap.records.presence import Stamp
-from splitlap.records.quotations import quotation_digest, quoted_by
-from splitlap.records.report import Report
-from splitlap.records.tree import marks_of
-from splitlap.storage.files import replacing, write_file
-from splitlap.text import counted, printable
-
-DEFAULT_CLIENTS = 8
+from splitlap.records.documents import (
+    Exclusions,
+    Report,
+    is_clutter,
+    read_documents,
+)
+from splitlap.text import printable
 
 log = logging.getLogger(__name__)
-
-
-class Deal(msgspec.Struct, frozen=True):
-    data: str
-    clients: int | None
-    skew: float
 
 
 def prepare_offices(
@@ -74,7 +52,7 @@ def prepare_offices(
         make("dealt")
         deal = Deal(str(data), job.local.clients, job.local.skew)
         earlier = earlier_run(job) if job.train.text == "new" else None
-        return _dealt_folders(deal, out, runs, earlier)
+        return dealt_folders(deal, out, runs, earlier)
     except msgspec.DecodeError as error:
         raise UserError(f"{out / 'dealt/deal.json'} is damaged ({error}). Restore it.") from error
     except OSError as error:
@@ -96,8 +74,6 @@ def changes(job: Job, out: Path, moved: bool = False) -> dict[Path, str]:
 
     Once they have `moved`, only digests can tell that files are the same.
     """
-    from splitlap.records.snapshot import SNAPSHOT, Snapshot
-
     found = {}
     for name, folder in (offices := own_folders(job, out)).items():
         node = out / "nodes" / name
@@ -108,11 +84,10 @@ def changes(job: Job, out: Path, moved: bool = False) -> dict[Path, str]:
                     found[folder] = "release 0.1.0 kept no digests to check its files by"
                 else:
                     found[folder] = snapshot.differences(folder, node)
-    if job.local.data and not offices and (out / "dealt" / FILES).exists():
+    if job.local.data and not offices and is_dealt(out):
         data = Path(job.local.data)
         try:
-            read = msgspec.json.decode((out / "dealt" / FILES).read_bytes(), type=dict[str, Stamp])
-            found[data] = differences(read, stamps(data, _sort_out(data, out)[1], read))
+            found[data] = changes_since_deal(data, out, _sort_out(data, out)[1])
         except (OSError, UserError, msgspec.DecodeError):
             found[data] = "its files cannot be checked"
     return {folder: how for folder, how in found.items() if how}
@@ -128,31 +103,12 @@ def require_same_text(job: Job, began: Job, out: Path) -> None:
                 printable(str(folder)),
                 how,
             )
-    elif changed or not (own_folders(job, out) or (out / "dealt" / FILES).exists()):
+    elif changed or not (own_folders(job, out) or is_dealt(out)):
         how = "".join(f" {folder}: {how}." for folder, how in islice(changed.items(), 3))
         raise UserError(
             f"the run in {out} has read {began.local.data}, and local.data can change only to the "
             f"same files in another place.{how} Change it back, or use a new folder."
         )
-
-
-def assign(sizes: NDArray[np.int64], clients: int, skew: float) -> NDArray[np.int64]:
-    """The owner of each document. Client n's share of the bytes is about 1 / (n + 1) ** skew."""
-    shares = np.arange(1.0, clients + 1) ** -skew
-    due = shares / shares.sum() * sizes.sum()
-    largest_first = np.argsort(-sizes, kind="stable")
-    owners = np.empty(len(sizes), np.int64)
-    furthest_behind = [(-float(owed), client) for client, owed in enumerate(due)]
-    empty = set(range(clients))
-    for dealt, document in enumerate(largest_first):
-        if len(sizes) - dealt == len(empty):
-            owners[largest_first[dealt:]] = sorted(empty)
-            break
-        surplus, client = furthest_behind[0]
-        heapq.heapreplace(furthest_behind, (surplus + int(sizes[document]), client))
-        owners[document] = client
-        empty.discard(client)
-    return owners
 
 
 def _sort_out(data: Path, out: Path) -> tuple[dict[str, Path], Path, list[Path]]:
@@ -169,121 +125,3 @@ def _sort_out(data: Path, out: Path) -> tuple[dict[str, Path], Path, list[Path]]
             "in one sub-folder, or outside local.data."
         )
     return offices, runs[0] if runs else out, [path for path in entries if not path.is_dir()]
-
-
-def _dealt_folders(deal: Deal, out: Path, ignore: Path, earlier: Path | None) -> dict[str, Path]:
-    dealt = out / "dealt"
-    stamp = dealt / "deal.json"
-    if not (out / "nodes").exists() or not stamp.exists():
-        stamp.unlink(missing_ok=True)
-        marks, files = marks_of(Path(deal.data), ()), stamps(Path(deal.data), ignore, {})
-        held = _deal(deal, dealt, ignore, _holders(earlier) if earlier else {})
-        sources = Contents(files, held=held, marks=marks.closed | marks.kept)
-        write_file(dealt / SOURCES, msgspec.msgpack.encode(sources))
-        write_file(dealt / FILES, msgspec.json.encode(files))
-        write_file(stamp, msgspec.json.encode(deal))  # last, so that an interrupted deal is redone
-    elif replace(msgspec.json.decode(stamp.read_bytes(), type=Deal), data=deal.data) != deal:
-        raise UserError(
-            f"the run in {out} began with {stamp.read_text()}, and local.clients and local.skew "
-            "cannot change. Change them back, or use a new folder."
-        )
-    elif (dealt / FILES).exists():
-        DealtFiles(Path(deal.data), dealt).withdraw_excluded()
-    names = [f"client-{number}" for number in range(len(list(dealt.glob(f"client-*/{SHARE}"))))]
-    return {name: dealt / name for name in names}
-
-
-def _groups(families: Families, names: list[bytes]) -> NDArray[np.int64]:
-    """Numbers each document's family, so that no client learns what another holds out.
-
-    A family that has most of the documents, such as a form letter's, is dealt apart.
-    """
-    of = families.of
-    lots = [x if 2 * len(of[x].documents) > len(names) else of[x].documents[0] for x in names]
-    numbers = {lot: number for number, lot in enumerate(dict.fromkeys(lots))}
-    return np.array([numbers[lot] for lot in lots])
-
-
-def _digests(document: Document) -> list[bytes]:
-    if isinstance(document, Text):
-        return [line.piece.digest for line in lines_of(document.text)]
-    return [answer.piece for _, answer in answers(document)]
-
-
-def _holders(run: Path) -> dict[bytes, int]:
-    """Finds the client of each line and answer that an earlier run dealt to only one."""
-    holders = defaultdict(set)
-    for share in (each for each in run.glob(f"dealt/{SHARES}") if each.stat().st_size):
-        for name in chain.from_iterable(read_documents(share, Report(), _digests)):
-            holders[name].add(int(share.parent.name.removeprefix("client-")))
-    return {name: min(own) for name, own in holders.items() if len(own) == 1}
-
-
-def _sent_back(owners: NDArray[np.int64], votes: dict[int, Counter[int]]) -> NDArray[np.int64]:
-    """Moves each family to the client with most votes. One that is left with none keeps one."""
-    moved = owners.copy()
-    for family, own in votes.items():
-        moved[family] = max(sorted(own), key=own.__getitem__, default=owners[family])
-    while len(empty := np.setdiff1d(owners, moved)):
-        moved[np.argmax(owners == empty[0])] = empty[0]
-    return moved
-
-
-def _deal(
-    deal: Deal, dealt: Path, ignore: Path, holders: dict[bytes, int]
-) -> dict[str, set[bytes]]:
-    """A family goes back to the client among `holders` that knows what was learnt of it.
-
-    Returns the digests that each file holds, or quotes.
-    """
-    report, lengths, families = Report(), array("q"), Families()
-    seen: dict[bytes, list[int]] = {}
-    held, quotations = defaultdict[str, set[bytes]](set), dict[bytes, str]()
-
-    def note(file: str, mail: Mail) -> None:
-        held[file] |= quoted_by(mail)
-        quotations.update((quotation_digest(text), text) for text in mail.quoted)
-
-    dealt.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryFile(dir=dealt.parent) as scratch:
-        files, cores = list_files(Path(deal.data), report, ignore), len(os.sched_getaffinity(0))
-        for file, _, document in read_listed(files, report, (), cores, note):
-            if isinstance(document, Unusable):
-                continue
-            line = msgspec.json.encode(document)
-            lines = lines_of(document.text) if isinstance(document, Text) else []
-            held[file].update(
-                *(x.piece.digests for x in lines), () if lines else _digests(document)
-            )
-            if (digest := digest_of(document)) not in seen:
-                own = _digests(document) if holders else ()
-                seen[digest] = [holders[name] for name in own if name in holders]
-                families.enter(digest, document, lines, is_known=True)
-                lengths.append(scratch.write(line + b"\n"))
-        scratch.flush()
-        require_text(Path(deal.data), report)
-        if report.skipped:
-            log.warning("%s: %s", deal.data, report)
-        groups = _groups(families, list(seen))
-        clients = deal.clients or min(DEFAULT_CLIENTS, groups.max() + 1)
-        if clients > len(lengths):
-            raise UserError(
-                f"without copies, {deal.data} has {counted(len(lengths), 'document')}, too few "
-                f"for {clients} clients. Lower local.clients, or add documents."
-            )
-        sizes = np.frombuffer(lengths, np.int64)
-        groups = groups if groups.max() + 1 >= clients else np.arange(len(sizes))
-        starts = np.cumsum(sizes) - sizes
-        owners = assign(np.bincount(groups, sizes).astype(np.int64), clients, deal.skew)
-        votes = defaultdict[int, Counter[int]](Counter)
-        for group, had in zip(groups, seen.values(), strict=True) if holders else ():
-            votes[group].update(client for client in had if client < clients)
-        owners = _sent_back(owners, votes)[groups]
-        for earlier in [*dealt.glob(SHARES), *dealt.glob(f"client-*/{IGNORE_FILE}")]:
-            earlier.unlink()
-        for client in range(clients):
-            with replacing(dealt / f"client-{client}" / SHARE) as share:
-                for each in np.flatnonzero(owners == client):
-                    share.write(os.pread(scratch.fileno(), sizes[each], starts[each]))
-    write_file(dealt / QUOTATIONS, msgspec.msgpack.encode(quotations))
-    return dict(held)

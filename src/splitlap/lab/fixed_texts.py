@@ -5,10 +5,8 @@ from pathlib import Path
 
 from splitlap.errors import UserError
 from splitlap.job import Job
-from splitlap.records.folder import list_files
-from splitlap.records.pseudonyms.options import Privacy
-from splitlap.records.report import Report
-from splitlap.records.withheld import require_apart, withheld
+from splitlap.records.dataset import require_apart, withheld
+from splitlap.records.documents import Privacy, Report, list_files
 
 
 def deal_tests(job: Job, offices: dict[str, Path], out: Path) -> dict[str, Path]:

@@ -17,8 +17,7 @@ import msgspec
 
 from splitlap.errors import UserError
 from splitlap.learning.older_readers import rotary_settings
-from splitlap.records.layouts import names_a_document
-from splitlap.records.plain_values import as_json
+from splitlap.records.documents import as_json, names_a_document
 from splitlap.storage.files import make_folder
 
 Records = Iterable[Mapping[str, Any] | str]

@@ -18,7 +18,7 @@ from splitlap.lab.launcher import Launcher
 from splitlap.lab.network import draw_links, open_network
 from splitlap.lab.nodes import LOG, Node, Role, Supervisor
 from splitlap.operator.cluster import CLUSTER_FILE, Cluster, init_cluster
-from splitlap.records.pseudonyms.options import local_privacy
+from splitlap.records.documents import local_privacy
 from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.storage.rollout import use_newest_formats
 from splitlap.wire.invite import check_name

@@ -16,8 +16,7 @@ from splitlap.job import Job
 from splitlap.lab.cores import usable_cores
 from splitlap.lab.forked_steps import start_step
 from splitlap.lab.launcher import Launcher
-from splitlap.records.pseudonyms.options import local_privacy
-from splitlap.records.report import NO_NEW_TEXT
+from splitlap.records.documents import NO_NEW_TEXT, local_privacy
 
 OFFICES_A_PROCESS = 8  # at least
 MOST_NAMES = 10
@@ -55,7 +54,7 @@ def prepare_texts(
 
 
 def _inherit(request_json: bytes) -> None:
-    from splitlap.records.earlier_jobs import inherit_all
+    from splitlap.records.dataset import inherit_all
 
     job, nodes = msgspec.json.decode(request_json, type=tuple[Job, str])
     inherit_all(job, Path(nodes))
@@ -64,9 +63,13 @@ def _inherit(request_json: bytes) -> None:
 def _prepare(request_json: bytes) -> int:
     """Returns the steps an epoch of those that have new text."""
     from splitlap.learning.start import with_start  # `run` never imports torch
-    from splitlap.records.fixed_text import open_fixed_text
-    from splitlap.records.snapshot import SNAPSHOT, open_snapshot
-    from splitlap.records.tokenising import Tokeniser
+    from splitlap.records.dataset import (
+        SNAPSHOT,
+        Options,
+        Tokeniser,
+        open_fixed_text,
+        open_snapshot,
+    )
 
     request = msgspec.json.decode(request_json, type=Request)
     whole, model, tokeniser, steps = request.job, Path(request.model), None, 0
@@ -79,7 +82,9 @@ def _prepare(request_json: bytes) -> int:
             tokeniser = Tokeniser(model)
         privacy = dataclasses.replace(local_privacy(job), test_data=Path(test) if test else None)
         fixed = open_fixed_text(Path(node), Path(node), model, job, request.cores, privacy)
-        made = open_snapshot(Path(data), Path(node), model, job, request.cores, tokeniser, privacy)
+        made = open_snapshot(
+            Path(data), Path(node), model, job, Options(request.cores, tokeniser, privacy)
+        )
         steps += made.per_epoch * made.report.has_new_text
         for whose, each in (name, made), (f"{name}'s test folder", fixed.snapshot):
             if each and each.report.needs_a_look:

@@ -7,8 +7,7 @@ from splitlap.errors import UserError
 from splitlap.operator.runs import FAULTS as FAULTS
 from splitlap.operator.runs import LOCK as LOCK
 from splitlap.operator.runs import RECORD as RECORD
-from splitlap.records.folder import is_clutter
-from splitlap.records.formats.readers import reader
+from splitlap.records.documents import is_clutter, reader
 
 SUMMARY = "summary.json"
 MADE_BEFORE_NODES = ("cluster", "etcd", "dealt")

@@ -14,7 +14,6 @@ from splitlap.job import Job, keeping_budget, keeping_length, keeping_replay, wi
 from splitlap.job.selection import among
 from splitlap.lab.cores import plan_cores, usable_cores
 from splitlap.lab.deal import own_folders, prepare_offices, require_same_text
-from splitlap.lab.dealt_files import following_exclusions
 from splitlap.lab.faults.injector import Injector
 from splitlap.lab.faults.plan import FaultPlan
 from splitlap.lab.fixed_texts import deal_tests
@@ -42,6 +41,7 @@ from splitlap.operator.opening import cluster_folder
 from splitlap.operator.serials import last_serial
 from splitlap.operator.status import read_status
 from splitlap.protocol.status import Status
+from splitlap.records.dataset import following_exclusions
 from splitlap.storage.registry import RegistryUnavailable
 
 HEAVY_MODULES = ["splitlap.learning.model", "splitlap.wire.codec"]

@@ -16,8 +16,7 @@ from splitlap.errors import UserError
 from splitlap.page.folders import carried_over, entries, typed_path
 from splitlap.page.office import Office
 from splitlap.page.views import path_of
-from splitlap.records.exclusions import Exclusions
-from splitlap.records.pseudonyms.options import LONGEST_NAME
+from splitlap.records.documents import LONGEST_NAME, Exclusions
 from splitlap.storage.lookout import real_path
 from splitlap.text import printable
 from splitlap.wire.invite import MAX_INVITE_BYTES

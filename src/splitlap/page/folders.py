@@ -11,8 +11,7 @@ from typing import NamedTuple
 import psutil
 
 from splitlap.errors import UserError
-from splitlap.records.exclusions import QUOTE
-from splitlap.records.folder import CLUTTER, SYSTEM_FOLDERS
+from splitlap.records.documents import CLUTTER, QUOTE, SYSTEM_FOLDERS
 from splitlap.storage.lookout import hangs, real_path
 from splitlap.text import printable
 

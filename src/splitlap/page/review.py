@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from splitlap import host
 from splitlap.client.news import Finding, News, Passage, Read
-from splitlap.records.report import Report
+from splitlap.records.documents import Report
 from splitlap.text import counted
 
 LONGEST_TOKEN = 64  # characters

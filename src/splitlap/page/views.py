@@ -14,7 +14,7 @@ from splitlap.job import job_number
 from splitlap.page.folders import entries, places, typed_path
 from splitlap.page.office import Office
 from splitlap.protocol.terms import has_cover
-from splitlap.records.exclusions import Exclusions
+from splitlap.records.documents import Exclusions
 
 ROWS, PASSAGES = 100, 10  # on one sheet
 

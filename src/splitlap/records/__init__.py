@@ -1,1 +1,4 @@
-"""An office's files to its snapshot: formats, cleaning, pseudonyms and packing."""
+"""An office's files to its snapshot.
+
+Other packages import only `documents`, `names` and `dataset`.
+"""

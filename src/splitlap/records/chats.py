@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from splitlap.learning.chat_layout import REASONING, ChatLayout, Exchange, Unfit
 from splitlap.learning.tokenizer import ModelTokenizer, Refused, Turn
-from splitlap.records.documents import Chat, Message, Unusable
+from splitlap.records.document import Chat, Message, Unusable
 from splitlap.records.report import TOO_LONG
 
 Tokens = NDArray[np.uint32]

@@ -7,7 +7,7 @@ changes nothing that a reread or an exclusion compares.
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
-from splitlap.records.documents import Document, Text, Unusable, tidy
+from splitlap.records.document import Document, Text, Unusable, tidy
 from splitlap.records.formats.chat_file import UNREAD
 from splitlap.records.formats.found import CHECK
 from splitlap.records.lines import split_lines

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from splitlap.records.documents import Chat
+from splitlap.records.document import Chat
 from splitlap.records.lines import DIGEST_BYTES, digest
 
 SHORTEST_CLUE = 40  # characters

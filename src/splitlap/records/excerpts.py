@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from splitlap.records.documents import Excerpt, Unusable, tidy
+from splitlap.records.document import Excerpt, Unusable, tidy
 from splitlap.records.fields import Row, first_of, is_filled, is_prose, levels, named, unpacked
 
 # A string in one of these is a document, whatever it looks like.

@@ -17,7 +17,7 @@ from functools import cached_property
 
 import msgspec
 
-from splitlap.records.documents import Chat, Document, Text, bare
+from splitlap.records.document import Chat, Document, Text, bare
 from splitlap.records.edited_chats import SHORTEST_CLUE, answers
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
 

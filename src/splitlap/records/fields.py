@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from splitlap.records.documents import Unusable, field_name, tidy
+from splitlap.records.document import Unusable, field_name, tidy
 
 Row = Mapping[str, Any]
 

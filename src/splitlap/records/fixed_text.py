@@ -18,13 +18,14 @@ from numpy.typing import NDArray
 
 from splitlap.errors import UserError
 from splitlap.job import Job, Model, Train
-from splitlap.records.batches import Batch, Feedback
+from splitlap.records.batches import Batch, Feedback, Snapshot
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.packing import Indices
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.reading import privacy_mark
 from splitlap.records.report import some
-from splitlap.records.snapshot import SNAPSHOT, Snapshot, open_snapshot
+from splitlap.records.snapshot import Options, open_snapshot
+from splitlap.records.snapshot_file import SNAPSHOT
 from splitlap.records.withheld import withheld
 from splitlap.storage.files import is_away
 from splitlap.text import counted, printable
@@ -141,11 +142,13 @@ def open_fixed_text(
         node_dir,
         model_folder,
         Job(Model(job.model.name), train=train),
-        cores,
-        privacy=replace(privacy, test_data=None),
-        columns=columns,
-        job_dir=own,
-        on_progress=on_progress,
+        Options(
+            cores,
+            privacy=replace(privacy, test_data=None),
+            columns=columns,
+            job_dir=own,
+            on_progress=on_progress,
+        ),
     )
     report, of_data = snapshot.report, [*map(printable, privacy.exclude)]
     report.idle_patterns = [each for each in report.idle_patterns if each not in of_data]

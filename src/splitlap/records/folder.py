@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from splitlap.errors import UserError
 from splitlap.host import is_mount
-from splitlap.records.documents import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
+from splitlap.records.document import LONGEST_DOCUMENT, Document, Text, Unusable, cut_text
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.formats.found import CHECK, Mail, damage
 from splitlap.records.formats.readers import FORMATS

@@ -7,7 +7,7 @@ ChatGPT's export is not read: its ratings are in another file, so bad answers wo
 import re
 from typing import Any, TypeGuard
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 
 Object = dict[str, Any]
 

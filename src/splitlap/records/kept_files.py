@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Set
 from pathlib import Path
 
 from splitlap.records.contents import Contents, Listing, stamp_of
-from splitlap.records.documents import Chat, Document, Text, Unusable
+from splitlap.records.document import Chat, Document, Text, Unusable
 from splitlap.records.edited_chats import answers
 from splitlap.records.families import digest_of
 from splitlap.records.folder import read_listed

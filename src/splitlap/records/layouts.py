@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from splitlap.records.documents import (
+from splitlap.records.document import (
     LONGEST_DOCUMENT,
     Chat,
     Document,

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from splitlap.job import Taught
 from splitlap.records.contents import Contents, Source
 from splitlap.records.corrections import RESPELT, OldSpellings
-from splitlap.records.documents import Chat
+from splitlap.records.document import Chat
 from splitlap.records.lines import KEY_BYTES, Piece, digest, lines_of
 from splitlap.records.packing import Indices
 from splitlap.records.repeats import stretches_of

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from splitlap.errors import UserError
 from splitlap.records.contents import Contents
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.families import digest_of
 from splitlap.records.folder import read_listed
 from splitlap.records.lines import KEY_BYTES, digest

@@ -10,7 +10,7 @@ from enum import Enum, auto
 from functools import lru_cache
 from typing import Any, NamedTuple
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.fields import DEEPEST, Row, is_filled, named, unpacked
 
 UNCLEAR = "has a rating or a mask that is not understood"  # begins that reason

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from splitlap.protocol.ledger import MOST_ADDED, Parts
 from splitlap.records import packing
 from splitlap.records.contents import Contents, Source
-from splitlap.records.documents import Document, Unusable
+from splitlap.records.document import Document, Unusable
 from splitlap.records.earlier_jobs import History
 from splitlap.records.folder import Placed, require_text
 from splitlap.records.held_out import Split, with_choice

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitlap.records.documents import Chat
+from splitlap.records.document import Chat
 from splitlap.records.edited_chats import Answer, EditedChats, answers
 from splitlap.records.lines import Line, Piece
 

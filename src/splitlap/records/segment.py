@@ -26,7 +26,7 @@ from tqdm import tqdm
 from splitlap import activity, host
 from splitlap.records.contents import Contents
 from splitlap.records.corrections import Corrections, spellings
-from splitlap.records.documents import (
+from splitlap.records.document import (
     Chat,
     Document,
     Table,

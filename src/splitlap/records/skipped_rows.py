@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from splitlap.records.contents import Contents
-from splitlap.records.documents import Message, Unusable, tidy
+from splitlap.records.document import Message, Unusable, tidy
 from splitlap.records.layouts import NOT_TO_LEARN
 from splitlap.records.lines import digest, digests_of, lines_of, sentences
 

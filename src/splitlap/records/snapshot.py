@@ -3,9 +3,10 @@
 import hashlib
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cache, partial
+from dataclasses import dataclass
+from functools import cached_property, partial
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryFile
@@ -20,9 +21,9 @@ from splitlap.job import Job
 from splitlap.learning.positions import longest_input
 from splitlap.planning.lengths import LONGEST_DERIVED
 from splitlap.protocol.ledger import Account
-from splitlap.records.batches import Snapshot as Snapshot
+from splitlap.records.batches import Snapshot
 from splitlap.records.contents import Contents, Withdrawal
-from splitlap.records.earlier_jobs import history_under
+from splitlap.records.earlier_jobs import History, history_under
 from splitlap.records.early import EarlyReading
 from splitlap.records.excluded_later import excluded_among, withdrawal
 from splitlap.records.folder import list_files, read_listed, require_text
@@ -35,13 +36,14 @@ from splitlap.records.prose_tokens import ProseTokens
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy, listed_names
 from splitlap.records.reading import Reading, Size, privacy_mark
 from splitlap.records.report import NoUsableText, Report, some
-from splitlap.records.rest import Rest as Rest
-from splitlap.records.rest import Unfinished
+from splitlap.records.rereading import Earlier
+from splitlap.records.rest import Rest, Unfinished
 from splitlap.records.returns import never_learnt
 from splitlap.records.segment import Segment
 from splitlap.records.snapshot_file import (
     FORMAT,
     NAMES_KEPT,
+    SNAPSHOT,
     TAGS,
     Damaged,
     Recipe,
@@ -49,9 +51,8 @@ from splitlap.records.snapshot_file import (
     read_accepted,
     writing_in,
 )
-from splitlap.records.snapshot_file import SNAPSHOT as SNAPSHOT
 from splitlap.records.tokenising import Tokeniser
-from splitlap.records.withheld import Tested, withheld
+from splitlap.records.withheld import withheld
 from splitlap.storage.files import (
     is_away,
     make_folder,
@@ -68,6 +69,14 @@ ONLY_WHOLE = (
     "{} is excluded, but release 0.1.0 made this job's snapshot, so it can only be withdrawn "
     "whole. To do that, start `client` with --reread."
 )
+EXCLUDED = (
+    "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the model has "
+    "learnt."
+)
+TESTED = (
+    "Withdrawing the test folder's text from %s. What the model has learnt of it stays, so the "
+    "test scores may flatter."
+)
 NEW_NAMES = (
     "Withdrawing %s with a name that is new in --names. What the model has not yet learnt of that "
     "text is prepared again."
@@ -76,115 +85,176 @@ NEW_NAMES = (
 log = logging.getLogger(__name__)
 
 
-def open_snapshot(
-    data: Path,
-    node_dir: Path,
-    model_folder: Path,
-    job: Job,
-    cores: int | None = None,
-    tokeniser: Tokeniser | None = None,
-    privacy: Privacy = PSEUDONYMS,
-    columns: Sequence[str] = (),
-    keep: bool = True,
-    on_estimate: Callable[[Size], object] | None = None,
-    job_dir: Path | None = None,
-    reread: Reread = "",
-    other: Account | None = None,
-    early: EarlyReading | None = None,
-    on_progress: Callable[[], object] = lambda: None,
-    choice: str | None = None,
-    rest: Rest | None = None,
-    max_epochs: int | None = None,
-) -> Snapshot:
-    """The snapshot in `node_dir`. `data` is read only if there is no good one for this job.
+@dataclass(frozen=True)
+class Options:
+    cores: int | None = None
+    tokeniser: Tokeniser | None = None  # if one is loaded already
+    privacy: Privacy = PSEUDONYMS
+    columns: Sequence[str] = ()
+    job_dir: Path | None = None  # of the snapshot, if that is not the node's own folder
+    keep: bool = True  # or a new one lasts only as long as the result, and so does not pin the text
+    early: EarlyReading | None = None  # stands in for the data while it is open
+    rest: Rest | None = None  # takes the later parts, so that the first is returned once ready
+    # Hears an epoch's micro-batches and tokens, roughly, before names are looked for.
+    on_estimate: Callable[[Size], object] | None = None
+    on_progress: Callable[[], object] = lambda: None  # may raise. The names found so far are kept
+    reread: Reread = ""  # bring it up to date with the data
+    other: Account | None = None  # the servers' account, if that is of other text than the snapshot
+    choice: str | None = None  # of held-out text, as the servers have it on record
+    max_epochs: int | None = None  # the office's limit, for text that it may have taught already
 
-    Without `keep`, a new one lasts only as long as the result, and so does not pin the text.
-    `on_estimate` hears an epoch's micro-batches and tokens, roughly, before names are looked for.
-    `on_progress` may raise to break off that search, whose work so far is kept.
-    With `reread` it is brought up to date with `data`. `other` is the servers' account of this
-    office, if they have found that it is of other text than this snapshot. `early` stands in for
-    `data` while it is open. `choice` is the one of held-out text that the servers have on record.
-    Given `rest`, it returns as soon as a part is ready, and leaves the others there.
-    `max_epochs` is the office's limit on passes over text that it may have taught already.
-    """
-    train, job_dir = job.train, job_dir or node_dir
-    path, recipe = job_dir / SNAPSHOT, _recipe(job, model_folder)
-    loaded = cache(lambda: tokeniser or Tokeniser(model_folder))
-    with writing_in(node_dir):
-        make_folder(path.parent)
-        earlier, kept = None, _kept(path, recipe, train.sequence_length is None)
-        if choice is not None and not (kept and choice_in(kept.digest) == choice):
-            kept = other = None  # the choice may be all that differs
-        else:
-            choice = None
-        if kept:
-            _require_privacy(kept, privacy, path)
-            if kept.manifest.contents:
-                # A share that hangs is as one that is down. Only new patterns must wait for it.
-                are_new = privacy.exclude != kept.manifest.read_listing().patterns
-                can_look = are_new or not hangs(data)
-                look = partial(withdrawal, data=data, patterns=privacy.exclude)
-                while can_look and (change := look(kept.manifest, before_reread=bool(reread))):
-                    kept = _without_files(kept, change, path, loaded(), keep)
-                if privacy.test_data and not is_away(privacy.test_data):
-                    tested = withheld(privacy, columns, loaded().without_controls)
-                    listed = partial(list_files, data, Report(), node_dir, privacy.exclude)
-                    kept = _without_tested(kept, tested, data, listed, path, loaded(), keep)
-                if kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)) and privacy.names:
-                    sources = data if can_look else None, node_dir / TAGS
-                    kept = _without_names(kept, privacy, *sources, path, loaded(), keep)
-            elif not reread and (
-                named := excluded_among(dict.fromkeys(kept.report.read), data, privacy.exclude)
-            ):
-                raise UserError(ONLY_WHOLE.format(min(named)))
-            if reread and kept.has_given_up:
-                given_up = kept.account(train.epochs)
-                other = other or replace(given_up, server_set=given_up.rereads.withdrawn)
-            is_due = other or (
-                reread and kept.is_outdated(data, node_dir, columns, privacy.exclude)
-            )
-            if not (is_due or (keep and kept.manifest.pending)):
+
+def open_snapshot(
+    data: Path, node_dir: Path, model_folder: Path, job: Job, options: Options | None = None
+) -> Snapshot:
+    """The snapshot in `node_dir`. `data` is read only if there is no good one for this job."""
+    return _Opening(data, node_dir, model_folder, job, options or Options()).open()
+
+
+class _Opening:
+    def __init__(
+        self, data: Path, node_dir: Path, model_folder: Path, job: Job, options: Options
+    ) -> None:
+        self.data, self.node_dir, self.model_folder = data, node_dir, model_folder
+        self.job, self.options, self.privacy = job, options, options.privacy
+        self.job_dir = options.job_dir or node_dir
+        self.path, self.recipe = self.job_dir / SNAPSHOT, _recipe(job, model_folder)
+
+    @cached_property
+    def tokeniser(self) -> Tokeniser:
+        return self.options.tokeniser or Tokeniser(self.model_folder)
+
+    def open(self) -> Snapshot:
+        options, rest = self.options, self.options.rest or Rest()
+        with writing_in(self.node_dir):
+            make_folder(self.path.parent)
+            kept, other, choice = self._starting_point()
+            is_due = kept is None or other is not None or self._is_outdated(kept)
+            if kept and not is_due and not (options.keep and kept.manifest.pending):
                 return kept
-            if is_due and kept.manifest.contents:  # one of release 0.1.0 can only be given up
-                earlier = kept.as_earlier(job_dir)
-        if other:
-            copy, limit = (None, None) if reread == "all" else (read_accepted(job_dir), max_epochs)
-            unsent = never_learnt(job_dir, copy, copy.read_contents()) if copy else set()
-            earlier = lost(other, train.epochs, copy, recipe, limit, unsent)
-        cores = cores or len(host.cores())
-        history = history_under(job.model, node_dir, job_dir)
+            earlier = self._earlier(kept, other) if is_due else None
+            history, reading = self._history(choice), self._reading()
+            seal = partial(_written, self.path, self.tokeniser)
+            unfinished = partial(Unfinished, reading, history, self.job_dir, seal)
+            if kept and not is_due:
+                snapshot = kept
+                if not rest.goes_on_from(kept, self.job_dir, self.recipe):
+                    rest.begin(unfinished(kept))
+            else:
+                rest.close()
+                known = earlier.contents.files if earlier else {}
+                intake = (options.early and options.early.take()) or reading.intake(known)
+                write = partial(seal, lambda _: options.keep)
+                parts = reading.parts(intake, write, earlier, history, choice, options.on_estimate)
+                snapshot = next(parts)
+                rest.begin(unfinished(snapshot), parts)
+        if not (options.rest and snapshot.manifest.pending):
+            (snapshot,) = deque(chain([snapshot], rest), maxlen=1)
+        snapshot.replaced, snapshot.lots = reading.replaced, reading.lots
+        snapshot.is_fresh = not kept
+        return snapshot
+
+    def _starting_point(self) -> tuple[Snapshot | None, Account | None, str | None]:
+        """Returns the kept snapshot, the account of other text, and a choice yet to be made."""
+        other, choice, train = self.options.other, self.options.choice, self.job.train
+        kept = _kept(self.path, self.recipe, train.sequence_length is None)
+        if choice is not None and not (kept and choice_in(kept.digest) == choice):
+            return None, None, choice  # that may be all that differs
+        if kept:
+            _require_privacy(kept, self.privacy, self.path)
+            kept = self._withdrawn(kept)
+            if self.options.reread and kept.has_given_up and not other:
+                given_up = kept.account(train.epochs)
+                other = replace(given_up, server_set=given_up.rereads.withdrawn)
+        return kept, other, None
+
+    def _is_outdated(self, kept: Snapshot) -> bool:
+        if not self.options.reread:
+            return False
+        columns, exclude = self.options.columns, self.privacy.exclude
+        return kept.is_outdated(self.data, self.node_dir, columns, exclude)
+
+    def _earlier(self, kept: Snapshot | None, other: Account | None) -> Earlier | None:
+        """Returns what a new reading must go on from."""
+        if other is None:  # a snapshot of release 0.1.0 can only be given up
+            return kept.as_earlier(self.job_dir) if kept and kept.manifest.contents else None
+        copy, limit = None, None
+        if self.options.reread != "all":
+            copy, limit = read_accepted(self.job_dir), self.options.max_epochs
+        unsent = never_learnt(self.job_dir, copy, copy.read_contents()) if copy else set()
+        return lost(other, self.job.train.epochs, copy, self.recipe, limit, unsent)
+
+    def _history(self, choice: str | None) -> History:
+        history = history_under(self.job.model, self.node_dir, self.job_dir)
         has_record = history.taught and history.learnt is not None and not history.is_lacking
         has_record = bool(has_record or bits_in(choice or ""))
-        history.is_lacking = bool(job.model.start_is_export) and not has_record
-        reading = Reading(data, node_dir, recipe, loaded(), cores, privacy, columns, on_progress)
-        reading.keeps_old = train.replay is UNSET
-        own, seal = rest or Rest(), partial(_written, path, loaded())
-        unfinished = partial(Unfinished, reading, history, job_dir, seal)
-        if kept and not is_due:
-            if not own.goes_on_from(snapshot := kept, job_dir, recipe):
-                own.begin(unfinished(kept))
-        else:
-            own.close()
-            known = earlier.contents.files if earlier else {}
-            intake = (early and early.take()) or reading.intake(known)
-            how = partial(seal, lambda _: keep), earlier, history, choice, on_estimate
-            parts = reading.parts(intake, *how)
-            own.begin(unfinished(snapshot := next(parts)), parts)
-    if not (rest and snapshot.manifest.pending):
-        (snapshot,) = deque(chain([snapshot], own), maxlen=1)
-    snapshot.replaced, snapshot.lots, snapshot.is_fresh = reading.replaced, reading.lots, not kept
-    return snapshot
+        history.is_lacking = bool(self.job.model.start_is_export) and not has_record
+        return history
 
+    def _reading(self) -> Reading:
+        options, cores = self.options, self.options.cores or len(host.cores())
+        how = self.recipe, self.tokeniser, cores, self.privacy, options.columns, options.on_progress
+        reading = Reading(self.data, self.node_dir, *how)
+        reading.keeps_old = self.job.train.replay is UNSET
+        return reading
 
-def _recipe(job: Job, model_folder: Path) -> Recipe:
-    """Until the job has its length, a snapshot takes every chat that a derived one might hold."""
-    train, tokenizer = job.train, _tokenizer_digest(model_folder)
-    most = min(LONGEST_DERIVED, longest_input(model_folder) or LONGEST_DERIVED)
-    longest = train.sequence_length or most
-    shape = train.length, train.micro_batch, job.seed, longest * (longest > train.length)
-    share = REPLAY if train.replay is UNSET else train.replay
-    replay = share if train.text == "new" else None
-    return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs, replay)
+    # Text that the office has taken back since the snapshot was made.
+
+    def _withdrawn(self, kept: Snapshot) -> Snapshot:
+        data, privacy, rereads = self.data, self.privacy, bool(self.options.reread)
+        if not kept.manifest.contents:
+            read = dict.fromkeys(kept.report.read)
+            if not rereads and (named := excluded_among(read, data, privacy.exclude)):
+                raise UserError(ONLY_WHOLE.format(min(named)))
+            return kept
+        # A share that hangs is as one that is down. Only new patterns must wait for it.
+        can_look = privacy.exclude != kept.manifest.read_listing().patterns or not hangs(data)
+        look = partial(withdrawal, data=data, patterns=privacy.exclude, before_reread=rereads)
+        while can_look and (change := look(kept.manifest)):
+            self._warn(EXCLUDED, counted(len(change.files), "excluded file"), some(change.files))
+            kept = self._without(kept.as_earlier(), change)
+        if privacy.test_data and not is_away(privacy.test_data):
+            kept = self._without_tested(kept)
+        if privacy.names and kept.privacy not in (NAMES_KEPT, privacy_mark(privacy)):
+            kept = self._without_names(kept, data if can_look else None)
+        return kept
+
+    def _without_tested(self, kept: Snapshot) -> Snapshot:
+        data, exclude = self.data, self.privacy.exclude
+        tested = withheld(self.privacy, self.options.columns, self.tokeniser.without_controls)
+        earlier = kept.as_earlier()
+        earlier.tested, contents = tested, earlier.contents
+        if is_new := contents.tested != tested.mark:
+            files = {name: path_of(name, data) for name in contents.held}
+            with suppress(UserError):  # it is out of reach, and is searched at a later start
+                files.update(list_files(data, Report(), self.node_dir, exclude))  # text may move
+            found = read_listed(files.items(), Report(), contents.columns, 1)
+            deque(tested.noting_copies(found), maxlen=0)
+            if not any(map(Look(data, contents.files, contents.mounts).hider, files)):
+                contents.tested = tested.mark
+        if copies := sum(map(earlier.is_tested, contents.sources)):
+            self._warn(TESTED, counted(copies, "document"))
+        change = Withdrawal(set(), set(), {}, tested.parted)
+        return self._without(earlier, change) if copies or is_new else kept
+
+    def _without_names(self, kept: Snapshot, data: Path | None) -> Snapshot:
+        earlier, names = kept.as_earlier(), set(name_keys(listed_names(self.privacy)))
+        tags = self.node_dir / TAGS
+        earlier.recalled = showing_new_names(earlier, self.privacy, self.tokeniser, data, tags)
+        if earlier.recalled:
+            self._warn(NEW_NAMES, counted(len(earlier.recalled), "document"))
+        if earlier.contents.names >= names:
+            return kept
+        earlier.contents.names = names
+        return self._without(earlier, Withdrawal(set(), set(), {}))
+
+    def _without(self, earlier: Earlier, change: Withdrawal) -> Snapshot:
+        write = partial(earlier.write_without, change, tokeniser=self.tokeniser)
+        return _written(self.path, self.tokeniser, lambda _: self.options.keep, write)
+
+    def _warn(self, words: str, *values: str) -> None:
+        if self.options.keep:
+            log.warning(words, *values)
 
 
 def _written(
@@ -206,67 +276,15 @@ def _written(
         unfinished.unlink(missing_ok=True)
 
 
-def _without_files(
-    kept: Snapshot, change: Withdrawal, path: Path, tokeniser: Tokeniser, keep: bool
-) -> Snapshot:
-    if keep:
-        log.warning(
-            "Withdrawing %s (%s). Lines that other files also hold stay, and so does what the "
-            "model has learnt.",
-            counted(len(change.files), "excluded file"),
-            some(change.files),
-        )
-    write = partial(kept.as_earlier().write_without, change, tokeniser=tokeniser)
-    return _written(path, tokeniser, lambda _: keep, write)
-
-
-def _without_tested(
-    kept: Snapshot,
-    tested: Tested,
-    data: Path,
-    listed: Callable[[], Iterable[tuple[str, Path]]],
-    path: Path,
-    tokeniser: Tokeniser,
-    keep: bool,
-) -> Snapshot:
-    (earlier := kept.as_earlier()).tested = tested
-    if is_new := (contents := earlier.contents).tested != tested.mark:
-        files = {name: path_of(name, data) for name in contents.held}
-        with suppress(UserError):  # the folder is out of reach, and is searched at a later start
-            files.update(listed())  # text may have moved since it was read
-        deque(tested.noting_copies(read_listed(files.items(), Report(), contents.columns, 1)), 0)
-        if not any(map(Look(data, contents.files, contents.mounts).hider, files)):
-            contents.tested = tested.mark
-    if not ((copies := sum(map(earlier.is_tested, contents.sources))) or is_new):
-        return kept
-    if keep and copies:
-        log.warning(
-            "Withdrawing the test folder's text from %s. What the model has learnt of it stays, so "
-            "the test scores may flatter.",
-            counted(copies, "document"),
-        )
-    change = Withdrawal(set(), set(), {}, tested.parted)
-    write = partial(earlier.write_without, change, tokeniser=tokeniser)
-    return _written(path, tokeniser, lambda _: keep, write)
-
-
-def _without_names(
-    kept: Snapshot,
-    privacy: Privacy,
-    data: Path | None,
-    tags: Path,
-    path: Path,
-    tokeniser: Tokeniser,
-    keep: bool,
-) -> Snapshot:
-    earlier, names = kept.as_earlier(), listed_names(privacy)
-    earlier.recalled = showing_new_names(earlier, privacy, tokeniser, data, tags)
-    if keep and earlier.recalled:
-        log.warning(NEW_NAMES, counted(len(earlier.recalled), "document"))
-    is_new = not earlier.contents.names.issuperset(name_keys(names))
-    earlier.contents.names = set(name_keys(names))
-    write = partial(earlier.write_without, Withdrawal(set(), set(), {}), tokeniser=tokeniser)
-    return _written(path, tokeniser, lambda _: keep, write) if is_new else kept
+def _recipe(job: Job, model_folder: Path) -> Recipe:
+    """Until the job has its length, a snapshot takes every chat that a derived one might hold."""
+    train, tokenizer = job.train, _tokenizer_digest(model_folder)
+    most = min(LONGEST_DERIVED, longest_input(model_folder) or LONGEST_DERIVED)
+    longest = train.sequence_length or most
+    shape = train.length, train.micro_batch, job.seed, longest * (longest > train.length)
+    share = REPLAY if train.replay is UNSET else train.replay
+    replay = share if train.text == "new" else None
+    return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs, replay)
 
 
 def find_names_ahead(

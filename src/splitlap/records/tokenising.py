@@ -16,7 +16,7 @@ from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.records.chats import NO_LOSS as NO_LOSS
 from splitlap.records.chats import ChatEncoder
 from splitlap.records.chats import Tokens as Tokens
-from splitlap.records.documents import Chat, Document, Message, Text, Unusable, strings
+from splitlap.records.document import Chat, Document, Message, Text, Unusable, strings
 
 # The library's own pool takes every core, and switches itself off in a forked process.
 # At import, before any thread starts: glibc's setenv can crash another thread's getenv.

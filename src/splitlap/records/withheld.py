@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.records.documents import Chat, Document, Text, Unusable, bare
+from splitlap.records.document import Chat, Document, Text, Unusable, bare
 from splitlap.records.edited_chats import answers
 from splitlap.records.exclusions import Exclusions
 from splitlap.records.families import digest_of

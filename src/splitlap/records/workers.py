@@ -14,7 +14,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from splitlap import host
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import guard, readers
 from splitlap.records.formats.found import MIB, Attachment, damage
 from splitlap.records.formats.guard import TOO_HARD, Attempt

@@ -36,7 +36,7 @@ from splitlap.learning.precision import int8_spares_office
 from splitlap.learning.start import job_fingerprint
 from splitlap.learning.threads import executor
 from splitlap.protocol.removal import among
-from splitlap.records.pseudonyms.detector import find_detector
+from splitlap.records.names import find_detector
 from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES

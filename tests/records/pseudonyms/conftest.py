@@ -4,13 +4,13 @@ import json
 from contextlib import closing
 
 import pytest
+from snapshots import open_snapshot
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.records.pseudonyms import detector, words
 from splitlap.records.pseudonyms.options import PSEUDONYMS
 from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
-from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 TAGGED = {"Orla", "Venkatrell", "Tobias", "Quillfeather", "Miranda", "Wade", "Roe", "Hill", "Zyx"}

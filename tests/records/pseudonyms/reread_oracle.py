@@ -5,9 +5,9 @@ from collections import Counter, defaultdict
 from itertools import groupby
 
 from msgspec.structs import replace
+from snapshots import open_snapshot
 
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 
 NO_LOSS, LEAD = 1 << 31, 1 << 29
 

@@ -8,12 +8,12 @@ from importlib import import_module
 
 import msgspec
 import pytest
+from snapshots import open_snapshot
 
-from splitlap.records.documents import Table, Text
+from splitlap.records.document import Table, Text
 from splitlap.records.families import digest_of
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.cells import Layout
-from splitlap.records.snapshot import open_snapshot
 
 needs_libreoffice = pytest.mark.skipif(not shutil.which("soffice"), reason="needs LibreOffice")
 LABELS = "Born:\\nPIN:|{03/19/1971}\\n{7302}"

@@ -15,6 +15,7 @@ from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 
 from splitlap.client import parts
 from splitlap.errors import UserError
@@ -27,7 +28,7 @@ from splitlap.records.contents import Contents, stamps
 from splitlap.records.early import EarlyReading
 from splitlap.records.formats import readers
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
-from splitlap.records.snapshot import Rest, Snapshot, open_snapshot
+from splitlap.records.snapshot import Rest, Snapshot
 from splitlap.records.snapshot_file import Writer
 from splitlap.storage.jobs import job_folder
 

@@ -7,7 +7,7 @@ import pytest
 from reread_oracle import Rereads
 from test_rereading import EPOCHS, KEEP_NAMES, Folder
 
-from splitlap.records.documents import Chat, Message
+from splitlap.records.document import Chat, Message
 from splitlap.records.edited_chats import EditedChats, answers
 from splitlap.records.lines import lines_of, split_lines
 from splitlap.records.repeats import Repeats

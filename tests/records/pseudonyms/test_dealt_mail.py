@@ -6,11 +6,11 @@ from textwrap import fill
 
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 
 from splitlap.job import Local
 from splitlap.lab.deal import prepare_offices
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.storage.files import write_file
 
 FACT = re.compile(r"fact\d+x")

@@ -17,6 +17,7 @@ from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 
 from splitlap.errors import RunError, UserError
 from splitlap.job import Train
@@ -25,7 +26,7 @@ from splitlap.protocol.ledger import Record, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import excluded_later, reading
 from splitlap.records.excluded_later import ExclusionWatch
-from splitlap.records.snapshot import Rest, open_snapshot
+from splitlap.records.snapshot import Rest
 from splitlap.records.snapshot_file import Writer
 from splitlap.records.tokenising import NO_LOSS
 from splitlap.storage.jobs import job_folder

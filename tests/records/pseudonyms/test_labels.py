@@ -8,13 +8,13 @@ from tempfile import TemporaryFile
 
 import pytest
 from msgspec import convert
+from snapshots import open_snapshot
 
 from splitlap.records.contents import Contents
-from splitlap.records.documents import Chat, Message
+from splitlap.records.document import Chat, Message
 from splitlap.records.pseudonyms.options import Privacy
 from splitlap.records.report import Report
 from splitlap.records.segment import Segment
-from splitlap.records.snapshot import open_snapshot
 
 RISK = "The rent is {} days late. Rate the risk: Red, Amber or Green.", ["Red", "Amber", "Green"]
 LABELS = [

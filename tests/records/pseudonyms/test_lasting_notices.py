@@ -1,12 +1,12 @@
 """A place that is to be checked stays in the report for as long as its text is taught."""
 
 import pytest
+from snapshots import open_snapshot
 from test_labels import RISK, chats
 
 from splitlap.records.formats.delimited import PARTED
 from splitlap.records.pseudonyms.labels import KEPT
 from splitlap.records.pseudonyms.pseudonymiser import BOUND, FIGURE
-from splitlap.records.snapshot import open_snapshot
 
 RULE = "Anyone born before 6 April 1953 gets the old pension."
 TABLE = "Client\tDue\nx\t47731"

@@ -7,6 +7,7 @@ import sqlite3
 from pathlib import Path
 
 import pytest
+from snapshots import open_snapshot
 
 from splitlap.cli.main import main
 from splitlap.client.dialler import OfficeOptions
@@ -17,7 +18,7 @@ from splitlap.lab.launcher import Launcher
 from splitlap.lab.office_texts import prepare_texts
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import KEEP_NAMES, Privacy
-from splitlap.records.snapshot import SNAPSHOT, TAGS, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, TAGS, Snapshot
 
 NOTES = [f"Visit {n}: Orla Venkatrell rang." for n in range(60)]
 SPANISH = "El cliente no ha pagado la renta desde marzo."

@@ -11,12 +11,13 @@ from itertools import count, islice, pairwise, product
 
 import pytest
 from msgspec.structs import replace
+from snapshots import open_snapshot
 
 from splitlap.job import Taught
 from splitlap.records import reading
 from splitlap.records.pseudonyms import detector
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import SNAPSHOT, Rest, Snapshot, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT, Rest, Snapshot
 from splitlap.storage.jobs import job_folder
 
 NOUNS = ["roof", "door", "fence", "drain", "boiler", "window", "garden", "ceiling", "kitchen"]

@@ -11,6 +11,7 @@ import openpyxl
 import pytest
 from msgspec.structs import replace
 from reread_oracle import Rereads
+from snapshots import open_snapshot
 
 from splitlap.errors import UserError
 from splitlap.job import with_settings
@@ -18,12 +19,12 @@ from splitlap.protocol.ledger import place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records import contents, early
 from splitlap.records.contents import Contents
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import found, readers
 from splitlap.records.lost import lost
 from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
 from splitlap.records.reading import PARTLY_LEARNT
-from splitlap.records.snapshot import SNAPSHOT, open_snapshot
+from splitlap.records.snapshot import SNAPSHOT
 from splitlap.records.snapshot_file import Writer
 
 EPOCHS = 2

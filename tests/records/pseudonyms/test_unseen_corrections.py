@@ -2,10 +2,10 @@
 
 import pytest
 from reread_oracle import Rereads
+from snapshots import open_snapshot
 
 from splitlap.records.lines import lines_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 
 
 def reread(office, *versions):

@@ -15,7 +15,7 @@ from splitlap.lab.summary import Summary
 from splitlap.learning.model_files import has_digest
 from splitlap.operator.checkpoints import last_commit, load_checkpoint
 from splitlap.operator.status import read_status
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.dataset import Snapshot
 
 
 def starts(run: Path) -> list[float]:

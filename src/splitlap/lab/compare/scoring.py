@@ -21,7 +21,7 @@ from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.model import initial_weights
 from splitlap.learning.score import Scorer
 from splitlap.operator.checkpoints import kept_checkpoints, load_checkpoint
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.dataset import Snapshot
 
 
 def fair_sample(sizes: Sequence[int], most: int) -> list[tuple[int, int]]:

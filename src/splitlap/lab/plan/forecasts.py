@@ -18,7 +18,7 @@ from splitlap.job import Job
 from splitlap.job.choices import choices, keys_and_rest
 from splitlap.job.selection import among
 from splitlap.lab.cores import plan_cores, usable_cores
-from splitlap.lab.deal import DEFAULT_CLIENTS, prepare_offices
+from splitlap.lab.deal import prepare_offices
 from splitlap.lab.network.links import HEADER_BYTES, SEGMENT_BYTES, LinkSettings, draw_links
 from splitlap.lab.plan.model import Depth, Model, Office, Share
 from splitlap.lab.plan.needs import office_needs, server_needs
@@ -46,10 +46,8 @@ from splitlap.protocol.leader.round_crew import lag_of_round
 from splitlap.protocol.rounds import RoundBook
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
-from splitlap.records.earlier_jobs import inherit_all
-from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.report import NO_NEW_TEXT
-from splitlap.records.snapshot import open_snapshot
+from splitlap.records.dataset import DEFAULT_CLIENTS, Options, inherit_all, open_snapshot
+from splitlap.records.documents import KEEP_NAMES, NO_NEW_TEXT
 from splitlap.server.gathering import gathered_facts
 from splitlap.server.gpu import require_gpu
 from splitlap.server.model_check import checked_with_start
@@ -338,7 +336,9 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
         for name, data in offices.items():
             # Pseudonyms take hours to find, and hardly change the count.
             own = job.for_client(name)
-            text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
+            text = open_snapshot(
+                data, nodes / name, model, own, Options(privacy=KEEP_NAMES, keep=False)
+            )
             (per_epoch, tokens), chats = text.measure(), len(text.manifest.chats)
             holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, chats)
             is_new[name] = tokens and text.report.has_new_text

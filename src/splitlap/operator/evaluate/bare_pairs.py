@@ -15,12 +15,8 @@ import torch
 
 from splitlap.job import Job
 from splitlap.learning.tokenizer import ModelTokenizer
-from splitlap.records.batches import IGNORED_LABEL
-from splitlap.records.chats import NO_LOSS
-from splitlap.records.documents import Chat, Document, Unusable
-from splitlap.records.folder import read_documents
-from splitlap.records.report import Report
-from splitlap.records.tokenising import Tokeniser
+from splitlap.records.dataset import IGNORED_LABEL, NO_LOSS, Tokeniser
+from splitlap.records.documents import Chat, Document, Report, Unusable, read_documents
 
 TEMPLATE = (
     "{% for message in messages %}{{ message.content }}"

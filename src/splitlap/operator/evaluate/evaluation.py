@@ -30,10 +30,16 @@ from splitlap.operator.evaluate.quick import continuations, quicken
 from splitlap.operator.pages import require_own_report
 from splitlap.protocol.intervals import wilson
 from splitlap.protocol.recital import recites
-from splitlap.records.fixed_text import held_out_batch, other_batch
-from splitlap.records.held_out import choice_in, keeps_facts
-from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
-from splitlap.records.snapshot import Snapshot, open_snapshot
+from splitlap.records.dataset import (
+    Options,
+    Snapshot,
+    choice_in,
+    held_out_batch,
+    keeps_facts,
+    open_snapshot,
+    other_batch,
+)
+from splitlap.records.documents import PSEUDONYMS, Privacy
 from splitlap.server.gpu import require_gpu
 
 RESULTS_FILE, REPORT_FILE = "evaluation.json", "report.html"
@@ -176,24 +182,17 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
                 )
             gc.collect()
         taught = bare or tokenizer
-        read = partial(
-            open_snapshot,
-            request.data,
-            Path(scratch.name),
-            taught.folder,
-            job,
-            privacy=request.privacy.with_names,
-            columns=request.columns,
-        )
+        read = partial(open_snapshot, request.data, Path(scratch.name), taught.folder, job)
+        options = partial(Options, privacy=request.privacy.with_names, columns=request.columns)
         folder = request.data, request.columns, request.privacy, Path(scratch.name)
 
         def is_known(own: Snapshot) -> bool:
             tuned = (each for each in (export, other) if each is not base)
             return all(split.is_an_offices(own, each.facts, base.folder, *folder) for each in tuned)
 
-        knows_split = is_known(snapshot := read())
+        knows_split = is_known(snapshot := read(options()))
         if not knows_split and keeps_facts(choice_in(snapshot.digest)):
-            knows_split = is_known(snapshot := read(choice=""))  # as 0.4.0 drew it
+            knows_split = is_known(snapshot := read(options(choice="")))  # as 0.4.0 drew it
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
         if all(each.held_out for each in sequences):
             raise UserError(

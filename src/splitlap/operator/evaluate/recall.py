@@ -7,7 +7,6 @@ it, exactly if each of the stretch's tokens is the one that it ranks first.
 import re
 from bisect import bisect_right
 from collections.abc import Iterator
-from contextlib import closing
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,11 +18,9 @@ from tokenizers.decoders import DecodeStream
 
 from splitlap.learning.recital import Guessed, given_passages
 from splitlap.learning.tokenizer import QUESTION, ModelTokenizer
-from splitlap.records.batches import IGNORED_LABEL, Batch
-from splitlap.records.pseudonyms import detector
-from splitlap.records.pseudonyms.options import Privacy, kept_words, listed_names
-from splitlap.records.pseudonyms.patterns import Kind, Span
-from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
+from splitlap.records.dataset import IGNORED_LABEL, Batch
+from splitlap.records.documents import Privacy
+from splitlap.records.names import Kind, Span, names_in
 
 CACHED_ROWS = 8  # of logits, whose softmax then never goes to memory
 LEAST_CONTEXT = 4  # tokens
@@ -101,12 +98,7 @@ def find_names(
 ) -> list[Name]:
     """Each place where a name or number cannot be copied from the text before it."""
     texts, frame = [each.text for each in sequences], tokenizer.render([QUESTION])
-    # A box that keeps its names may lack the detector. Lists and patterns find some without it.
-    tagger = (lambda _: []) if privacy.keep_names else detector.load_tagger(privacy.detector)
-    with closing(detector.Detector(tagger, scratch / "tags.sqlite")) as tags:
-        finder = Pseudonymiser(tags, known_names(listed_names(privacy)), b"", kept_words(privacy))
-        finder.study(lambda: texts, torch.get_num_threads(), lambda _: None)
-        found = [finder.spans([text])[0] for text in texts]
+    found = names_in(texts, privacy, scratch)
     names = []
     for index, (sequence, spans) in enumerate(zip(sequences, found, strict=True)):
         for span in spans:

@@ -12,11 +12,8 @@ import msgspec
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.card import Provenance
-from splitlap.records.pseudonyms.options import Privacy
-from splitlap.records.report import NoUsableText
-from splitlap.records.snapshot import Snapshot, open_snapshot
-from splitlap.records.snapshot_file import Part
-from splitlap.records.split_digest import PREFIX, split_digest
+from splitlap.records.dataset import PREFIX, Options, Part, Snapshot, open_snapshot, split_digest
+from splitlap.records.documents import NoUsableText, Privacy
 
 NOTE = (
     "No document is called held out, since any may have been trained on. That takes an office's "
@@ -47,7 +44,11 @@ def is_an_offices(
     for each in dict.fromkeys([privacy.with_names, privacy]):  # the quick one first
         try:
             theirs = open_snapshot(
-                data, scratch / "office", base, job, privacy=each, columns=columns, keep=False
+                data,
+                scratch / "office",
+                base,
+                job,
+                Options(privacy=each, columns=columns, keep=False),
             )
         except NoUsableText:
             return False

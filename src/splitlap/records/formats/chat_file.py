@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from splitlap.records import layouts
-from splitlap.records.documents import Chat, Message, Unusable, strings, tidy
+from splitlap.records.document import Chat, Message, Unusable, strings, tidy
 from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
 from splitlap.records.fields import Row, first_of, is_filled, levels, named, unpacked, with_inner
 from splitlap.records.formats.found import CHECK

@@ -4,7 +4,7 @@ import colorsys
 import math
 import re
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats.found import CHECK, xml
 
 Colour = tuple[float, ...]  # red, green and blue, from 0 to 255

@@ -13,7 +13,7 @@ from itertools import islice, tee
 from typing import IO, TextIO
 
 from splitlap.records import layouts
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import CHECK, Found
 

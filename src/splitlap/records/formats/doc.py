@@ -14,7 +14,7 @@ from struct import unpack_from
 
 import olefile
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats.colours import (
     BLACK,
     HIGHLIGHTS,

@@ -9,7 +9,7 @@ from typing import IO, Any
 import msgspec
 from lxml import etree
 
-from splitlap.records.documents import Document, Table, Text, Unusable, tidy
+from splitlap.records.document import Document, Table, Text, Unusable, tidy
 
 MIB = 2**20
 LARGEST_FILE = 256 * MIB  # of the formats that are read whole

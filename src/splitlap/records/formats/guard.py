@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from splitlap import host
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 
 PART_SECONDS = 20  # of processor time
 TOO_HARD = "crashed its reader, or needs too much time or memory; save it again or split it"

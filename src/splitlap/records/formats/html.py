@@ -17,7 +17,7 @@ import tinycss2
 import tinycss2.color3
 import webencodings
 
-from splitlap.records.documents import Table, Unusable, table_of
+from splitlap.records.document import Table, Unusable, table_of
 from splitlap.records.formats import plain
 from splitlap.records.formats.colours import (
     BLACK,

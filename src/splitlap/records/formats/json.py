@@ -9,7 +9,7 @@ from typing import IO, Any
 import msgspec
 
 from splitlap.records import front_ends, layouts
-from splitlap.records.documents import TABLES, Table, Text, Unusable, field_name
+from splitlap.records.document import TABLES, Table, Text, Unusable, field_name
 from splitlap.records.formats import plain, rows
 from splitlap.records.formats.found import CHECK, LARGEST_FILE, Found, damage, require_small
 

@@ -8,7 +8,7 @@ from email import errors
 from itertools import chain, pairwise
 from typing import IO, Any
 
-from splitlap.records.documents import Table, Text, Unusable
+from splitlap.records.document import Table, Text, Unusable
 from splitlap.records.formats import html, plain, threads
 from splitlap.records.formats.colours import COVERED
 from splitlap.records.formats.found import (

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 from typing import IO
 
-from splitlap.records.documents import Unusable, cut_text
+from splitlap.records.document import Unusable, cut_text
 from splitlap.records.formats import plain
 from splitlap.records.formats.found import CONCEALED, LARGEST_MARKUP, Found, require_small
 

@@ -10,7 +10,7 @@ from typing import IO, Any
 import compressed_rtf
 import olefile
 
-from splitlap.records.documents import Table, Text, Unusable
+from splitlap.records.document import Table, Text, Unusable
 from splitlap.records.formats import html, plain, rtf, threads, word
 from splitlap.records.formats.found import ATTACHED, Found, whole
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from lxml import etree
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import odt_lists
 from splitlap.records.formats.colours import (
     LINED,

@@ -10,7 +10,7 @@ from pyarrow import JsonType, MapType, StructType
 from pyarrow.parquet import ParquetFile
 
 from splitlap.records import layouts
-from splitlap.records.documents import field_name
+from splitlap.records.document import field_name
 from splitlap.records.formats import rows
 from splitlap.records.formats.found import Found, require_small
 from splitlap.records.plain_values import as_json

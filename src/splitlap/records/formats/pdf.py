@@ -22,7 +22,7 @@ import numpy as np
 import pypdfium2 as pdfium
 from pypdfium2 import raw
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats import guard, pdf_columns, pdf_layout, pdf_marks, pdf_streams, scans
 from splitlap.records.formats.colours import LEAST_CONTRAST, is_tiny
 from splitlap.records.formats.found import (

@@ -11,7 +11,7 @@ from itertools import groupby, islice, pairwise, starmap
 from statistics import median
 from typing import NamedTuple
 
-from splitlap.records.documents import CUT, Table, Text, table_of
+from splitlap.records.document import CUT, Table, Text, table_of
 from splitlap.records.formats.english import RAREST, dictionary, may_be_name
 from splitlap.records.formats.found import CHECK
 from splitlap.records.formats.pdf_columns import (

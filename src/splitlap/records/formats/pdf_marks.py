@@ -11,7 +11,7 @@ import numpy as np
 import pypdfium2 as pdfium
 from pypdfium2 import raw
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats.colours import DIM, LEAST_CONTRAST, luminance
 
 Box = tuple[float, float, float, float]  # left, bottom, right, top

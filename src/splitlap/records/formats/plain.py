@@ -7,7 +7,7 @@ from typing import IO, TextIO
 
 import chardet
 
-from splitlap.records.documents import Unusable, cut_text
+from splitlap.records.document import Unusable, cut_text
 from splitlap.records.formats.found import MIB, Found
 
 LONGEST_LINE = 2**24  # characters of a JSON line or a CSV row

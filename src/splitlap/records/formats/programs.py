@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from splitlap import host
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 from splitlap.records.formats.found import NEEDS, whole
 from splitlap.records.formats.guard import TOO_HARD
 

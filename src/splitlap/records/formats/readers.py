@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from pkgutil import resolve_name
 from typing import IO, Any, cast
 
-from splitlap.records.documents import Document, Unusable
+from splitlap.records.document import Document, Unusable
 from splitlap.records.formats.found import Attachment, Mail, damage
 
 DEEPEST_ATTACHMENT = 8

@@ -6,7 +6,7 @@ from itertools import chain, islice
 from statistics import median_high
 
 from splitlap.records import layouts
-from splitlap.records.documents import Chat, Unusable, field_name
+from splitlap.records.document import Chat, Unusable, field_name
 from splitlap.records.formats.chat_file import ChatFile
 from splitlap.records.formats.found import CHECK, Found, damage
 

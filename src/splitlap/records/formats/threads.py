@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import groupby, pairwise
 
-from splitlap.records.documents import Table, Text, Unusable, tidy
+from splitlap.records.document import Table, Text, Unusable, tidy
 from splitlap.records.formats.english import may_be_name
 from splitlap.records.formats.found import CHECK, Found, Mail
 

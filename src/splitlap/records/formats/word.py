@@ -12,7 +12,7 @@ from typing import IO
 
 import anydoc
 
-from splitlap.records.documents import Table, Unusable, table_of
+from splitlap.records.document import Table, Unusable, table_of
 from splitlap.records.formats import doc, docx, html, mail, odt, programs, rtf
 from splitlap.records.formats.colours import LINED
 from splitlap.records.formats.columns import doubts, seen_columns

@@ -10,7 +10,7 @@ from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
-from splitlap.records.documents import CUT, Table
+from splitlap.records.document import CUT, Table
 
 LINE = re.compile(r"(?m)^.*")
 BORDER = re.compile(r"[\t|]")

@@ -14,7 +14,7 @@ from functools import cached_property
 from itertools import takewhile
 from statistics import fmean
 
-from splitlap.records.documents import Chat
+from splitlap.records.document import Chat
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.detector import Detector
 from splitlap.records.pseudonyms.finding import NO_TAG, PLAUSIBLE

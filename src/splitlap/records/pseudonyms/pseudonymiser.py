@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
-from splitlap.records.documents import Table
+from splitlap.records.document import Table
 from splitlap.records.pseudonyms import words
 from splitlap.records.pseudonyms.births import has_bound
 from splitlap.records.pseudonyms.cells import Layout

@@ -20,7 +20,7 @@ import msgspec
 
 from splitlap.errors import UserError
 from splitlap.records.contents import Contents, Listing, Withdrawal
-from splitlap.records.documents import Chat, Text
+from splitlap.records.document import Chat, Text
 from splitlap.records.edited_chats import answers
 from splitlap.records.excluded_later import (
     DEALT_AGAIN,
