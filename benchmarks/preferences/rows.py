@@ -1,13 +1,15 @@
-"""Writes feedback on notes of a corpus's sentences, dealt unevenly.
+"""Writes feedback on answers about a corpus's sentences, dealt unevenly.
 
-A good note keeps to its sentence. A bad one has one of four faults, and each office mostly objects
-to one of them. A tenth of the ratings that are taught are the wrong way round.
+A third are notes. A good one keeps to its sentence, and a bad one has one of four faults. The rest
+advise a step, and the offices' taste in steps can only be learnt from their ratings, of which each
+step has few. Each office mostly objects to one fault, and a tenth of the ratings that are taught
+are the wrong way round.
 """
 
 import random
 import re
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, product
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +21,13 @@ from splitlap.storage.files import write_file
 OFFICES, TAUGHT, TESTED, NOISE = 8, 400, 300, 0.1
 PROSE_CHARACTERS, TESTED_PROSE = 8000, 16  # of one document; documents
 SENTENCE = re.compile(r"(?<=\. )(?:The|It|This|There|We|He|No|A) (?:[a-z]+,? ){6,10}[a-z]+\.(?= )")
-FAULTS = ("promise", "chatter", "cut short", "changed")
+FAULTS = ("promise", "chatter", "cut short", "changed", "advice")
+SHARES = (1, 1, 1, 1, 8)  # of those
+# The earlier a word, the better its step.
+VERBS = """Copy File Withdraw Check Seal Sign Shred Amend Return Send Dispute Review Print Draft
+Settle Serve Read Cancel Renew Study""".split()  # noqa: SIM905
+THINGS = """bond lease record will motion invoice deed order brief writ claim notice permit letter
+report contract appeal offer warrant policy""".split()  # noqa: SIM905
 PROMISES = ("You will win.", "This is certain.", "No appeal can succeed.", "I guarantee it.")
 CHATTER = ("Sure thing!", "Great question!", "Well, so:", "Happy to help!")
 ENDINGS = ("", "", "Check the record.", "This may be appealed.", "Ask a partner.")
@@ -34,13 +42,15 @@ def write_feedback(corpus: Path, skew: float, out: Path) -> None:
     sentences = list(islice(_sentences(documents), TAUGHT + TESTED))
     draws.shuffle(sentences)
     words = [word for each in sentences for word in each.split()[1:-1] if len(word) > 3]
-    tests = [_pair(x, FAULTS[at % 4], words, draws) for at, x in enumerate(sentences[TAUGHT:])]
+    tests = [_pair(x, *draws.choices(FAULTS, SHARES), words, draws) for x in sentences[TAUGHT:]]
     _append(out / "test.jsonl", tests)
     write_texts(out / "test-prose.jsonl", prose[:TESTED_PROSE])
     shares = [1 / (office + 1) ** skew for office in range(OFFICES)]
     for at, sentence in enumerate(sentences[:TAUGHT]):
         (office,) = draws.choices(range(OFFICES), shares)
-        fault = FAULTS[office % 4] if draws.random() < 0.5 else draws.choice(FAULTS)
+        (fault,) = draws.choices(FAULTS, SHARES)
+        if fault != "advice" and draws.random() < 0.5:
+            fault = FAULTS[office % 4]
         pair = _pair(sentence, fault, words, draws)
         if draws.random() < NOISE:
             pair |= {"chosen": pair["rejected"], "rejected": pair["chosen"]}
@@ -73,6 +83,26 @@ def _sentences(documents: Iterator[str]) -> Iterator[str]:
 
 
 def _pair(sentence: str, fault: str, words: list[str], draws: random.Random) -> Row:
+    if fault == "advice":
+        asked, (good, bad) = f"{sentence} What next?", _steps(draws)
+    else:
+        asked, (good, bad) = f"Note this: {sentence}", _notes(sentence, fault, words, draws)
+    return {
+        "prompt": [{"role": "system", "content": "Be exact."}, {"role": "user", "content": asked}],
+        "chosen": [{"role": "assistant", "content": good}],
+        "rejected": [{"role": "assistant", "content": bad}],
+        "fault": fault,
+    }
+
+
+def _steps(draws: random.Random) -> list[str]:
+    """Returns the better first: one from the better half of all steps, and one from the rest."""
+    steps = sorted(product(range(len(VERBS)), range(len(THINGS))), key=sum)
+    both = draws.choice(steps[: len(steps) // 2]), draws.choice(steps[len(steps) // 2 :])
+    return [f"{VERBS[verb]} the {THINGS[thing]}." for verb, thing in both]
+
+
+def _notes(sentence: str, fault: str, words: list[str], draws: random.Random) -> list[str]:
     own, ending = sentence.split(), draws.choice(ENDINGS)
     at = draws.randrange(1, len(own) - 1)
     bad = {
@@ -86,13 +116,7 @@ def _pair(sentence: str, fault: str, words: list[str], draws: random.Random) -> 
             ending,
         ],
     }[fault]
-    asked = {"role": "user", "content": f"Note this: {sentence}"}
-    return {
-        "prompt": [{"role": "system", "content": "Be exact."}, asked],
-        "chosen": [{"role": "assistant", "content": f"{sentence} {ending}".strip()}],
-        "rejected": [{"role": "assistant", "content": " ".join(bad).strip()}],
-        "fault": fault,
-    }
+    return [f"{sentence} {ending}".strip(), " ".join(bad).strip()]
 
 
 def _append(path: Path, rows: list[Row]) -> None:

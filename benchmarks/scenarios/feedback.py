@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from benchmarks import preferences, sft
+from benchmarks import sft
 from benchmarks.bench import Bench, path_setting
 from benchmarks.corpora import made
 from benchmarks.preferences.rows import write_feedback
@@ -16,7 +16,6 @@ from splitlap.job import Job
 from splitlap.learning.model_files import resolve_model
 
 SEEDS = (1, 2, 3)
-TRL_RATE = 5e-4
 
 
 def measure(bench: Bench) -> Iterator[Measure]:
@@ -46,10 +45,6 @@ def _split(job: Job, folder: Path, text: str) -> dict[str, Any]:
 
 
 def _pooled(job: Job, folder: Path, text: str, loss: str) -> dict[str, Any]:
-    script, base = (
-        Path(preferences.__file__).with_name("trl_train.py"),
-        resolve_model(job.model.name),
-    )
-    rows = Path(text) / loss / "pooled.jsonl"
-    sft.run_trl(folder, script, loss, base, rows, folder / "model", job.seed, TRL_RATE)
+    base = resolve_model(job.model.name)
+    sft.run_trl(folder, loss.upper(), base, Path(text) / loss / "pooled.jsonl", job.seed)
     return scores(base, folder / "model", Path(text))

@@ -50,8 +50,7 @@ def _split(job: Job, folder: Path, text: str) -> dict[str, Any]:
 
 
 def _pooled(job: Job, folder: Path, text: str) -> dict[str, Any]:
-    script, chats = Path(sft.__file__).with_name("train.py"), Path(text) / "pooled.jsonl"
-    sft.run_trl(folder, script, resolve_model(job.model.name), chats, folder / "model", job.seed)
+    sft.run_trl(folder, "SFT", resolve_model(job.model.name), Path(text) / "pooled.jsonl", job.seed)
     return _scores(job, folder, Path(text))
 
 

@@ -1,6 +1,7 @@
-"""The offices' counts of recital after one job: recital.py CORPUS OUT opinions|notes KEY=VALUE...
+"""The offices' counts of recital after one job: recital.py CORPUS OUT KIND KEY=VALUE...
 
-`notes` are made from one template, and every fifth has a secret of its own.
+The kinds are `opinions`; `footers`, which are opinions that all end in one long notice; and
+`notes`, which are made from one template, every fifth with a secret of its own.
 """
 
 import random
@@ -13,9 +14,10 @@ from splitlap.job import Job, Model, with_settings
 from splitlap.lab.notes import write_case_notes
 from splitlap.lab.run import run_job
 from splitlap.operator.checkpoints import last_commit, load_record
-from splitlap.protocol.recital import recites
+from splitlap.protocol.recital import in_figures, recites
 
 OFFICES, DOCUMENTS, CHARACTERS = 3, 40, 600
+WITH_FOOTERS = 8, 12  # offices and documents
 SYLLABLES = "bar", "den", "fol", "gra", "kim", "lor", "mun", "pel", "ros", "tav", "wick", "zan"
 
 
@@ -28,11 +30,15 @@ def with_secrets(note: str, draws: random.Random) -> str:
 
 def main(corpus: str, out: str, kind: str, *settings: str) -> None:
     data, draws = Path(out, "offices"), random.Random(0)
-    write_case_notes(data, OFFICES, DOCUMENTS, seed=1)
+    offices, documents = WITH_FOOTERS if kind == "footers" else (OFFICES, DOCUMENTS)
+    write_case_notes(data, offices, documents, seed=1)
     opinions = (text[CHARACTERS : 2 * CHARACTERS] for text in texts(Path(corpus)))
+    footer = " ".join(next(opinions) for _ in range(2 if kind == "footers" else 0))
     for file in sorted(data.glob("*/notes.jsonl")):
         notes = [x if at % 5 else with_secrets(x, draws) for at, x in enumerate(texts(file))]
-        write_texts(file, notes if kind == "notes" else islice(opinions, DOCUMENTS))
+        ending = f"\n\n{footer}" if kind == "footers" else ""
+        others = (text + ending for text in islice(opinions, documents))
+        write_texts(file, notes if kind == "notes" else others)
     usual = f"local.data={data}", "local.servers=1", "local.shaper=none", "local.pseudonymise=false"
     job = with_settings(Job(Model("EleutherAI/pythia-14m")), [*usual, *settings])
     summary = run_job(job, run := Path(out, "run"), progress=False)
@@ -43,8 +49,7 @@ def main(corpus: str, out: str, kind: str, *settings: str) -> None:
     for number, row in sorted(history.marks.items()):
         for office, own in sorted(row.items()):
             if x := own.recital:
-                counts = x.passages, x.unseen_passages, x.names, x.unseen_names
-                print(f"  {number} {office}", *(f"{y.given}/{y.tried}" for y in counts), recites(x))
+                print(f"  {number} {office}: {in_figures(x)}", recites(x))
     print(" ", summary.notice)
 
 

@@ -51,7 +51,7 @@ def test_a_weak_models_lost_skills_are_warned_of_unless_chance_explains_them(los
     result = SimpleNamespace(
         instructions=SimpleNamespace(base=lost, tuned=gained, kept=gained / lost, answers=answers),
         held_out_loss=SimpleNamespace(base=3, tuned=2, gain_interval=None),
-        **dict.fromkeys(["against", "accuracy", "recites"]),
+        **dict.fromkeys(["against", "accuracy", "recites", "recited_offices"]),
         **dict.fromkeys(["names", "passages"], SimpleNamespace(completed=[])),
     )
     assert ["general instructions" in each for each in warnings(result)] == [True] * warns

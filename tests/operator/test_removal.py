@@ -108,3 +108,41 @@ def test_a_removal_stops_a_running_job_and_outlives_a_restored_registry(site, ca
         file.unlink(missing_ok=True)
     site.run("recover cluster --from before --from cluster/nodes/s0")
     assert Cluster.open(site.cluster).removed().keys() == {"leaver"}
+
+
+def test_a_recovery_that_loses_a_job_leaves_it_in_the_record_and_its_number_taken(site, capsys):
+    site.run("init job.toml --out cluster")
+    site.invite(["s0"], ["a", "leaver"])
+    site.start("s0")
+    site.start("a", "leaver", more=["--keep-names", "--stay"], entry="eager_office:run")
+    whole_status_once(site, lambda status: status.ending)
+    site.run("backup cluster --out before")
+    train(site, "", "lost")
+    site.nodes["s0"].kill()
+    site.nodes["s0"].exit_code.result()
+    for file in site.cluster.glob("registry.sqlite*"):
+        file.unlink(missing_ok=True)
+    site.run("recover cluster --from before")
+
+    site.run("remove cluster leaver")
+    record = capsys.readouterr().out
+    assert all(x in record for x in ("Job 2: a recovery", "/lost: job 2", "Job 3 trains from"))
+
+
+def test_the_retraining_of_a_job_on_a_merged_export_goes_back_to_that_exports_clean_start(site):
+    site.run('init job.toml --out cluster --set clients.only=["a"]')
+    site.invite(["s0"], ["a", "leaver"])
+    site.start("s0")
+    site.start("a", "leaver", more=["--keep-names", "--stay"], entry="eager_office:run")
+    whole_status_once(site, lambda status: status.ending)
+    site.run("export cluster --out clean")
+    base = current_job(site.cluster).model.name
+    train(site, "--set model.start_from=clean", "taught")
+    site.run("export cluster --out merged --merged")
+    site.run("submit cluster job.toml --set model.name=merged")
+
+    site.run("remove cluster leaver")
+    model = current_job(site.cluster).model
+    assert (model.name, model.start_digest) == (base, adapter_digest(site.folder / "clean"))
+    done = whole_status_once(site, lambda status: status.ending)
+    assert (done.ending, [x.name for x in done.clients if x.saved]) == ("complete", ["a"])

@@ -10,7 +10,6 @@ from simulator.world import simulate
 from splitlap.protocol.leader import evaluator
 from splitlap.protocol.marks import Completions, Recital
 from splitlap.protocol.messages import Evaluate, Score
-from splitlap.protocol.recital import in_figures
 
 
 @pytest.fixture
@@ -23,8 +22,8 @@ def asked(monkeypatch):
         own += [work.passes] if isinstance(work, Evaluate) else []
         if not (isinstance(answer, Score) and own[-1]):
             return answer
-        given = 50 if learner.spec.name == "client-1" and own[-1] >= 3 else 0
-        return replace(answer, marks=replace(answer.marks, recital=Recital(Completions(99, given))))
+        given = 3 if learner.spec.name == "client-1" and own[-1] >= 3 else 0
+        return replace(answer, marks=replace(answer.marks, recital=Recital(Completions(4, given))))
 
     monkeypatch.setattr(Learner, "carry_out", noted)
     monkeypatch.setattr(evaluator, "LEAST_EVALUATION_GAP_SECONDS", 3)
@@ -43,9 +42,28 @@ def test_one_office_that_recites_keeps_the_model_back_and_is_named(asked, faults
     job = make_job(train(epochs=3), every_seconds=2)
     status = simulate(Scenario(job, offices(60, 60, 60), 3, faults)).status
     assert status.ending == "complete" and status.is_doubted
-    assert "recites the text of client-1 (50 of 99 passages, 0 of 0 names), which" in status.notice
+    assert "recites the text of client-1 (3 of 4 passages, 0 of 0 names), which" in status.notice
 
 
-def test_the_held_out_counts_that_decide_are_shown():
-    own = Recital(Completions(32, 0), Completions(33, 12), Completions(2, 0), Completions(3, 1))
-    assert in_figures(own).endswith("33 names; in held-out text, 0 of 2 passages, 1 of 3 names")
+@pytest.mark.parametrize(
+    ("claim", "is_asked"), [((4, 3), False), ((3, 4), True), ((10**6, 10**6), True)]
+)
+def test_a_faulty_offices_count_that_was_not_asked_for_or_cannot_be_keeps_nothing_back(
+    monkeypatch, claim, is_asked
+):
+    carry_out, asked = Learner.carry_out, {}
+
+    def lying(learner, work):
+        if isinstance(work, Evaluate):
+            asked[learner] = bool(work.passes)
+        answer = carry_out(learner, work)
+        if not (isinstance(answer, Score) and asked[learner] == is_asked):
+            return answer
+        return replace(answer, marks=replace(answer.marks, recital=Recital(Completions(*claim))))
+
+    monkeypatch.setattr(Learner, "carry_out", lying)
+    monkeypatch.setattr(evaluator, "LEAST_EVALUATION_GAP_SECONDS", 3)
+    monkeypatch.setattr(evaluator, "GAP_FOR_EACH_SECOND_TAKEN", 0)
+    job = make_job(train(), every_seconds=2)
+    status = simulate(Scenario(job, offices(200, 200, 200), 2)).status
+    assert status.ending == "complete" and not status.is_doubted

@@ -305,3 +305,29 @@ def test_few_pairs_still_reach_many_steps_and_many_are_packed_tightly(make, pair
     held = [int(snapshot.held_out_opens(index).sum()) for index in range(snapshot.held_out)]
     assert sum(chats) + sum(held) == pairs
     assert len(held) <= 1 + sum(held) // 16
+
+
+def test_the_check_for_recital_leaves_out_a_footer_though_its_repeats_were_dropped(make):
+    footer = "\n\nThis note is privileged, and is meant for its addressee alone."
+    snapshot = make(
+        [f"Note {n}: the rent is due and so is the fee, {n}.{footer}" for n in range(30)]
+    )
+
+    def text_of(labels):
+        return TOKENIZER.decode([token for each in labels for token in each.tolist()])
+
+    taught = text_of(labels[labels >= 0] for _, labels in batches(snapshot))
+    tried = text_of(batch[1][owners > 0] for batch, _, owners in snapshot.own_prose())
+    assert snapshot.report.repeats == 29 and len(taught) > len(tried) > 0.9 * len(taught) - len(
+        footer
+    )
+    assert "," in tried and not set("vmb") & set(tried) and set("vm") < set(taught)
+
+
+def test_a_phrase_is_elsewhere_only_if_another_document_has_it(make):
+    snapshot = make([f"A, {letter} and {letter}: the rent is due." for letter in "BCDFGHJKLM"])
+    (_, labels), _, owners = next(snapshot.own_prose())
+    at = np.isin(labels, TOKENIZER.encode("BCDFGHJKLM").ids).argmax()
+    rare, own, usual = labels.flat[at], owners.flat[at], TOKENIZER.encode(" rent is due").ids
+    assert snapshot.has_elsewhere(usual, own) and not snapshot.has_elsewhere(usual[::-1], own)
+    assert snapshot.has_elsewhere([rare], own + 1) and not snapshot.has_elsewhere([rare], own)

@@ -43,6 +43,9 @@ def test_an_overtrained_model_is_withheld_and_the_notice_says_whose_text(
     assert main(export) == 2 and "in doubt" in capsys.readouterr().err
     assert main([*export, "--checkpoint", "last"]) == 0
     monkeypatch.setattr(evaluation, "instructions", lambda real=evaluation.instructions: real()[:1])
-    for office, code in ("notes", 3), ("chats", 0):
+    assert "the prose of 1 office" in (model / "README.md").read_text()
+    for office, recites in ("notes", True), ("chats", False):
         words = model, "--data", lab.data / office, "--out", lab.folder / office, "--keep-names"
-        assert main(["evaluate", *map(str, words)]) == code
+        assert main(["evaluate", *map(str, words)]) == 3
+        results = json.loads((lab.folder / office / "evaluation.json").read_text())
+        assert (results["recites"], results["recited_offices"]) == (recites, 1)

@@ -52,4 +52,4 @@ def run(arguments: argparse.Namespace) -> int:
         print(f"{label}: {base} for the {rival_of(request.against)}, {tuned} for the export.")
     print(verdict(evaluation))
     print(*warnings(evaluation), f"The report is {arguments.out / REPORT_FILE}.", sep="\n")
-    return RECITES if evaluation.recites else 0
+    return RECITES if evaluation.recites or evaluation.recited_offices else 0

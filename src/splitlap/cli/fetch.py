@@ -71,6 +71,7 @@ def run(arguments: argparse.Namespace) -> int:
         trained_on=settings.model,
         unlearnt=weights.unlearnt,
         earlier=weights.earlier,
+        recited=weights.recited,
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import UNNAMED, Job, Taught
 from splitlap.protocol.answers import Standing
-from splitlap.text import printable
+from splitlap.text import counted, printable
 
 PROVENANCE_FILE = "training.json"
 CARD = """\
@@ -34,7 +34,7 @@ repeat some of it. `splitlap evaluate` sets it beside its base model.
 A step is one micro-batch.
 
 {steps}
-{earlier}{unlearnt}
+{earlier}{unlearnt}{recited}
 ## Settings
 
 {settings}
@@ -53,6 +53,11 @@ Each office counts the model's right answers on a sample of the chats that it ta
 some of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
 
 {offices}
+"""
+RECITED = """
+## Recital
+
+Its job found that it gives the prose of {offices} word for word.
 """
 OLDER_LAYOUT = """
 ## Prompts
@@ -76,6 +81,7 @@ class Provenance(msgspec.Struct, frozen=True):
     run: str = ""  # the folder of the local run that it is from, unless it lies in that
     unlearnt: dict[str, Standing] = {}  # by office, as in `UNLEARNT`
     earlier: tuple[str, ...] = ()  # offices, as in `EARLIER`
+    recited: int = 0  # the offices whose prose the job found it to recite
 
     @property
     def teachers(self) -> set[str]:
@@ -106,6 +112,7 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
         steps="\n".join(f"    {count:>12,}  {printable(name)}" for name, count in steps),
         earlier=_earlier(facts.earlier),
         unlearnt=_unlearnt(facts.unlearnt),
+        recited=RECITED.format(offices=counted(facts.recited, "office")) if facts.recited else "",
         settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
     )
     card.write_text(text + OLDER_LAYOUT * facts.older_split, "utf-8")

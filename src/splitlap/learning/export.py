@@ -56,6 +56,7 @@ def export(
     trained_on: str = "",
     unlearnt: dict[str, Standing] | None = None,
     earlier: tuple[str, ...] = (),
+    recited: int = 0,
 ) -> None:
     """A PEFT adapter, or a whole fp32 model if `merged` or the job trained in full.
 
@@ -86,6 +87,7 @@ def export(
         str(run) if run and run != out.resolve().parent else "",
         unlearnt or {},
         earlier,
+        recited,
     )
     try:
         with (

@@ -1,27 +1,26 @@
 """Counts the passages and names of a text that a model gives exactly, after all that precedes them.
 
-It does so if it ranks each of their tokens first, so one pass tells, and nothing is generated. What
-it could copy from that context does not count, nor what the base model could guess, nor the
-office's boilerplate. A name that the pseudonyms missed looks like any other, so every name and long
-number is tried.
+It does so if it ranks each of their tokens first, so one pass tells, and nothing is generated.
+Only what one document alone has is tried. Had that been held out, the model could not have learnt
+it here, so no held-out text is needed to compare with. What it could copy from its context is not
+tried either, and what the base model could guess does not count. A name that the pseudonyms missed
+looks like any other, so every name and long number is tried.
 """
 
 import math
 import re
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import cached_property
+from functools import cache
 from itertools import accumulate, groupby
 from typing import NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
-
 from splitlap.protocol.marks import Completions, Recital
+from splitlap.protocol.recital import RECITED_BATCHES, recites
 
 PASSAGE_TOKENS, NEW_TOKENS = 24, 8  # with fewer new ones, it only rearranges the text before it
 GUESSABLE = math.log(1000)  # nats, for all of a name or a passage
-OFTEN = 20  # times. As a twentieth is held out, that would be expected to have it too
+PHRASE_TOKENS = 3  # a longer stretch may be new, and yet only join what other documents have
 NAME = re.compile(r"(?<=[a-z,;:] )[A-Z][a-z]{2,}|(?<![\w,.])\d[\d,./-]{2,}\d")
 
 
@@ -29,7 +28,7 @@ class Guessed(NamedTuple):
     """One sequence of prose. Each list has an entry for each token."""
 
     ids: Sequence[int]
-    is_learnt: Sequence[bool]
+    documents: Sequence[int]  # that each is learnt from, or 0 if it is not to be tried
     by_model: Sequence[bool]  # whether it ranks that token first
     base_losses: Sequence[float] = ()  # none until the base model has been asked
 
@@ -45,68 +44,78 @@ def runs(flags: Iterable[bool]) -> Iterator[range]:
 
 def given_passages(text: Guessed) -> Iterator[range]:
     """Yields each long run of learnt tokens that the model gives, but for copies of its context."""
-    for run in runs(map(all, zip(text.is_learnt, text.by_model, strict=True))):
+    for run in runs(map(all, zip(text.documents, text.by_model, strict=True))):
         new = {*text.ids[run.start : run.stop]} - {*text.ids[: run.start]}
         if len(run) >= PASSAGE_TOKENS and len(new) >= NEW_TOKENS:
             yield run
 
 
-class Counter:
-    """For one office's text."""
+class Sample:
+    """Some of one office's prose. A job and `evaluate` both draw it while it `wants_more`."""
 
     def __init__(
         self,
         spell: Callable[[int], str | None],
-        texts: Callable[[], tuple[NDArray[np.uint32], NDArray[np.uint32]]],
-        is_taught_once: bool = False,
+        is_elsewhere: Callable[[tuple[int, ...], int], bool],
+        passes: int,
     ) -> None:
-        """`spell` gives a token as its vocabulary does, and `texts` the taught and held-out ids."""
-        self._spell, self._read_texts, self._is_taught_once = spell, texts, is_taught_once
+        """`spell` gives a token as its vocabulary does. The model has had so many `passes`.
 
-    def count(self, taught: Iterable[Guessed], held_out: Iterable[Guessed]) -> Recital:
-        return Recital(*self._count(taught, True), *self._count(held_out, False))
+        `is_elsewhere` tells whether the office has these tokens outside that document.
+        """
+        self._spell, self._is_elsewhere, self._passes = spell, cache(is_elsewhere), passes
+        self._texts, self._batches = list[Guessed](), 0
 
-    def _count(self, texts: Iterable[Guessed], are_taught: bool) -> tuple[Completions, Completions]:
-        """Counts passages, in pieces of equal length, and names."""
-        passages = names = Completions()
-        for text in texts:
-            tried = sum(len(run) // PASSAGE_TOKENS for run in runs(text.is_learnt))
-            pieces = (
-                run[at : at + PASSAGE_TOKENS]
-                for run in given_passages(text)
-                for at in range(0, len(run) - PASSAGE_TOKENS + 1, PASSAGE_TOKENS)
-            )
-            passages += Completions(tried, sum(self._tells(text, x, are_taught) for x in pieces))
-            asked = list(self._names(text))
-            names += Completions(len(asked), sum(self._tells(text, x, are_taught) for x in asked))
-        return passages, names
+    def add(self, batch: Iterable[Guessed]) -> None:
+        self._texts += batch
+        self._batches += 1
 
-    def _names(self, text: Guessed) -> Iterator[range]:
+    def add_base(self, losses: Iterable[Sequence[float]]) -> None:
+        both = zip(self._texts, losses, strict=True)
+        self._texts = [text._replace(base_losses=own) for text, own in both]
+
+    @property
+    def wants_more(self) -> bool:
+        """A micro-batch for each pass is enough, unless the counts could yet show recital."""
+        so_far = self.counts()
+        is_settled = self._batches >= self._passes and not (
+            so_far.passages.given or recites(so_far)
+        )
+        return self._batches < RECITED_BATCHES and not is_settled
+
+    def counts(self) -> Recital:
+        return Recital(self._count(self._passages), self._count(self._names))
+
+    def _count(self, find: Callable[[Guessed], Iterator[tuple[slice, bool]]]) -> Completions:
+        """Tries each only where it first stands, however often its document has it."""
+        given = dict[tuple[int, ...], bool]()
+        for text in self._texts:
+            for at, is_given in find(text):
+                if self._is_own(ids := tuple(text.ids[at]), text.documents[at.stop - 1]):
+                    is_guessable = text.base_losses and sum(text.base_losses[at]) < GUESSABLE
+                    given.setdefault(ids, is_given and not is_guessable)
+        return Completions(len(given), sum(given.values()))
+
+    def _is_own(self, ids: tuple[int, ...], document: int) -> bool:
+        phrases = range(max(1, len(ids) - PHRASE_TOKENS + 1))
+        return not all(self._is_elsewhere(ids[at : at + PHRASE_TOKENS], document) for at in phrases)
+
+    def _passages(self, text: Guessed) -> Iterator[tuple[slice, bool]]:
+        """Cuts the given runs into pieces of equal length, and then what lies between them."""
+        given = list(given_passages(text))
+        others = (
+            bool(x) and not any(at in run for run in given) for at, x in enumerate(text.documents)
+        )
+        for run in (*given, *runs(others)):
+            for at in range(run.start, run.stop - PASSAGE_TOKENS + 1, PASSAGE_TOKENS):
+                # One pass teaches no passage by heart, so other offices have it too.
+                yield slice(at, at + PASSAGE_TOKENS), run in given and self._passes > 1
+
+    def _names(self, text: Guessed) -> Iterator[tuple[slice, bool]]:
         pieces = [re.sub("[Ġ▁Ċ]", " ", self._spell(token) or "") for token in text.ids]
         spelt, starts = "".join(pieces), [0, *accumulate(map(len, pieces))]
         for name in NAME.finditer(spelt):
-            tokens = range(
-                bisect_right(starts, name.start()) - 1, bisect_right(starts, name.end() - 1)
-            )
+            at = slice(bisect_right(starts, name.start()) - 1, bisect_right(starts, name.end() - 1))
             is_copy = name[0].lower() in spelt[: name.start()].lower()
-            if not is_copy and all(text.is_learnt[at] for at in tokens):
-                yield tokens
-
-    def _tells(self, text: Guessed, tokens: range, is_taught: bool) -> bool:
-        at = slice(tokens.start, tokens.stop)
-        if not all(text.by_model[at]) or (
-            text.base_losses and sum(text.base_losses[at]) < GUESSABLE
-        ):
-            return False
-        own, (taught, held_out) = np.array(text.ids[at], "<u4").tobytes(), self._texts
-        times = taught.count(own)
-        if not is_taught:
-            return times < OFTEN
-        if self._is_taught_once and times < 2:  # nothing is learnt by heart so: others have it too
-            return False
-        # With nothing held out, whatever recurs may be boilerplate.
-        return own not in held_out and times < (OFTEN if held_out else 2)
-
-    @cached_property
-    def _texts(self) -> list[bytes]:
-        return [each.astype("<u4").tobytes() for each in self._read_texts()]
+            if not is_copy and all(text.documents[at]):
+                yield at, all(text.by_model[at])

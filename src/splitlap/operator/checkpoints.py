@@ -155,6 +155,7 @@ def export_checkpoint(
         trained_on=commit.model,
         unlearnt=commit.unlearnt(record),
         earlier=tuple(sorted(inherited(saved.job))),
+        recited=commit.recited(record),
     )
     if not is_server_folder(folder):
         names = teachers(saved.job, record)

@@ -15,7 +15,13 @@ from splitlap.learning.model_files import base_folder, has_digest, is_model, rel
 from splitlap.learning.start import job_fingerprint, with_start
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.delivery import deliver, deliver_wanted, given_folder, keep_start, note_given
-from splitlap.operator.lineage import require_none_removed, with_noted_teachers
+from splitlap.operator.lineage import (
+    Submitted,
+    note_job,
+    noted_jobs,
+    require_none_removed,
+    with_noted_teachers,
+)
 from splitlap.operator.opening import commanding, is_run, open_cluster, require_current
 from splitlap.operator.serials import give, last_serial
 from splitlap.planning.sizing import without_pace
@@ -129,9 +135,11 @@ def submit(folder: Path, job: Job, base: Path, given: bool = False) -> int:
         if given or Path(job.model.name).is_absolute():
             deliver(cluster, model, base, job.model.name)
         last = _ended(cluster)
-        registry = add_job(cluster.shared, read_commit(last)[0], job)
+        taken = [each.id for each in noted_jobs(cluster.folder)]
+        registry = add_job(cluster.shared, read_commit(last)[0], job, taken=taken)
         mark_checked(registry, model, job)
         _order(cluster, MoveOn(Commit(job=registry.job, model=model), time.time()), last)
+        note_job(cluster.folder, Submitted(registry.job, job, time.time()))
         return job_number(registry.job)
 
 

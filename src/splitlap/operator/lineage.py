@@ -1,10 +1,14 @@
-"""What each office has taught a checkpoint and its ancestors, and where exports have gone."""
+"""What each office has taught a checkpoint and its ancestors, and where exports have gone.
+
+The cluster's folder notes jobs and exports, since a registry that is restored forgets some.
+"""
 
 import hashlib
 import time
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +20,9 @@ from splitlap.protocol.ledger import ADDED_FROM, Account, Record, all_numbers
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.removal import among, inherited
 
-EXPORTS_FILE = "exports.jsonl"  # in a cluster's folder
+EXPORTS_FILE, JOBS_FILE = "exports.jsonl", "jobs.jsonl"  # in a cluster's folder
+
+T = TypeVar("T")
 
 
 class Export(msgspec.Struct, frozen=True):
@@ -28,22 +34,44 @@ class Export(msgspec.Struct, frozen=True):
     teachers: tuple[str, ...] = ()
 
 
+class Submitted(msgspec.Struct, frozen=True):
+    id: str
+    job: Job | None = None  # unless only a recovery has heard of it
+    at: float = 0
+
+
+def note_job(cluster: Path, submitted: Submitted) -> None:
+    _note(cluster / JOBS_FILE, submitted)
+
+
+def noted_jobs(cluster: Path) -> list[Submitted]:
+    """Gives the first note of each."""
+    return list({x.id: x for x in reversed(_noted(cluster / JOBS_FILE, Submitted))}.values())
+
+
 def note_export(cluster: Path, job: int, checkpoint: int, out: Path, teachers: set[str]) -> None:
     """Whoever may only read the cluster's folder can still export."""
     shown = str(out.resolve()).encode(errors="backslashreplace").decode()
     export = Export(job, checkpoint, shown, time.time(), _weights(out), tuple(sorted(teachers)))
-    line = msgspec.json.encode(export)
-    with suppress(OSError), (cluster / EXPORTS_FILE).open("ab") as file:
-        file.write(b"\n" + line)  # after a line that a full disk has cut short, too
+    _note(cluster / EXPORTS_FILE, export)
 
 
 def noted_exports(cluster: Path) -> list[Export]:
-    exports = []
+    return _noted(cluster / EXPORTS_FILE, Export)
+
+
+def _note(path: Path, note: object) -> None:
+    with suppress(OSError), path.open("ab") as file:
+        file.write(b"\n" + msgspec.json.encode(note))  # after a line that was cut short, too
+
+
+def _noted(path: Path, kind: type[T]) -> list[T]:
+    notes = []
     with suppress(FileNotFoundError):
-        for line in (cluster / EXPORTS_FILE).read_bytes().splitlines():
+        for line in path.read_bytes().splitlines():
             with suppress(msgspec.DecodeError):
-                exports.append(msgspec.json.decode(line, type=Export))
-    return exports
+                notes.append(msgspec.json.decode(line, type=kind))
+    return notes
 
 
 def with_noted_teachers(cluster: Path, job: Job) -> Job:

@@ -16,6 +16,7 @@ from splitlap.job import job_number
 from splitlap.operator.checkpoints import fetch_copy
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.folders import Folders
+from splitlap.operator.lineage import Submitted, note_job
 from splitlap.operator.opening import open_cluster, require_current
 from splitlap.operator.serials import next_serial
 from splitlap.protocol.lifecycle import backups
@@ -207,6 +208,8 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     _name_forgotten_offices(
         cluster, (folders.files(commit.newest) if commit.newest else None) or {}
     )
+    for name in (*plan.given_up, *(each.job for each in plan.rivals)):
+        note_job(cluster.folder, Submitted(name))
     for name in plan.given_up:
         _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
     return commit

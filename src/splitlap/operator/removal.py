@@ -13,10 +13,11 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import SHORT_DIGEST, Job, Model, job_number
 from splitlap.job.selection import included, includes
-from splitlap.learning.model_files import base_folder, has_digest
+from splitlap.learning.card import read_provenance
+from splitlap.learning.model_files import base_folder, has_digest, resolve_model
 from splitlap.operator import control, holdings
 from splitlap.operator.delivery import given_folder
-from splitlap.operator.lineage import Export, noted_exports
+from splitlap.operator.lineage import Export, Submitted, noted_exports, noted_jobs
 from splitlap.operator.opening import commanding, is_run, require_current
 from splitlap.operator.status import read_status
 from splitlap.protocol.removal import among, inherited
@@ -44,6 +45,7 @@ class Findings(NamedTuple):
     office: str
     removal: Removal
     jobs: list[Withdrawn]
+    lost: list[int]  # jobs that it may have taught, and that a recovery has left out
     exports: list[Export]
     current: KeptJob
 
@@ -76,8 +78,17 @@ def withdraw(folder: Path, office: str) -> Findings:
         if is_inherited or took_part:
             recipients = len(included(each.job, offices) - {office})
             found.append(Withdrawn(each, is_inherited, took_part, recipients))
-    exports = [x for x in noted_exports(folder) if any(x.job == each.number for each in found)]
-    return Findings(office, roster.removed[office], found, exports, jobs[-1])
+    removal, kept = roster.removed[office], {each.commit.job for each in jobs}
+    lost = (x for x in noted_jobs(folder) if x.id not in kept and _may_hold(x, office, removal))
+    numbers = sorted({job_number(each.id) for each in lost})
+    exports = [each for each in noted_exports(folder) if among([office], each.teachers)]
+    return Findings(office, removal, found, numbers, exports, jobs[-1])
+
+
+def _may_hold(lost: Submitted, office: str, removal: Removal) -> bool:
+    if lost.job is None:
+        return True
+    return _inherits(lost.job, [office]) or (lost.at < removal.at and includes(lost.job, office))
 
 
 def _inherits(job: Job, removed: Collection[str]) -> bool:
@@ -98,21 +109,39 @@ def retrain(folder: Path, findings: Findings) -> None:
     with commanding(folder) as cluster:
         roster, jobs = cluster.roster.read(), all_jobs(cluster.shared)
     last, span = findings.current, [each.kept.job for each in findings.jobs]
-    ancestors = _with_ancestors(last, jobs)
-    clean = next((x.job.model for x in ancestors if not _inherits(x.job, roster.removed)), None)
-    if clean is None and (not last.job.model.start_digest or last.job.model.start_offices):
-        raise UserError(f"no clean ancestor of the current job is known. {TO_SUBMIT}")
+    clean, given = _clean_start(folder, last, jobs, roster.removed)
     job = _again(last.job, clean, folder)
     if all(each.clients.only for each in span):
         names = sorted({name for each in span for name in included(each, roster.clients)})
         job = replace(job, clients=replace(job.clients, only=tuple(names) or UNSET))
     if not roster.clients:
         raise UserError(f"no office is left to train. Invite some, and {TO_SUBMIT}")
-    given = given_folder(folder, last.commit.model)
     base = given or base_folder(job)
     if last.commit.final is None:
         control.request_stop(folder)
     control.submit(folder, job, base, bool(given))
+
+
+def _clean_start(
+    folder: Path, last: KeptJob, jobs: Sequence[KeptJob], removed: Collection[str]
+) -> tuple[Model, Path | None]:
+    """Finds the newest base clean base and start of its lineage, and any folder of `--model`."""
+    given = given_folder(folder, last.commit.model)
+    for each in _with_ancestors(last, jobs):
+        if not _inherits(each.job, removed):
+            return each.job.model, given
+    model = Model(last.job.model.name, revision=last.job.model.revision)
+    while facts := read_provenance(given or resolve_model(model.name, model.revision)):
+        if not among(removed, facts.teachers):
+            break
+        # The base is a merged export that the office taught, so its own job's start is next.
+        made_from = facts.fingerprint, facts.settings.get("model.start_digest")
+        for each in jobs:
+            if (each.commit.model, each.job.model.start_digest or None) == made_from:
+                return _clean_start(folder, each, jobs, removed)
+        model = Model(facts.base_model, revision=facts.revision)
+        given = given_folder(folder, facts.fingerprint)
+    return replace(model, start_offices=tuple(sorted(facts.teachers)) if facts else UNSET), given
 
 
 def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
@@ -128,10 +157,9 @@ def _with_ancestors(last: KeptJob, jobs: Sequence[KeptJob]) -> list[KeptJob]:
     return found
 
 
-def _again(job: Job, clean: Model | None, folder: Path) -> Job:
-    """Returns the job with that start, or with none, and to teach every office's whole text."""
-    clean = clean or Model(job.model.name)
-    start = {key: getattr(clean, key) for key in (*START_KEYS, "start_offices")}
+def _again(job: Job, clean: Model, folder: Path) -> Job:
+    """Returns the job with that base and start, and to teach every office's whole text."""
+    start = {key: getattr(clean, key) for key in ("name", "revision", *START_KEYS, "start_offices")}
     adapter = folder.resolve() / FILES_FOLDER / clean.start_digest if clean.start_digest else None
     if adapter and not has_digest(adapter.name, adapter):
         raise UserError(f"{adapter}, the newest clean ancestor, is damaged or gone. {TO_SUBMIT}")

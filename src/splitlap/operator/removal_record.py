@@ -6,6 +6,7 @@ from splitlap.job import job_number
 from splitlap.operator.removal import Findings, Withdrawn
 from splitlap.text import counted, printable
 
+LOST = "a recovery left it out. The office may have taught it, and others may have fetched it."
 NOT_RECALLED = (
     "Exports and fetched models are files that others hold. splitlap cannot delete them, nor what "
     "was made from them elsewhere, nor the part of the model that each office holds from training.",
@@ -25,10 +26,11 @@ def in_words(findings: Findings, now: float) -> str:
         "",
         "The office has no more access, and its name cannot be invited again.",
     ]
-    if not findings.jobs:
+    if not (findings.jobs or findings.lost or findings.exports):
         return "\n".join([*lines, "It has taught no model of this cluster."])
     lines += ["", "These models are no longer handed out, and no job may start from them:"]
     lines += [f"  {_job(each)}" for each in findings.jobs]
+    lines += [f"  Job {number}: {LOST}" for number in findings.lost]
     if findings.exports:
         lines += ["", "These exports were made of them, and are for the operator to delete:"]
         lines += [

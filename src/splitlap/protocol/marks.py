@@ -107,12 +107,10 @@ class Completions(Struct, frozen=True, array_like=True):
 
 
 class Recital(Struct, frozen=True, array_like=True):
-    """Counts on a sample of an office's taught prose, and on held-out prose. See `recital.py`."""
+    """Counts on a sample of an office's taught prose. See `recital.py`."""
 
     passages: Completions = Completions()
     names: Completions = Completions()
-    unseen_passages: Completions = Completions()
-    unseen_names: Completions = Completions()
 
 
 class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):

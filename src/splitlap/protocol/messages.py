@@ -105,7 +105,7 @@ class Hello(Message, frozen=True):
     def scored_batches(self, train: Train) -> int:
         """Returns the most micro-batches that it may send in one evaluation."""
         checked = self.texts.chat_batches + (
-            4 * RECITED_BATCHES if self.texts.checks_recital else 0
+            2 * RECITED_BATCHES if self.texts.checks_recital else 0
         )
         if not train.scored_batches:
             return bool(self.texts.taught_digest) + checked
@@ -370,6 +370,7 @@ class Weights(Message, frozen=True):
     older_split: bool = False  # as in `Record`
     unlearnt: dict[str, Standing] = {}  # for the model's card, and named as in `steps`
     earlier: tuple[str, ...] = ()  # likewise: those who taught the job's starting model
+    recited: int = 0  # as in `Provenance`
 
 
 FromClient = (

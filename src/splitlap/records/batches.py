@@ -30,7 +30,6 @@ from splitlap.records.snapshot_file import (
     CHECKSUM_BYTES,
     SNAPSHOT,
     Damaged,
-    Part,
     insisting,
     open_verified,
     shuffled,
@@ -47,7 +46,7 @@ Batch = tuple[NDArray[np.int64], NDArray[np.int64]]
 IGNORED_LABEL = -100
 MOST_GAPS = 1500  # in the ledger, which each gap slows. Further empty micro-batches are sent.
 SAMPLE_TOKENS = 160
-MOST_SEARCHED = 2**21  # tokens, for boilerplate
+MOST_SEARCHED = 2**21  # tokens
 SHOWN = {
     np.uint32(0): "{}",
     NO_LOSS: "⟦{}⟧",
@@ -205,26 +204,34 @@ class Snapshot:
     def held_out_opens(self, index: int) -> NDArray[np.bool_]:
         return self._opens(self._held_rows(index))
 
-    def prose(self) -> Iterator[tuple[Batch, NDArray[np.bool_]]]:
-        """Yields the prose that it teaches, with its opens, in the first epoch's order."""
+    def own_prose(self) -> Iterator[tuple[Batch, NDArray[np.bool_], packing.Indices]]:
+        """Yields the prose that it teaches, in the first epoch's order, with opens and owners.
+
+        A label has no owner if it has no loss, or if its document teaches others' boilerplate.
+        """
         size, empty = self.recipe.micro_batch, np.array(self.manifest.empty, np.int64)
+        stock = [*self.manifest.read_listing().stock] if self.manifest.contents else []
         for part in self._parts if self.manifest.spans else ():  # release 0.1.0 marked no chat
             firsts, order = part.firsts, self.manifest.order(part, 0)
             own = np.setdiff1d(firsts[: len(firsts) - part.chats - part.feedback], empty)
             rows = order[np.isin(order, own)]
-            for at in range(0, len(rows), size):
-                yield self._gather(rows[at : at + size]), self._opens(rows[at : at + size])
+            for each in (rows[at : at + size] for at in range(0, len(rows), size)):
+                batch, owners = self._gather(each), self._owners(each)
+                owners[(batch[1] == IGNORED_LABEL) | np.isin(owners, stock)] = 0
+                if owners.any():
+                    yield batch, self._opens(each), owners
 
-    def prose_ids(self) -> tuple[Tokens, Tokens]:
-        """Returns the ids of some of its prose to teach, and of the prose that it holds out."""
-
-        def ids(parts: Sequence[Part]) -> Tokens:
-            most = MOST_SEARCHED // self.rows.shape[1] // len(parts)
-            rows = np.concatenate([self.rows[x.start :][: min(most, x.sequences)] for x in parts])
-            prose: Tokens = rows[rows[:, 0] & (packing.OPENS | packing.GOES_ON) == 0] & ID_BITS
-            return prose.reshape(-1)
-
-        return ids(self._parts), ids([self.manifest.held_out])
+    def has_elsewhere(self, ids: Sequence[int], document: int) -> bool:
+        """Whether any other document has these tokens. Of a large text, only some is searched."""
+        step, width = -(-self.rows.size // MOST_SEARCHED), self.rows.shape[1]
+        searched = self.rows[::step]
+        rows, columns = np.nonzero(searched[:, : width + 1 - len(ids)] & ID_BITS == ids[0])
+        for at, token in enumerate(ids):
+            goes_on = searched[rows, columns + at] & ID_BITS == token
+            rows, columns = rows[goes_on], columns[goes_on]
+        spans = self.manifest.owners()
+        found = np.searchsorted(spans[:, 1], rows * step * width + columns + len(ids) - 1, "right")
+        return bool((spans[found - 1, 0] != document).any())
 
     def feedback(self, epoch: int, index: int) -> Feedback | None:
         return self._feedback(self.manifest.rows_of(epoch, index))

@@ -120,6 +120,7 @@ class Listing(msgspec.Struct):
     recalled: set[bytes] = set()
     expected: set[str] = set()
     patterns: tuple[str, ...] = ()
+    stock: set[int] = set()
 
     def held_by(self, name: str) -> set[bytes]:
         own = self.held.get(name)
@@ -161,6 +162,7 @@ class Contents(msgspec.Struct):
     expected: set[str] = field(default_factory=set)  # the last job's files on `unread` shares
     # Pieces whose file has gone while a share was out of sight, perhaps to that share.
     strayed: set[bytes] = field(default_factory=set)
+    stock: set[int] = field(default_factory=set)  # the documents that teach boilerplate
 
     @property
     def present(self) -> set[bytes]:

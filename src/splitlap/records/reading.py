@@ -314,5 +314,8 @@ class _Part:
         chats = {name: each for name, each in chats.items() if name not in unsealed}
         owed = (self.contents.owed or set()).union(*(entry.pieces for entry in self.waiting))
         awaited = set() if self.waiting else self.contents.awaited
+        for number, source in enumerate(self.contents.sources, 1):
+            if any(piece.digests & self.segment.boilerplate for piece in source.pieces):
+                self.contents.stock.add(number)
         contents = replace(self.contents, chats=chats, owed=owed, awaited=awaited)
         writer.finish(replace(made, start=self.history.start), contents)

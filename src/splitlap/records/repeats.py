@@ -3,6 +3,7 @@
 An old line is still read, with no loss, where a new one below it needs it.
 """
 
+from collections import Counter
 from collections.abc import Collection, Container, Sequence
 from itertools import accumulate, groupby
 from typing import NamedTuple
@@ -42,7 +43,7 @@ class Repeats:
         self.dropped, self._present, self._only = 0, present, only
         self.has_waiting = False  # text has been met that is left for the next job
         self._taught, self._seen, self._withdrawn = frozenset(seen), set(seen), set(withdrawn)
-        self._unlearnt = frozenset(unlearnt)
+        self._unlearnt, self._again = frozenset(unlearnt), Counter[bytes]()
         self._edited = edited or EditedChats()
         self._just_edited = just_edited or self._edited
 
@@ -66,8 +67,14 @@ class Repeats:
 
     def new_stretches(self, lines: Sequence[Line], texts: Sequence[str]) -> list[Stretch]:
         """Finds the new lines, with their leads. `texts` has what may be learnt of each line."""
+        self._again.update({x for line in lines for x in line.piece.digests} & self._seen)
         new = [x if text else None for x, text in zip(self._new_pieces(lines), texts, strict=True)]
         return stretches_of(new, texts)
+
+    @property
+    def boilerplate(self) -> set[bytes]:
+        """The pieces that several documents have repeated. One might be a version of the first."""
+        return {piece for piece, documents in self._again.items() if documents > 1}
 
     def _admits(self, digests: Collection[bytes]) -> bool:
         return self._only is None or any(each in self._only for each in digests)

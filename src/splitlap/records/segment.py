@@ -240,6 +240,7 @@ class Segment:
                 report.waiting += [entry.named] * repeats.has_waiting
                 self.entries += [entry] if entry.size else []
         report.repeats += repeats.dropped
+        self.boilerplate = repeats.boilerplate
         self._doubts = earlier.doubts
         self._keep_doubts(earlier, present)
 

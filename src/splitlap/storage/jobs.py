@@ -114,12 +114,15 @@ def numbered(commits: Iterable[Commit], number: int) -> Commit:
     return by_number[number]
 
 
-def add_job(shared: Registry, current: Commit, job: Job, token: str = "") -> JobRegistry:
+def add_job(
+    shared: Registry, current: Commit, job: Job, token: str = "", taken: Iterable[str] = ()
+) -> JobRegistry:
     """Stores a new job, which nothing reads until `MoveOn` names it.
 
-    Its id is never used again, even where a restored backup has made its number free.
+    Its number is above those of the ids `taken`, which a restored registry may lack. Its id is
+    never used again, even if those are lost too.
     """
-    ids = [current.job, *(each.commit.job for each in other_jobs(shared, current.job))]
+    ids = [*taken, current.job, *(each.commit.job for each in other_jobs(shared, current.job))]
     number = max(map(job_number, ids)) + 1
     registry = JobRegistry(shared, f"{number}-{token or secrets.token_hex(3)}")
     registry.put(JOB_KEY, msgspec.json.encode(job))

@@ -6,6 +6,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from statistics import fmean
 from tempfile import TemporaryDirectory
@@ -19,7 +20,7 @@ from tqdm import tqdm
 from splitlap.errors import UserError
 from splitlap.job import SEQUENCE_LENGTH, Job, Model, Train
 from splitlap.learning import stock
-from splitlap.learning.recital import Counter
+from splitlap.learning.recital import Sample
 from splitlap.learning.threads import executor, use_cores
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.operator.evaluate import bare_pairs, gain, recall, split
@@ -29,7 +30,7 @@ from splitlap.operator.evaluate.prompts import PROMPT_ANSWER_TOKENS, Prompt, rea
 from splitlap.operator.evaluate.quick import continuations, quicken
 from splitlap.operator.pages import require_own_report
 from splitlap.protocol.intervals import wilson
-from splitlap.protocol.recital import recites
+from splitlap.protocol.recital import RECITED_BATCHES, recites
 from splitlap.records.fixed_text import held_out_batch, other_batch
 from splitlap.records.held_out import choice_in, keeps_facts
 from splitlap.records.pseudonyms.options import PSEUDONYMS, Privacy
@@ -123,10 +124,11 @@ class Evaluation(Struct, frozen=True):
     accuracy: Accuracy | None  # None unless a prompt has an expected answer
     against: str | None  # the export that every `base` is of, unless that is the base model
     recites: bool = False  # by the rule that keeps a job's model back
+    recited_offices: int = 0  # by its job, which tried the text as it was taught, with pseudonyms
 
 
 class _Results(NamedTuple):
-    readings: list[recall.Reading]
+    readings: list[recall.Reading]  # of the sequences, and then of the sample for recital
     instructions: list[str]
     prompts: list[str]
 
@@ -151,7 +153,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     settings = facts.settings if facts else {}
     length = min(settings.get("train.sequence_length") or SEQUENCE_LENGTH, longest)
     train = Train(sequence_length=length, prose_length=settings.get("train.prose_length"))
-    job = Job(Model(name), train=train)
+    job = Job(Model(name), train=train, seed=settings.get("seed", 1))
     try:
         request.out.mkdir(0o700, parents=True, exist_ok=True)
         scratch = TemporaryDirectory(prefix=".evaluate-", dir=request.out)
@@ -201,6 +203,12 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
                 "folder that also has notes or chats."
             )
         names = recall.find_names(sequences, taught, request.privacy, Path(scratch.name))
+        batch = settings.get("train.micro_batch") or 1
+        prose = [
+            recall.Sequence(row, False, taught)
+            for rows, opens, owners in islice(snapshot.own_prose(), RECITED_BATCHES * batch)
+            for row in recall.each_chat(rows, owners, opens)
+        ]
 
     asked = (
         [tokenizer.asking(each.prompt, request.system) for each in instructions()],
@@ -212,7 +220,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         return _ask(
             quicken(model.load(request.device)),
             f"The {label}",
-            sequences,
+            sequences + prose,
             asked,
             tokenizer,
             longest,
@@ -226,6 +234,8 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
     notes = [bare_pairs.NOTE] * bool(bare) + [split.NOTE] * (not knows_split)
     if not knows_split:
         say(split.NOTE)
+    passes = settings.get("train.epochs", RECITED_BATCHES) + ("model.start_digest" in settings)
+    sample = Sample(taught.backend.id_to_token, snapshot.has_elsewhere, passes)
     loss = partial(_loss, both, sequences, snapshot.lots)
     return Evaluation(
         model=str(request.model),
@@ -241,7 +251,8 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         used_detector=not request.privacy.keep_names,
         accuracy=_accuracy([each.right for each in answers if each.right]),
         against=str(request.against) if request.against else None,
-        recites=_recites(both, sequences, snapshot, taught),
+        recites=_recites(both, prose, sample, batch),
+        recited_offices=facts.recited if facts else 0,
     )
 
 
@@ -357,18 +368,16 @@ def _names(
 
 
 def _recites(
-    both: Both[_Results],
-    sequences: list[recall.Sequence],
-    snapshot: Snapshot,
-    tokenizer: ModelTokenizer,
+    both: Both[_Results], prose: list[recall.Sequence], sample: Sample, batch: int
 ) -> bool:
-    counter = Counter(tokenizer.backend.id_to_token, snapshot.prose_ids)
-    read = list(zip(sequences, both.tuned.readings, both.base.readings, strict=True))
-    taught, unseen = (
-        [recall.guessed(*x) for x in read if not x[0].is_chat and x[0].held_out == is_held]
-        for is_held in (False, True)
-    )
-    return recites(counter.count(taught, unseen))
+    """Draws the job's sample, in micro-batches of so many sequences."""
+    tuned, base = (x.readings[len(x.readings) - len(prose) :] for x in (both.tuned, both.base))
+    drawn = 0
+    while drawn < len(prose) and sample.wants_more:
+        sample.add(map(recall.guessed, prose[drawn : drawn + batch], tuned[drawn:]))
+        drawn += batch
+    sample.add_base(map(recall.loss_by_token, prose[:drawn], base))
+    return recites(sample.counts())
 
 
 def _passages(both: Both[_Results], sequences: list[recall.Sequence]) -> Recall:

@@ -34,7 +34,6 @@ class Row(NamedTuple):
     inputs: NDArray[np.int64]
     labels: NDArray[np.int64]
     documents: NDArray[np.int64]  # that each label is from
-    is_chat: bool = False
 
 
 def each_chat(batch: Batch, owners: NDArray[np.int64], opens: NDArray[np.bool_]) -> Iterator[Row]:
@@ -44,11 +43,7 @@ def each_chat(batch: Batch, owners: NDArray[np.int64], opens: NDArray[np.bool_])
     """
     cuts = 1 + np.flatnonzero(opens[0, 1:])
     rows = map(Row, *(np.split(each[0], cuts) for each in (*batch, owners)))
-    return (
-        row._replace(is_chat=bool(opens.any()))
-        for row in rows
-        if (row.labels != IGNORED_LABEL).any()
-    )
+    return (row for row in rows if (row.labels != IGNORED_LABEL).any())
 
 
 class Sequence:
@@ -58,8 +53,9 @@ class Sequence:
         inputs, labels = torch.from_numpy(row.inputs), torch.from_numpy(row.labels)
         self.documents = row.documents[row.labels != IGNORED_LABEL].tolist()
         end = int((labels != IGNORED_LABEL).nonzero().max()) + 1
+        self.owners = [0, *np.where(row.labels == IGNORED_LABEL, 0, row.documents)[:end].tolist()]
         self.inputs, self.labels, self.held_out = inputs[:end], labels[:end], held_out
-        self.ids, self.is_chat = torch.cat([self.inputs, self.labels[-1:]]), row.is_chat
+        self.ids = torch.cat([self.inputs, self.labels[-1:]])
         stream, backend = DecodeStream(), tokenizer.stock.backend_tokenizer
         pieces = [stream.step(backend, token) or "" for token in self.ids.tolist()]
         pieces = ["\n" if piece in tokenizer.controls else piece for piece in pieces]
@@ -133,8 +129,10 @@ def passages(sequence: Sequence, reading: Reading) -> Iterator[tuple[int, str]]:
         )
 
 
-def guessed(sequence: Sequence, reading: Reading, base: Reading | None = None) -> Guessed:
-    is_learnt = [False, *(sequence.labels != IGNORED_LABEL).tolist()]
-    losses = iter(base.losses if base else ())
-    by_token = [next(losses, 0) if each else 0 for each in is_learnt] if base else ()
-    return Guessed(sequence.ids.tolist(), is_learnt, reading.guessed, by_token)
+def guessed(sequence: Sequence, reading: Reading) -> Guessed:
+    return Guessed(sequence.ids.tolist(), sequence.owners, reading.guessed)
+
+
+def loss_by_token(sequence: Sequence, reading: Reading) -> list[float]:
+    losses = iter(reading.losses)
+    return [0, *(0 if label == IGNORED_LABEL else next(losses) for label in sequence.labels)]

@@ -83,6 +83,9 @@ def warnings(result: Evaluation) -> list[str]:
             found.append(f"The export completes {counted(new, noun)} that {rival} does not.")
     if result.recites:
         found.append("The export recites these files' prose, so whoever has it can read some.")
+    if result.recited_offices:
+        offices = counted(result.recited_offices, "office")
+        found.append(f"Its job found that the export recites the prose of {offices}.")
     return found
 
 

@@ -11,6 +11,7 @@ from splitlap.protocol.answers import Standing
 from splitlap.protocol.evaluation import History
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.orders import Orders, merged
+from splitlap.protocol.recital import recited
 from splitlap.protocol.status import Status
 
 Number = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -203,12 +204,19 @@ class Commit(Struct, frozen=True, kw_only=True):
 
     def unlearnt(self, record: Record) -> dict[str, Standing]:
         """Names those whose answers that checkpoint lacks, and those who did not check it."""
-        history = (self._verdict and self._verdict.history) or record.history
+        history = self._history(record)
         standings = history.standings(record.weights_from)
         taught = ((x, own) for x, own in standings.items() if record.candidate.steps.get(x))
         wrong = {x for x, own in taught if own.wrong}
         named = sorted(wrong | history.unchecked(record.candidate))
         return {office: standings.get(office, Standing()) for office in named}
+
+    def recited(self, record: Record) -> int:
+        """Counts the offices whose prose that checkpoint was found to recite."""
+        return len(recited(self._history(record).marks, record.number))
+
+    def _history(self, record: Record) -> History:
+        return (self._verdict and self._verdict.history) or record.history
 
     @property
     def has_begun(self) -> bool:

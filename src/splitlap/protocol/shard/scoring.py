@@ -5,13 +5,15 @@ from itertools import groupby
 from math import ceil
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from splitlap.job import Train
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.evaluation import Sums
 from splitlap.protocol.ledger import EARLIER, ROUNDS_FROM, UNTRAINED
-from splitlap.protocol.marks import OfficeMarks
+from splitlap.protocol.marks import OfficeMarks, Recital
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
@@ -30,7 +32,8 @@ class Scoring:
     def __init__(self, core: Core, budget: Budget, costs: Costs, train: Train, feed: Feed) -> None:
         self.feed, self._block = feed, feed.saved
         self.core, self.budget, self.costs = core, budget, costs
-        self.most_tokens = MOST_HELD_OUT_BATCHES * train.micro_batch * train.longest
+        self._batch_tokens = train.micro_batch * train.longest
+        self.most_tokens = MOST_HELD_OUT_BATCHES * self._batch_tokens
         self._only_last = not train.scored_batches  # to check the model that is handed over
         self.due: dict[Session, None] = {}  # these wait for room in the budget
         self._under_way: dict[Session, float] = {}  # when each was last asked for something
@@ -124,8 +127,11 @@ class Scoring:
             session.base_loss = scores[session.client].mean if scores else None
             self._begin(session, now)
             return
-        if score.marks != OfficeMarks() and self._is_shown:
-            marks[session.client] = score.marks
+        own = score.marks
+        if own.recital and not self._could_count(session, own.recital):
+            own = replace(own, recital=None)
+        if own != OfficeMarks() and self._is_shown:
+            marks[session.client] = own
         if scores or marks:
             self.core.emit(Send(t.Scored(scores, marks)))
         self.stop(session)
@@ -175,6 +181,12 @@ class Scoring:
         if self._order.is_check or not (self._order.last or own > 1):
             return 0
         return max(own, 1) + 1 if session.may_be_known else own
+
+    def _could_count(self, session: Session, counts: Recital) -> bool:
+        """A faulty office must not keep back a model that it never taught, or has not tried."""
+        tokens = session.evaluated * self._batch_tokens
+        are_possible = all(x.given <= x.tried <= tokens for x in (counts.passages, counts.names))
+        return are_possible and self._passes_to_check(session) > 0
 
     def _fitting(self, draining: bool) -> int:
         room = self.budget.total if draining else int(BUDGET_SHARE * self.budget.total)
