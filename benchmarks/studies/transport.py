@@ -23,10 +23,12 @@ import uvloop
 
 from splitlap.job import Job, Local, Model
 from splitlap.lab.network import draw_links, inside, open_network
+from splitlap.protocol.messages import Probe
 from splitlap.wire import channel as channel_module
 from splitlap.wire import connect, sockets, tls
 from splitlap.wire.connect import dial, listen
 from splitlap.wire.credentials import Authority, Identity, SelfIssuedCredentials
+from splitlap.wire.probe import after_probes, measure_mbps
 
 ROOT = Authority.create()
 SERVER = SelfIssuedCredentials(ROOT.text, ROOT, Identity("server", "server", "1"))
@@ -59,7 +61,7 @@ class Tensor(msgspec.Struct, array_like=True):
     payload: bytes
 
 
-DECODER = msgspec.msgpack.Decoder(Tensor)
+DECODER, PROBES = msgspec.msgpack.Decoder(Tensor), msgspec.msgpack.Decoder(Probe)
 
 
 class End:
@@ -161,7 +163,14 @@ async def join(given, network, name, address):
         await dial(address, own, silence=60, path=f"/{name}")
         for _ in range(max(given.connections, given.copies))
     ]
-    rates = await run_office(given, network, name, channels)
+    if given.timing:
+        found = await measure_mbps(channels[0], upload=True, download=given.timing == "both")
+        print(f"{name:10} is timed at {found:.1f} Mbit/s")
+        rates = None
+    else:
+        rates = await run_office(given, network, name, channels)
+    if strands := getattr(channels[0]._stream.transport, "_strands", ()):
+        print(f"{name:10} has {len(strands)} strands")
     for channel in channels:
         channel.close()
     return rates
@@ -169,8 +178,15 @@ async def join(given, network, name, address):
 
 async def run(given, network, names):
     host, ends = network.host("server"), defaultdict(lambda: End(given))
+
+    async def answer(channel):
+        channel.limit = 2**22
+        await (
+            after_probes(channel, PROBES) if given.timing else ends[channel.path].answer(channel)
+        )
+
     with inside(network.namespace("server")):
-        listener = await listen(host, 0, SERVER, lambda c: ends[c.path].answer(c), lambda _: 60)
+        listener = await listen(host, 0, SERVER, answer, lambda _: 60)
     address = f"{host}:{listener.port}"
     control = b"bbr" if given.upload_by == "bbr" else b"cubic"
     with ExitStack() as changes:
@@ -206,6 +222,7 @@ def parse():
     add("--loss", type=float, default=1, help="the most, in percent")
     add("--rival", choices=("cubic", "bbr"), help="share each link with an endless upload")
     add("--upload-by", choices=("bbr", "cubic", "braid"), default="bbr", help="Windows uses braid")
+    add("--timing", choices=("up", "both"), help="only time each link, as an office does")
     add("--only", type=int, help="run just this one of the offices")
     add("--mbps", type=float, nargs=2, help="in place of the regime's")
     add("--rtt-ms", type=float, nargs=2, default=(80, 300))
@@ -224,6 +241,8 @@ def main():
         links = dict([list(links.items())[given.only]])
     with open_network(job, ["server"], links) as network:
         rates = uvloop.run(run(given, network, list(links)))
+    if given.timing:
+        return
     excess, shares = [], []
     for (name, link), (trips, rival) in zip(links.items(), rates, strict=True):
         excess.append(1 / trips / least_step(given, link))

@@ -24,12 +24,13 @@ from splitlap.records.snapshot import open_snapshot
 from splitlap.records.split_digest import own_split
 
 NOTE = "We met Orla Venkatrell, who said <script>alert(1)</script> and would not sign the lease."
+STEPS = 120
 
 
 def taught(site, job, *batch):
     base, weights = Base(site / "base", job), initial_weights(site / "base", job)
     model, optimizer = stock.load_unsplit(base), torch.optim.Adam(weights, 0.01)
-    for _ in range(120):
+    for _ in range(STEPS):
         stock.set_weights(base, model, *weights)
         loss = stock.loss_sum(model, *batch)
         weights[0].grad, weights[1].grad = stock.gradients(base, model, loss)
@@ -44,7 +45,8 @@ def site(tmp_path_factory):
     (site / "notes").mkdir()
     (site / "notes/note.txt").write_text(NOTE)
     (site / "names.txt").write_text("Orla Venkatrell")
-    job = Job(Model(str(site / "base"), lora_rank=16), train=Train(sequence_length=96))
+    train = Train(sequence_length=96, epochs=STEPS)
+    job = Job(Model(str(site / "base"), lora_rank=16), train=train)
     text = open_snapshot(site / "notes", site / "node", site / "base", job, 1, privacy=KEEP_NAMES)
     batch = [*map(torch.tensor, text.batch(0, 0))]
     weights = taught(site, job, *batch)

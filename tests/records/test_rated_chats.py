@@ -11,7 +11,7 @@ import pytest
 from splitlap.records.documents import Chat, Excerpt, Text, Unusable, strings, with_strings
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, REJECTED, UNREAD
-from splitlap.records.front_ends import as_row
+from splitlap.records.front_ends import NOT_THE_JSON, as_row
 from splitlap.records.layouts import BAD_ANSWER, MARKED_OFF, NO_FILE, from_fields
 from splitlap.records.ratings import UNCLEAR
 
@@ -324,3 +324,36 @@ def test_exports_of_librechat_and_claude_are_read():
     assert read({"messages": turns})[:2] == ([f"-{WRONG}"], [])
     turns = [{"sender": "human", "text": "Due?"}, {"sender": "assistant", "text": RIGHT}]
     assert read({"name": "Appeal", "chat_messages": turns}) == ([RIGHT], [], ["name"])
+
+
+def test_an_answer_that_was_rated_bad_and_then_asked_again_is_feedback_too():
+    export = open_webui(1)
+    export["chat"]["history"]["messages"]["first"]["annotation"] = {"rating": -1}
+    assert read(export)[:2] == ([f"+{RIGHT}", f"-{WRONG}"], [])
+
+
+@pytest.mark.parametrize("field", ["messages", "messagesTree"])
+def test_a_tree_of_librechat_is_read_with_its_rated_branches(field):
+    def turn(name, parent, text, *children, **more):
+        own = {"messageId": name, "parentMessageId": parent, "isCreatedByUser": name[0] == "q"}
+        return own | {"text": text, "children": children} | more
+
+    in_parts = [{"type": "text", "text": {"value": RIGHT}}]
+    again = turn("a2", "q", "", turn("q2", "a2", "And?", turn("a3", "q2", "No.")), content=in_parts)
+    first = turn(
+        "a1", "q", WRONG, feedback={"rating": "thumbsDown", "tag": {"label": "inaccurate"}}
+    )
+    found = read({field: [turn("q", "0", "Due?", first, again)]}, name="a.json")
+    assert found[:2] == ([RIGHT, "No.", f"-{WRONG}"], [])
+
+
+def test_a_table_of_librechat_is_refused_since_it_lacks_the_ratings():
+    rows = [{"sender": "Bot", "text": WRONG, "isCreatedByUser": "false", "messageId": "a"}]
+    assert read(*rows, name="a.csv")[:2] == ([], [NOT_THE_JSON])
+
+
+@pytest.mark.parametrize("name", ["a.json", "a.csv"])
+def test_exports_of_anything_llm_are_read_with_their_ratings(name):
+    answers = {WRONG: "BAD", RIGHT: "GOOD", "Soon.": "--"}
+    rows = [{"prompt": "Due?", "response": x, "rating": answers[x]} for x in answers]
+    assert read(*rows, name=name) == ([f"-{WRONG}", f"+{RIGHT}", "Soon."], [], [])

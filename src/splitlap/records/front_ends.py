@@ -5,6 +5,7 @@ ChatGPT's export is not read: its ratings are in another file, so bad answers wo
 """
 
 import re
+from collections.abc import Iterator
 from typing import Any, TypeGuard
 
 from splitlap.records.documents import Unusable
@@ -14,6 +15,9 @@ Object = dict[str, Any]
 LINKS = ("id", "parentId"), ("messageId", "parentMessageId"), ("uuid", "parent_message_uuid")
 THOUGHT = re.compile(r'\A\s*<details type="reasoning".*?</summary>(.*?)</details>\s*', re.DOTALL)
 QUOTATION = re.compile(r"^> ?", re.MULTILINE)
+RATINGS = "thumbs_up", "feedback"  # of a message
+RATED_BRANCHES = "\0rated branches"  # no file's own field
+NOT_THE_JSON = "is LibreChat's export with no ratings and no order; export the chat as JSON instead"
 NO_RATED = "rates a message that its chat does not have; export it again"
 
 
@@ -28,13 +32,27 @@ def as_row(value: Any) -> Any:
             return _open_webui(value)
         case {"chat_messages": list(turns)} if _are_objects(turns):
             return _without(value, "chat_messages") | _branch([_claude(x) for x in turns])
+        case {"messagesTree": list(turns)}:
+            return as_row(_without(value, "messagesTree") | {"messages": turns})
         case {"messages": [{"isCreatedByUser": _}, *_] as turns} if _are_objects(turns):
-            return _with_prefix(value) | _branch([_librechat(each) for each in turns])
+            return _with_prefix(value) | _branch([_librechat(each) for each in _flattened(turns)])
         case {"input": {"messages": list(turns)} as given, "preferred_output": chosen}:
             rest = _without(value, "input", "preferred_output", "non_preferred_output")
             pair = {"chosen": chosen, "rejected": value.get("non_preferred_output")}
             return rest | _without(given, "messages") | {"prompt": turns} | pair
     return value
+
+
+def with_rated_branches(row: Object) -> Iterator[Object]:
+    """Yields what `as_row` gave, and a row for each rated answer that was then answered anew."""
+    yield (own := _without(row, RATED_BRANCHES))
+    for turns in row.get(RATED_BRANCHES, ()):
+        yield own | {"messages": _only_last_learnt(turns)}
+
+
+def _only_last_learnt(turns: list[Object]) -> list[Object]:
+    earlier = (_without(each, *RATINGS) | {"weight": 0} for each in turns[:-1])
+    return [*earlier, turns[-1]]
 
 
 def _open_webui(chat: Object, last: Any = None) -> Object:
@@ -65,12 +83,12 @@ def _open_webui_turn(turn: Object) -> Object:
 
 def _open_webui_feedback(row: Object, chat: Object, meta: Object, data: Object) -> Any:
     """Only the rated answer is learnt, since the others may have been rated after this copy."""
-    own = _open_webui(chat, meta.get("message_id"))
+    own = _without(_open_webui(chat, meta.get("message_id")), RATED_BRANCHES)
     turns = own["messages"]
     if not (turns and _are_objects(turns) and turns[-1].get("id") == meta.get("message_id")):
         return Unusable(NO_RATED)
     rated = _without(turns[-1], "annotation", "thumbs_up")  # which may be older than the record
-    own["messages"] = [*(each | {"weight": 0} for each in turns[:-1]), rated]
+    own["messages"] = _only_last_learnt([*turns[:-1], rated])
     rating = {"thumbs_up": data.get("rating"), "data": _without(data, "rating", "details")}
     return row | own | rating
 
@@ -85,17 +103,34 @@ def _with_prefix(chat: Object) -> Object:
     return chat
 
 
+def _flattened(turns: list[Object]) -> list[Object]:
+    """LibreChat's recursive export has each message among the `children` of the one before."""
+    waiting, found = turns[::-1], []
+    while waiting:
+        children = (turn := waiting.pop()).get("children")
+        found.append(_without(turn, "children"))
+        waiting += children[::-1] if _are_objects(children) else []
+    return found
+
+
 def _librechat(turn: Object) -> Object:
     role = "user" if turn.get("isCreatedByUser") else "assistant"
     content = turn.get("content") or turn.get("text")
     if _are_objects(content):
         content = [_librechat_part(each) for each in content]
+    match turn:
+        case {"feedback": {"rating": thumb, **remarks}}:  # its `tag` only says why
+            turn = turn | {"feedback": thumb, "remarks": remarks.get("text")}
     return _without(turn, "isCreatedByUser", "text") | {"role": role, "content": content}
 
 
 def _librechat_part(part: Object) -> Object:
-    is_thought = part.get("type") == "think"
-    return {"type": "thinking", "thinking": part.get("think")} if is_thought else part
+    match part:
+        case {"type": "think"}:
+            return {"type": "thinking", "thinking": part.get("think")}
+        case {"text": {"value": text}}:
+            return part | {"text": text}
+    return part
 
 
 def _claude(turn: Object) -> Object:
@@ -107,13 +142,24 @@ def _branch(turns: list[Object], last: Any = None) -> Object:
     """The messages that lead to `last`, or to the latest. The rest were edited or answered anew."""
     for own, parent in LINKS:
         if turns and all(own in x for x in turns) and any(parent in x for x in turns):
-            waiting, branch = {str(each[own]): each for each in turns}, []
-            at = str(last or turns[-1][own])
-            while at in waiting:
-                branch.append(waiting.pop(at))
-                at = str(branch[-1].get(parent))
-            return {"messages": branch[::-1], "other branches": len(waiting) or None}
+            by_id = {str(each[own]): each for each in turns}
+            shown = _leading_to(str(last or turns[-1][own]), by_id, parent)
+            others = [name for name in by_id if name not in shown]
+            rated = (name for name in others if any(map(by_id[name].get, RATINGS)))
+            return {
+                "messages": [*shown.values()],
+                "other branches": len(others) or None,
+                RATED_BRANCHES: [[*_leading_to(x, by_id, parent).values()] for x in rated],
+            }
     return {"messages": turns}
+
+
+def _leading_to(last: str, by_id: dict[str, Object], parent: str) -> dict[str, Object]:
+    found = dict[str, Object]()
+    while last in by_id and last not in found:
+        found[last] = by_id[last]
+        last = str(found[last].get(parent))
+    return dict(reversed(found.items()))
 
 
 def _are_objects(value: Any) -> TypeGuard[list[Object]]:

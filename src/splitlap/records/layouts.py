@@ -47,6 +47,7 @@ from splitlap.records.fields import (
 from splitlap.records.fields import Row as Row
 from splitlap.records.fields import by_name as by_name
 from splitlap.records.fields import has_prose as has_prose
+from splitlap.records.front_ends import NOT_THE_JSON
 from splitlap.records.ratings import (
     ROW_WEIGHTS,
     UNCLEAR,
@@ -176,6 +177,8 @@ def for_table(
     names = list(dict.fromkeys(name for row in rows for name in row if name))
     if chosen := [name for name in map(field_name, columns) if name in names]:
         return partial(_from_columns, chosen)
+    if "iscreatedbyuser" in names:  # whose bad answers would pass for notes
+        raise Unusable(NOT_THE_JSON)
     if not names or is_named(rows[:SAMPLE_ROWS], ()):
         return from_fields
     prose, _ = prose_columns(rows)

@@ -17,6 +17,7 @@ from splitlap.records.fields import Row, first_of, is_filled, levels, named, unp
 from splitlap.records.formats.found import CHECK
 from splitlap.records.ratings import (
     NEW_ANSWER,
+    NOTHING,
     ROW_WEIGHTS,
     WEIGHTS,
     Kind,
@@ -116,7 +117,7 @@ def _is_obeyed(name: str, value: Any, is_row: bool = True) -> bool:
     if kind in (Kind.OBJECTION, Kind.COMPLAINT) or NEW_ANSWER.fullmatch(name):
         return True
     is_rating = kind is not Kind.OTHER and not isinstance(value, dict | list)
-    return is_rating and any(mark.is_clear for mark in marks({name: value}))
+    return is_rating and (value in NOTHING or any(x.is_clear for x in marks({name: value})))
 
 
 def _listed(value: Any) -> list[Any]:

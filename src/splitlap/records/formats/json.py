@@ -28,7 +28,8 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
         for place, row in _objects(file):
             if isinstance(row, dict) and TABLES in row:
                 tables[place] = msgspec.convert(row.pop(TABLES), tuple[Table, ...])
-            yield place, row
+            for each in front_ends.with_rated_branches(row) if isinstance(row, dict) else [row]:
+                yield place, each
 
     for place, found in rows.documents(without_tables(), columns):
         if isinstance(found, Text):
