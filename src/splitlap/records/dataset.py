@@ -27,6 +27,7 @@ from splitlap.records.fixed_text import (
     other_batch,
 )
 from splitlap.records.held_out import choice_in, keeps_facts, may_split_otherwise
+from splitlap.records.packing import Indices
 from splitlap.records.reading import FIRST_PART, Size
 from splitlap.records.rest import Rest
 from splitlap.records.snapshot import Options, find_names_ahead, open_snapshot
