@@ -1,0 +1,230 @@
+"""Runs `splitlap server` or `splitlap client`, and writes down what it does. It changes nothing.
+
+This is the only file that knows the product's insides. At an office it notes each decrypted
+message, the tokens behind each tensor 1, and each change of the weights. At a server it notes each
+generation's start, each close, each anchor, and what the optimizers were given and returned.
+"""
+
+import hashlib
+import itertools
+import json
+import os
+import struct
+import sys
+import threading
+import time
+from collections.abc import Callable
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import torch
+
+from splitlap.cli.main import main
+
+FOLDER, NODE = Path("tap").absolute(), os.environ["RECORD_NODE"]
+UNNOTED = {"Load", "Probe", "Echo", "Want", "Arrive"}
+CANARY = "Quaglietti"
+CANARY_IDS = [ord(letter) - 30 for letter in CANARY]  # as in texts.py, which is slow to import
+CANARIES = [CANARY.encode(), *(struct.pack(f"<{len(CANARY)}{x}", *CANARY_IDS) for x in "BHiq")]
+
+
+@cache
+def _file() -> int:
+    return os.open(FOLDER / f"{NODE}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+
+def put(kind: str, **fields: object) -> None:
+    """The empty line ends any that a killed process left unfinished."""
+    row = {"time": time.time(), "pid": os.getpid(), "kind": kind} | fields
+    os.write(_file(), f"\n{json.dumps(row)}\n".encode())
+
+
+def keep(name: str, tensors: object) -> None:
+    unfinished = FOLDER / f"{name}.{NODE}.part"
+    torch.save(tensors, unfinished)
+    unfinished.rename(FOLDER / f"{name}.pt")
+
+
+def digest(payload: bytes) -> str:
+    return hashlib.sha256(payload).hexdigest()[:16]
+
+
+def plain(value: Any) -> Any:
+    if isinstance(value, bytes | bytearray | memoryview):
+        return len(value)
+    if hasattr(value, "edges"):
+        return list(value.edges)
+    if isinstance(value, tuple | list):
+        return [plain(each) for each in value]
+    if isinstance(value, int | float | str | None):
+        return value
+    return {name: plain(getattr(value, name)) for name in getattr(value, "__struct_fields__", ())}
+
+
+def named(layout: Any, flat: torch.Tensor) -> dict[str, torch.Tensor]:
+    return {name: view.clone() for name, view in layout.views(flat).items()}
+
+
+def around(owner: type, method: str) -> Callable[[Callable], None]:
+    """Replaces a method by a function that is given the original first."""
+
+    def install(wrapper: Callable) -> None:
+        original = getattr(owner, method)
+        setattr(owner, method, lambda *given, **keys: wrapper(original, *given, **keys))
+
+    return install
+
+
+def tap_messages() -> None:
+    from splitlap.wire.channel import Channel
+
+    links = itertools.count(1)
+
+    def note(channel: Any, way: str, message: Any) -> None:
+        if not hasattr(channel, "tapped_as"):
+            channel.tapped_as = next(links)
+        kind = type(message).__name__
+        if way == "up" and any(x in msgspec.msgpack.encode(message) for x in CANARIES):
+            put("Canary", inside=kind)
+        if kind in UNNOTED:
+            return
+        if kind == "Settings":
+            train = message.job.train
+            fields = {"bound": train.bound, "window": train.most_in_flight, "epochs": train.epochs}
+        else:
+            fields = plain(message)
+        if kind in ("Block", "Activation", "Recalled", "Contribution"):
+            payload = bytes(message.payload)
+            fields |= {"digest": digest(payload), "sample": payload[len(payload) // 8 :][:32].hex()}
+        put(kind, link=channel.tapped_as, way=way, fields=fields)
+
+    @around(Channel, "send")
+    def send(original, channel, message, *more, **keys):
+        if not channel.closed:
+            note(channel, "up", message)
+        return original(channel, message, *more, **keys)
+
+    @around(Channel, "receive")
+    async def receive(original, channel, *given):
+        message = await original(channel, *given)
+        note(channel, "down", message)
+        return message
+
+
+def tap_learner() -> None:
+    from splitlap.client.learner import Learner
+
+    last: dict[str, Any] = {"block": None}
+
+    @around(Learner, "__init__")
+    def begin(original, learner, job, block, snapshot):
+        original(learner, job, block, snapshot)
+        labels = [snapshot.held_out_batch(at)[1] for at in range(snapshot.held_out)]
+        for at in range(snapshot.held_out_feedback):
+            labels.append(snapshot.held_out_rated(at)[2].labels)
+        put("HeldOut", marks=sorted({int(x) for each in labels for x in each.flatten()}))
+
+    @around(Learner, "_trimmed")
+    def trimmed(original, *given):
+        last["tensors"] = original(*given)
+        return last["tensors"]
+
+    @around(Learner, "carry_out")
+    def carry_out(original, learner, work):
+        made, kind = original(learner, work), type(work).__name__
+        if kind in ("Forward", "Recall"):
+            inputs, labels, opens = (each.long().tolist() for each in last["tensors"])
+            text = {"inputs": inputs, "labels": labels, "opens": opens, "block": last["block"]}
+            put(kind, seq=work.seq, digest=digest(made.payload), **text)
+        elif kind in ("Adopt", "GoBack"):
+            last["block"] = work.block.id if kind == "Adopt" else work.block
+            put(kind)
+        elif kind in ("Backward", "Update", "Undo"):
+            put(kind, seq=getattr(work, "seq", None), steps=getattr(work, "steps", None))
+        return made
+
+
+def tap_server() -> None:
+    from splitlap.learning.optimizer import BlockOptimizer
+    from splitlap.learning.screening import ContributionScreen
+    from splitlap.server.member import Member
+
+    thread = threading.local()
+
+    @around(Member, "__init__")
+    def begin(original, member, order, start, *more, **keys):
+        original(member, order, start, *more, **keys)
+        record, train = start.record, order.job.train
+        member.closed = {"version": record.version, "merges": record.merges}
+        member.steps = {
+            "server": itertools.count(record.version),
+            "client": itertools.count(record.merges + 1),
+        }
+        blocks = named(start.layouts[0], start.client) | named(start.layouts[1], start.server)
+        keep(f"start-{order.generation}-{NODE}", blocks)
+        job = msgspec.to_builtins(order.job)
+        bounds = {"bound": train.bound, "max_lag": train.lag_bound}
+        place = {"checkpoint": record.number, **member.closed}
+        put("Start", generation=order.generation, job=job, **bounds, **place)
+
+    @around(Member, "_step")
+    def close(original, member, step):
+        original(member, step)
+        fields = {"merge": step.close.merge, "trails": member._served_ages[0]}
+        fields["predicts"] = bool(member.shard.pipeline.max_lag)
+        put("Close", generation=member.generation, **member.closed, **fields)
+        member.closed["version"] += 1
+        member.closed["merges"] += step.close.merge
+
+    for method, side in ("_step_server", "server"), ("_merge_shared", "client"):
+
+        @around(Member, method)
+        def step(original, member, *given, side=side):
+            thread.step = f"{side}-{member.generation}-{next(member.steps[side])}"
+            return original(member, *given)
+
+    @around(BlockOptimizer, "change")
+    def change(original, optimizer, gradient, *more):
+        given = named(optimizer.layout, gradient)
+        moved = original(optimizer, gradient, *more)
+        if hasattr(thread, "step"):
+            keep(f"{thread.step}-{NODE}", {"sum": given, "change": named(optimizer.layout, moved)})
+        return moved
+
+    @around(Member, "_anchor_finished")
+    def anchor_finished(original, member, work, done):
+        member.last_anchor = work
+        original(member, work, done)
+
+    @around(Member, "_join_anchor")
+    def join_anchor(original, member, joined):
+        work = member.last_anchor
+        target = digest(work.anchor.target)
+        keep(f"target-{target}", member.sizes.held_out_codec.decode(2, [work.anchor.target]))
+        fields = {"office": work.office, "digest": digest(work.anchor.activation), "target": target}
+        fields |= {"computed_at": work.version, "weight": joined.weight}
+        put("Anchor", generation=member.generation, **member.closed, **fields)
+        original(member, joined)
+
+    @around(ContributionScreen, "take")
+    def take(original, screen, office, gradient, epoch, trips, tokens, seqs=()):
+        share = original(screen, office, gradient, epoch, trips, tokens, seqs)
+        if share != 1:
+            put("Shortened", office=office, seqs=plain(seqs), share=share)
+        return share
+
+    @around(os, "execv")
+    def start_again(original, program, words):
+        """A server whose pass hangs starts itself again, and must stay tapped."""
+        original(program, [__spec__.name if word == "splitlap" else word for word in words])
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "server":
+        tap_server()
+    else:
+        tap_messages()
+        tap_learner()
+    sys.exit(main())

@@ -1,0 +1,217 @@
+"""Follows every gradient into the exported weights.
+
+1. The weights are rebuilt from the first start and the optimizers' changes that live on. Each
+   generation must start from those, and the export must be those.
+2. Each sum that an optimizer was given must be that of the history's trips and anchors, each once,
+   as stock transformers computes them on the rebuilt weights that the logged lag names.
+"""
+
+import re
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import torch
+from safetensors.torch import load_file
+
+from benchmarks.record.history import History, Pass
+from benchmarks.record.lines import tokens_of
+from benchmarks.record.record import Findings, Record
+from benchmarks.record.stock import Stock, Tensors, emphases
+
+TOLERANCE = 0.3  # of the shortest gradient in a sum
+SHORTEST = 0.003  # of its longest. One that is shorter still may be lost in the rounding
+ROUNDING = 0.01  # of the shortest step, between weights that should be the same
+KEPT_VERSIONS = 8
+
+
+def layer_of(name: str) -> int:
+    return int(re.search(r"\.(\d+)\.", name)[1])
+
+
+def length(tensors: Tensors) -> float:
+    return sum(float(each.double().square().sum()) for each in tensors.values()) ** 0.5
+
+
+def plus(first: Tensors, second: Tensors, times: float = 1) -> Tensors:
+    return first | {name: first.get(name, 0) + times * each for name, each in second.items()}
+
+
+def scaled(tensors: Tensors, times: float) -> Tensors:
+    return plus({}, tensors, times)
+
+
+@dataclass
+class Sum:
+    total: Tensors = field(default_factory=dict)
+    lengths: list[float] = field(default_factory=list)
+    tokens: dict[int, list[int]] = field(default_factory=dict)  # of each gradient, by layer
+
+    def add(self, gradient: Tensors, tokens: int) -> None:
+        for layer in set(map(layer_of, gradient)):
+            self.tokens.setdefault(layer, []).append(tokens)
+        if own := length(gradient):
+            self.total = plus(self.total, gradient)
+            self.lengths.append(own)
+
+
+class Replay:
+    def __init__(self, record: Record, history: History, findings: Findings) -> None:
+        self._record, self._findings = record, findings
+        first = record.starts[min(record.starts)]
+        self._model = first["job"]["model"]
+        self._is_plain = first["job"]["train"]["optimizer"] == "sgd"
+        self._cut, self._frozen = self._model["client_layers"], self._model.get("freezes_first")
+        self._cuts = {each["client"]: each["layers"] for each in self._model["cuts"] or ()}
+        start = self._read(f"start-{first['generation']}-{first['node']}")
+        self._stock = Stock(record.path / "base", start)
+        self._server = self._layers(start, self._cut, None)
+        self._shared = {0: self._layers(start, 0, self._cut)}  # by merge
+        self._merges = 0
+        self._by_merge: dict[int, list[tuple[Tensors, int]]] = defaultdict(list)
+        self._waiting = Sum()  # for a step of the shared block
+        self._shortest_step = torch.inf
+        self._closes = {(x["generation"], x["version"]): x for x in record.tapped("Close")}
+        self._passes = defaultdict(list)
+        for each in [*history.trips, *history.anchors]:
+            self._passes[each.generation, each.version].append(each)
+
+    def run(self) -> None:
+        record = self._record
+        for generation in sorted(record.starts):
+            for file in (record.path / "tap").glob(f"start-{generation}-*.pt"):
+                self._require_same(self._read(file.stem), "saved: resumed from other weights", file)
+            self._follow(generation)
+        exported = load_file(record.path / "export" / "adapter_model.safetensors")
+        exported = {name.removeprefix("base_model.model."): x for name, x in exported.items()}
+        self._require_same(exported, "weights: the export is not the sum of the steps")
+        state = load_file(record.checkpoint / "client-optimizer.safetensors")
+        waiting = {x.removeprefix("waiting/"): state[x] for x in state if x.startswith("waiting/")}
+        self._findings.counts["gradients left waiting"] = len(self._waiting.lengths)
+        self._require_sum(waiting, self._waiting, "client", "the last checkpoint's waiting sum")
+
+    def _read(self, name: str) -> Tensors:
+        return torch.load(self._record.path / "tap" / f"{name}.pt")
+
+    @staticmethod
+    def _layers(tensors: Tensors, first: int, end: int | None) -> Tensors:
+        layers = range(first, 99 if end is None else end)
+        return {name: each for name, each in tensors.items() if layer_of(name) in layers}
+
+    def _follow(self, generation: int) -> None:
+        start = self._record.starts[generation]
+        for_passes = {start["version"]: self._server | self._shared[self._merges]}
+        for version in range(start["version"], self._record.ends[generation]["version"]):
+            close, before, passes = self._closes[generation, version], self._server, Sum()
+            joining = self._passes[generation, version]
+            for each in joining:
+                self._take(each, for_passes[version - each.lag], start["job"], passes)
+            if step := self._step("server", generation, version, passes):
+                self._server = plus(before, step)
+            elif any(x.joins_server and not x.anchor and tokens_of(x.text) for x in joining):
+                self._findings.require(False, "complete: a version with no step", close)
+            if close["merge"]:
+                self._merge(generation)
+            server = (
+                plus(scaled(self._server, 2), before, -1) if close["predicts"] else self._server
+            )
+            for_passes[version + 1] = server | self._shared[self._merges - close["trails"]]
+            for_passes.pop(version - KEPT_VERSIONS, None)
+
+    def _take(self, each: Pass, weights: Tensors, job: dict, server: Sum) -> None:
+        """Adds one pass to its version, and to the merges that its parts join."""
+        own = 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
+        if not (each.anchor and self._frozen):
+            weights = weights | self._layers(self._shared[each.text["block"][1]], 0, own)
+        target = each.anchor and self._read(f"target-{each.anchor['target']}")
+        emphasis, tokens = emphases(each.text, job), tokens_of(each.text)
+        plain, emphasised = self._stock.gradients(each.text, weights, emphasis, target)
+        self._findings.counts["gradients recomputed"] += 1
+        if each.joins_server:
+            weight = each.anchor["weight"] if each.anchor else 1
+            server.add(scaled(self._layers(emphasised, self._cut, None), weight), tokens)
+            served = self._evened(self._layers(emphasised, own, self._cut))
+            self._by_merge[self._merges + 1].append(
+                (scaled(served, weight / max(emphasis)), tokens)
+            )
+        if each.merge:
+            contribution = self._evened(self._layers(plain, 0, own))
+            self._by_merge[each.merge].append((scaled(contribution, each.share), tokens))
+
+    def _evened(self, gradient: Tensors) -> Tensors:
+        """Returns what learns of a shared block's gradient, as docs/architecture.md evens it."""
+        learns_a, evened = self._model["learns_a"], {}
+        widest = max(each.shape[1] for name, each in self._server.items() if "lora_A" in name)
+        for name, each in gradient.items():
+            is_a, is_first = "lora_A" in name, layer_of(name) == 0
+            if (is_first and self._frozen) or (is_a and (is_first or not learns_a)):
+                continue
+            evened[name] = each
+            if not self._is_plain and each.shape[is_a] >= widest * learns_a:
+                squares = each.square().sum(0 if is_a else 1, keepdim=True)
+                evened[name] = each / squares.sqrt().clamp_min(1e-20) * squares.mean().sqrt()
+        return evened
+
+    def _merge(self, generation: int) -> None:
+        self._merges += 1
+        for gradient, tokens in self._by_merge.pop(self._merges, []):
+            self._waiting.add(gradient, tokens)
+        step = self._step("client", generation, self._merges, self._waiting)
+        self._shared[self._merges] = plus(self._shared[self._merges - 1], step)
+        if step:
+            self._waiting = Sum()
+
+    def _step(self, side: str, generation: int, number: int, wanted: Sum) -> Tensors:
+        """Checks what the servers gave their optimizers, and returns the change."""
+        given, change, where = {}, {}, f"{side}-{generation}-{number}"
+        for file in (self._record.path / "tap").glob(f"{where}-*.pt"):
+            shard = self._read(file.stem)
+            given, change = given | shard["sum"], change | shard["change"]
+        if not given:
+            return {}
+        self._findings.counts[f"steps of the {side} block"] += 1
+        self._shortest_step = min(self._shortest_step, length(change) or torch.inf)
+        if self._is_plain:
+            given = self._sum_behind(
+                change, wanted, self._record.starts[generation]["job"]["train"]
+            )
+        elif side == "client" and self._cuts:
+            given = self._with_layers_as_long(given, wanted.total)
+        self._require_sum(given, wanted, side, where)
+        return change
+
+    def _sum_behind(self, change: Tensors, wanted: Sum, train: dict) -> Tensors:
+        """Undoes SGD's rule, so that its weights are checked without trusting the optimizer."""
+        for layer, tokens in wanted.tokens.items():
+            rate = train["learning_rate"] * len(tokens) / train["batch"] / max(1, sum(tokens))
+            change = change | scaled(self._layers(change, layer, layer + 1), -1 / rate)
+        return change
+
+    def _with_layers_as_long(self, given: Tensors, wanted: Tensors) -> Tensors:
+        """With offices' own cuts, each layer of a merge is scaled by its own count of tokens."""
+        for layer in range(self._cut):
+            own, other = (self._layers(each, layer, layer + 1) for each in (given, wanted))
+            if length(own) and length(other):
+                given = given | scaled(own, length(other) / length(own))
+        return given
+
+    def _require_sum(self, given: Tensors, wanted: Sum, side: str, where: str) -> None:
+        lengths = wanted.lengths or [1e-9]
+        unit = max(min(lengths), SHORTEST * max(lengths))
+        off = length(plus(given, wanted.total, -1)) / unit
+        self._findings.counts["gradients too short to see"] += sum(
+            each < TOLERANCE * unit for each in lengths
+        )
+        self._findings.note_most(f"worst {side} sum, in gradients", off)
+        what = f"once: a sum of the {side} block is not its gradients, each once"
+        self._findings.require(off < TOLERANCE, what, where, off, len(wanted.lengths))
+
+    def _require_same(self, weights: Tensors, otherwise: str, *details: object) -> None:
+        off = length(plus(self._server | self._shared[self._merges], weights, -1))
+        off = off / self._shortest_step if self._shortest_step < torch.inf else off
+        self._findings.note_most("worst weights, in steps", off)
+        self._findings.require(off < ROUNDING, otherwise, off, *details)
+
+
+def check_weights(record: Record, history: History, findings: Findings) -> None:
+    torch.set_num_threads(1)
+    Replay(record, history, findings).run()
