@@ -26,20 +26,21 @@ class Faults:
     ) -> None:
         self._cluster, self._folders, self._features = cluster, folders, features
         self._draw, self._status = draw, status
+        self._must_resume = "resume" in features
         self._busy: set[str] = set()
         self._edited: set[str] = set()  # with an old or empty disk they would rightly teach no more
 
     def run(self, seconds: float) -> None:
         """Returns when the time is up or the job has ended, and every node is back."""
-        began, must_resume, running = time.monotonic(), "resume" in self._features, []
+        began, running = time.monotonic(), []
         gaps = (0.1, 1.2) if "storm" in self._features else (1, 4)
         with ThreadPoolExecutor(len(OFFICES) + len(SERVERS) + 1) as pool:
             while (spent := time.monotonic() - began) < seconds:
                 if self._status().get("ending") not in (None, "stopped"):
                     break
                 time.sleep(self._draw.uniform(*gaps))
-                if must_resume and spent > seconds / 3 and "etcd" not in self._busy:
-                    must_resume = False
+                if self._must_resume and spent > seconds / 3 and "etcd" not in self._busy:
+                    self._must_resume = False
                     self._stop_and_resume()
                 if fault := self._choose():
                     self._busy.add(fault[0])

@@ -7,7 +7,7 @@ FEATURES = {
     "storm": "only broken connections, but many",
     "away": "offices also stay away for up to 40 s",
     "slow": "servers also run at a third of their speed",
-    "long": "faults for 200 s instead of 90, on twice the text",
+    "long": "faults for 200 s instead of 90, on three times the text",
     "resume": "a stop in the middle, and a resume with another setting",
     "rereads": "offices also edit and exclude their files",
     "chats": "fixed answers among the notes, which bring rounds",
@@ -35,8 +35,8 @@ def width(features: set[str]) -> int:
 
 def files_of_offices(features: set[str]) -> dict[str, int]:
     """They differ, so that anchors stand for the small offices while the largest teaches."""
-    sizes = (160, 50, 40, 30) if "wide" in features else (140, 90, 60, 40)
-    times = 2 if "long" in features else 1
+    sizes = (120, 40, 30, 24) if "wide" in features else (80, 48, 32, 24)
+    times = 3 if "long" in features else 1
     return {office: times * size for office, size in zip(OFFICES, sizes, strict=True)}
 
 

@@ -100,7 +100,7 @@ def _anchors(record: Record, traffic: Traffic, findings: Findings) -> list[Pass]
         office, generation, version = row["office"], row["generation"], row["version"]
         start, lag = record.starts[generation], version - row["computed_at"]
         findings.require(0 <= lag <= start["max_lag"], "fresh: an anchor over its lag", row)
-        text = traffic.anchors.get((office, row["digest"]))
+        text = _latest(traffic.anchors.get((office, row["digest"]), []), row["time"])
         findings.require(text, "anchors: one that its office never sent", row)
         if text and not start["job"]["model"].get("freezes_first"):
             age = row["merges"] - text["block"][1]

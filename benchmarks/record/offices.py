@@ -16,7 +16,8 @@ class Traffic:
     # By office, seq and generation, each with the time at which it was sent.
     gradients: dict[tuple, list[tuple[float, dict]]] = field(default_factory=dict)
     contributed: dict[tuple, list[tuple[float, dict]]] = field(default_factory=dict)
-    anchors: dict[tuple[str, str], dict] = field(default_factory=dict)  # by office and digest
+    # By office and digest. The same bytes come again while the shared block takes no step.
+    anchors: dict[tuple, list[tuple[float, dict]]] = field(default_factory=dict)
     sent: dict[str, list[tuple[float, dict]]] = field(default_factory=lambda: defaultdict(list))
     taken: list[tuple[str, int]] = field(default_factory=list)  # into merges that live on
     announced: list[tuple[float, int]] = field(default_factory=list)  # checkpoints, with times
@@ -77,7 +78,7 @@ class Office:
             if kind == "Activation":
                 self._begins_trip(session, text, now)
             else:
-                traffic.anchors[self._name, fields["digest"]] = text
+                traffic.anchors.setdefault((self._name, fields["digest"]), []).append((now, text))
                 session.anchors_asked -= 1
                 self._require(session.anchors_asked >= 0, "accepted: an anchor without credit", now)
         elif kind == "Gradient":

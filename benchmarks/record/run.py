@@ -56,9 +56,21 @@ def record(path: Path, seed: int, features: set[str]) -> None:
             if "calm" not in features:
                 faults = Faults(cluster, folders, features, draw, lambda: watch.status)
                 faults.run(200 if "long" in features else 90)
+                if "chats" in features and _waits_for_round(cluster, watch):
+                    faults.run(45)
             if not wait_for(lambda: _has_ended(cluster, watch.status), 600):
                 raise SetUpError(f"the job did not end: {watch.status.get('notice')}")
         _collect(cluster, watch.status, folders)
+
+
+def _waits_for_round(cluster: Cluster, watch: Watch) -> bool:
+    """Tells whether one has begun. Rounds come last, so the first faults may miss them all."""
+
+    def is_in_round() -> bool:
+        return "teach their chats again" in (watch.status["notice"] or "")
+
+    wait_for(lambda: _has_ended(cluster, watch.status) or is_in_round(), 600)
+    return is_in_round()
 
 
 def _has_ended(cluster: Cluster, status: dict) -> bool:

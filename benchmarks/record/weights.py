@@ -19,7 +19,8 @@ from benchmarks.record.record import Findings, Record
 from benchmarks.record.stock import Stock, Tensors, emphases
 
 TOLERANCE = 0.3  # of the shortest gradient in a sum
-SHORTEST = 0.003  # of its longest. One that is shorter still may be lost in the rounding
+# A gradient that is shorter than these shares may be lost in fp32's rounding, and is counted so.
+OF_LONGEST, OF_SUM = 3e-3, 1e-4
 ROUNDING = 0.01  # of the shortest step, between weights that should be the same
 KEPT_VERSIONS = 8
 
@@ -86,7 +87,8 @@ class Replay:
         self._require_same(exported, "weights: the export is not the sum of the steps")
         state = load_file(record.checkpoint / "client-optimizer.safetensors")
         waiting = {x.removeprefix("waiting/"): state[x] for x in state if x.startswith("waiting/")}
-        self._findings.counts["gradients left waiting"] = len(self._waiting.lengths)
+        if "waiting" in state:
+            self._findings.counts["client halves left waiting"] = int(state["waiting"][1])
         self._require_sum(waiting, self._waiting, "client", "the last checkpoint's waiting sum")
 
     def _read(self, name: str) -> Tensors:
@@ -196,7 +198,7 @@ class Replay:
 
     def _require_sum(self, given: Tensors, wanted: Sum, side: str, where: str) -> None:
         lengths = wanted.lengths or [1e-9]
-        unit = max(min(lengths), SHORTEST * max(lengths))
+        unit = max(min(lengths), OF_LONGEST * max(lengths), OF_SUM * length(wanted.total))
         off = length(plus(given, wanted.total, -1)) / unit
         self._findings.counts["gradients too short to see"] += sum(
             each < TOLERANCE * unit for each in lengths
