@@ -16,6 +16,8 @@ def check_status(record: Record, findings: Findings) -> None:
     before: dict[str, int] = {}
     for note in record.notes_of("status", "end"):
         status = note["status"]
+        if status["ending"] == "diverged":  # it now counts the best checkpoint
+            before = {}
         counts = {each["name"]: each["saved"] for each in status["clients"]}
         for office, count in counts.items():
             survived = len(saved_in(record.accounts[office]))
@@ -54,7 +56,9 @@ def check_disks(record: Record, findings: Findings) -> None:
 
 def check_ending(record: Record, findings: Findings) -> None:
     status = record.end["status"]
-    findings.require(status["ending"] == "complete", "faults: the job is not complete", status)
+    ending = status["ending"]  # rounds may make a random model diverge
+    findings.counts[f"ended {ending}"] = 1
+    findings.require(ending in ("complete", "diverged"), "faults: a bad ending", status["notice"])
     findings.require(not record.end["audit"], "audit: it failed", record.end["audit"][-1500:])
     for note in record.notes_of("exit"):
         findings.require(False, "faults: a node exited by itself", note)

@@ -103,7 +103,10 @@ def _of_servers(path: Path, *patterns: str) -> list[dict]:
 
 def load(path: Path) -> Record:
     notes = list(rows(path / "notes.jsonl"))
-    last = next(note for note in notes if note["kind"] == "end")["status"]["checkpoint"]
+    events = _of_servers(path, "{}.state/events.jsonl", "lost/{}.*/events.jsonl")
+    # A diverged job's status names its best checkpoint, and not its last.
+    told = next(note for note in notes if note["kind"] == "end")["status"]["checkpoint"]
+    last = max([told, *(x["checkpoint"] for x in events if x["event"] == "commit")])
     copies = list(path.glob(f"s*.state/checkpoints/{last:08}-*"))
     names = Counter(copy.name for copy in copies)
     checkpoint = max(copies, key=lambda copy: names[copy.name])
@@ -111,7 +114,7 @@ def load(path: Path) -> Record:
         path,
         {office: list(rows(path / "tap" / f"{office}.jsonl")) for office in OFFICES},
         _of_servers(path, "tap/{}.jsonl"),
-        _of_servers(path, "{}.state/events.jsonl", "lost/{}.*/events.jsonl"),
+        events,
         notes,
         checkpoint,
         json.loads((checkpoint / "record.json").read_text()),

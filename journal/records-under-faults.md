@@ -1,0 +1,76 @@
+# Records under faults
+
+The audit and the simulator share the product's own idea of what happened. `benchmarks/record/` is
+a second opinion: it records a real cluster under overlapping faults, and checks the record with
+code that imports nothing from splitlap.
+
+```sh
+python -m benchmarks.record 1 chats feedback away   # SEED FEATURE..., which --help lists
+python -m benchmarks.record 1 chats feedback --doctor
+python -m benchmarks.record --again runs/record/NAME
+```
+
+It exits 0 if every promise held, 1 if one broke, and 3 with no verdict. A run has four servers, four
+offices, etcd and a random model of four layers. It takes about 4 GB of memory, up to 1.5 GB of disk,
+and 4 to 10 minutes on busy cores. The seed fixes the job and the draws, but not the timing, so the
+faults differ between runs. `tap.py` alone wraps the product's insides: mend it there when they move.
+
+## What is checked
+
+| promise | check |
+|---|---|
+| once | Each micro-batch is once in each block, by the logs, by what its office was told, and by the last ledger. Each line of text has a token of its own, and is learnt no more often than its epochs. **Each sum that an optimizer was given is recomputed** by stock transformers, from the surviving trips and anchors. So is the sum that waits in the last checkpoint. |
+| fresh | Ages within K at the server, by the office's own changes of weights, and in merges. Lags within the age and `max_lag`, for anchors too. Gradients are recomputed on the weights that the logged lag names, so a wrong lag shows. |
+| saved | The weights are rebuilt from the surviving steps alone. Every server starts every generation from those, and the export equals them. Nothing that an office or `status` called saved is ever missing later, and no client half lacks its server half. |
+| private | A planted word and its token ids are in no decrypted message of an office. Neither that word, nor samples of activations, anchors and contributions, are on a server's disk. Excluded text is not sent. |
+| accepted | No trip, anchor or contribution without credit, nor a trip over the window. One ending for each trip on a live session. No drop as stale within K. Logged peaks within the budget. |
+| complete | Each line that was not held out, withdrawn or retired is in both blocks for every epoch. |
+| rounds, feedback | A round has only chats, each once, and there are at most `train.rounds`. Good answers are weighted up and bad ones down, and their recomputed loss has the hold to the starting model. |
+
+A sum may be off by 0.3 of its shortest gradient. That unit is at least 0.003 of its longest and
+0.0001 of the sum, and the report counts gradients that are too short to see. The second floor was
+added after seed 3: a sum of 1,561 gradients, 35,281 long, was off by 0.29. Its median gradient was
+20 long, and the error along any one above the first floor was under a tenth of it.
+
+`--doctor` forges a sound record, as with a trip or an anchor twice, a lag denied, or another
+export. The checks found 25 of 25 forgeries of seed 2, and 32 of 32 of seed 5.
+
+## Runs
+
+Seeds 1 to 3 ran on 1c1a22ae, 4 to 9 on b877c9a6, and 10 on b565f4cf. Seeds 1 to 5 had about 1.8 times
+today's text, and no second spell of faults for the rounds. All but `sgd` use SOAP. Faults are kills,
+SIGTERM, pauses, cut and reset links, and old and empty disks, of servers, offices and etcd.
+
+| seed | features | K | faults | generations | salvages, rollbacks | saved | anchors | worst sum, in gradients: server, shared | result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | chats feedback away | 10 | 15 | 11 | 1, 1 | 3,307 | 839 | 0.006, 0.038 | Held, but for 7 pairs that were too long for the job, as its ending said. They are shorter now |
+| 2 | sgd sync cuts rereads | 0 | 14 | 6 | 0, 4 | 2,176 | 0 | 0.000, 0.002 | Held |
+| 3 | rank chats feedback rereads resume | 10 | 23 | 13 | 4, 1 | 3,509 | 662 | 0.013, 0.083 | Held, with 585 client halves left waiting |
+| 4 | sync chats feedback away | 0 | 17 | 11 | 4, 0 | 3,325 | 866 | 0.002, 0.008 | Held |
+| 5 | cuts learns_a chats feedback away sqlite | 10 | 14 | 10 | 1, 2 | 3,325 | 913 | 0.003, 0.096 | Held |
+| 6 | one_layer chats away tight | 4 | 20 | 17 | 2, 4 | 1,904 | 356 | 0.003, 0.001 | Held |
+| 7 | wide lanes slow | 2 | 15 | 5 | 2, 0 | 346 | 106 | 0.011, 0.165 | Held |
+| 8 | sgd resume tight rereads | 4 | 20 | 7 | 1, 2 | 1,300 | 0 | 0.000, 0.001 | Held |
+| 9 | compact chats feedback away | 10 | 24 | 19 | 3, 1 | 1,850 | 1,260 | not checked | Held, and ended as diverged |
+
+Two things were seen that break no check:
+
+- **More than "the last few" client halves can wait.** Seed 3 ended as complete with 17% of them in
+  no weight, 546 of the 585 from rounds. Its shared block also took no step from merge 19 to 133,
+  over nine generations. With several epochs, or in a round, each generation forgets the waiting
+  sum's cover, which is the likely cause.
+- **Rounds that gained no answer cost the prose.** In seed 9 the held-out loss went from 5.32 to 5.52
+  during the last rounds, with no answer right. The model is random, and there was no calm control.
+
+## What the record cannot see
+
+- Whether the model is good. This one learns none of its answers.
+- SOAP's own arithmetic and its moments: only what it is given, and that its changes are all that
+  moves the weights. SGD's steps are checked in full.
+- The weights under the default codec, or in less than fp32.
+- Whether an anchor's target came from the right weights, and how long A's gathered sum waits.
+- The size of a rating's weight, which is taken from the wire, and with `cuts` under SOAP the scale of each shared layer.
+- Refusals under overload. `tight` filled 97% of a budget, but offices were told `Busy` once in all these runs.
+- Memory beyond what servers log, traffic between servers, TLS, and whether a copy was fsynced.
+- A rank that grows, rehearsal, limits, hours, retired micro-batches, large folders' parts, a second
+  job, pseudonyms, Windows, GPUs, loss of power, and more than four offices.
