@@ -21,6 +21,9 @@ Each entry has a design decision's problem, the options that were tried, and the
 - [Starting and breaking hundreds of nodes on one machine](local-runs.md)
 - [Link shapers](shapers.md)
 - [Trials from the guides alone](trials.md)
+- [A short manual](short-manual.md)
+- [Links and shapers: figures](link-figures.md)
+- [Pseudonyms and readers: figures](pseudonym-figures.md)
 - [Landing version 0.2.0](landing.md)
 - [The figures of 0.1](first-release-figures.md)
 - [The figures before the fixes](figures-before-the-fixes.md)

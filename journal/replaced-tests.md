@@ -297,3 +297,6 @@ These have had no independent check. Only the first two and the last concern fau
 | `test_system_answer_verdict` | The card must name the same offices as the ending. |
 | `test_protocol_graphs`, `test_cut`, `test_recipe`, `test_evaluate`, and the tests of rated rows | They follow the new rules for room, cuts, bits, recital and feedback. |
 | `taking_turns`, the clock of the shifts' tests | It hung once: the tier regrouped just after dusk, and dawn waited for that generation to start, which needs an office. Dawn now breaks whenever nobody is awake. Faults and assertions are unchanged. |
+
+A later tester read three of those: `test_lag` and `test_system_answer_verdict` are **looser,** and `test_protocol_graphs` is stricter.
+The changes to `test_open_limits`, `test_system_survivors` and `mortals.py` were read with `test_salvage`'s, and follow from the same rule: a large job's first death is salvaged. The simulator's allowance for a step's time had no check.
