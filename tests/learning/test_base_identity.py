@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import shutil
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -135,3 +136,23 @@ def test_no_pass_of_an_office_counts_once_its_base_is_written(base):
     ]:
         with pytest.raises(RunError, match="was written while"):
             work(*words)
+
+
+def test_a_file_is_read_once_unless_it_is_written_or_long_unread(tmp_path, monkeypatch):
+    weights, reads, read = tmp_path / "model.safetensors", [], hashlib.file_digest
+    weights.write_bytes(b"the first")
+    monkeypatch.setattr(hashlib, "file_digest", lambda *given: reads.append(1) or read(*given))
+    written = weights.stat()
+
+    def fingerprint_after(seconds):
+        clock = SimpleNamespace(time=lambda: written.st_ctime + seconds)
+        monkeypatch.setattr(model_files, "time", clock)
+        return model_files.fingerprint(tmp_path)
+
+    first = fingerprint_after(0)  # another write could yet get the same stamp
+    assert [fingerprint_after(10), fingerprint_after(20), len(reads)] == [first, first, 2]
+    assert [fingerprint_after(1000), len(reads)] == [first, 3]
+    while weights.stat().st_ctime_ns == written.st_ctime_ns:
+        weights.write_bytes(b"the other")
+    os.utime(weights, ns=(written.st_atime_ns, written.st_mtime_ns))
+    assert fingerprint_after(1001) != first

@@ -4,6 +4,7 @@ import glob
 import hashlib
 import json
 import os
+import time
 from collections.abc import Callable, Iterable
 from io import FileIO
 from pathlib import Path
@@ -36,6 +37,10 @@ DOWNLOADS += [PROCESSOR_TEMPLATE]
 ADAPTER_FILES = ("adapter_config.json", "adapter_model.safetensors")
 CATALOGUES = "splitlap-layers-*.json"  # in a folder that has only an office's own tensors
 SAMPLES, SAMPLE_BYTES = 4096, 4096
+STAMP_SECONDS = 2  # within which some file systems give two writes one time
+TRUSTED_SECONDS = 300  # for which a digest stands, since a disk can also rot
+
+_read_digests: dict[tuple[int, ...], tuple[float, bytes]] = {}  # by stamp, with when it was read
 
 
 def weight_files(folder: Path) -> list[Path]:
@@ -275,7 +280,14 @@ def link_files(files: Iterable[Path], folder: Path, view: Path) -> None:
 
 
 def _every_byte(file: FileIO) -> bytes:
-    return hashlib.file_digest(file, "sha256").digest()
+    """Reads a file once for all the checks of a node's start, unless it is written meanwhile."""
+    opened, named, now = os.fstat(file.fileno()), host.stat(Path(str(file.name))), time.time()
+    stamp = opened.st_dev, opened.st_ino, opened.st_size, opened.st_mtime_ns, named.st_ctime_ns
+    read_at, digest = _read_digests.get(stamp, (0.0, b""))
+    if not named.st_ctime + STAMP_SECONDS < read_at <= now < read_at + TRUSTED_SECONDS:
+        digest = hashlib.file_digest(file, "sha256").digest()
+        _read_digests[stamp] = now, digest
+    return digest
 
 
 def _sample(file: FileIO) -> bytes:
