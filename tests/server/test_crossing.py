@@ -5,6 +5,8 @@ import torch
 from tier_helpers import on_tier
 
 from splitlap.job import Job, Model, with_settings
+from splitlap.learning.kernels.builds import PORTABLE
+from splitlap.learning.kernels.loader import compiled
 from splitlap.learning.layout import Layout
 from splitlap.server.checksums import Term, checksum, step_event
 from splitlap.server.crossing import IN_BYTES_FROM, InBytes, crossing_for
@@ -15,6 +17,12 @@ pytestmark = pytest.mark.timeout(120, method="thread")
 JOB = with_settings(Job(Model("unused")), ["train.optimizer=soap", "train.learning_rate=0.01"])
 LAYOUT = Layout(("down", "bias", "up"), ((8, 250), (5,), (250, 8)))
 GRADIENTS = torch.randn(6, 7, LAYOUT.size, generator=torch.Generator().manual_seed(0))
+
+
+@pytest.fixture(autouse=True, params=["kernel", "torch"])
+def each_way(request, monkeypatch):
+    if request.param == "torch":
+        monkeypatch.setattr("splitlap.server.crossing.compiled", lambda *_: None)
 
 
 @pytest.fixture
@@ -88,3 +96,12 @@ def test_one_large_value_leaves_the_rest_of_its_row(scale):
 def test_only_a_tier_with_no_older_server_uses_bytes(setting, upgraded, dtype):
     job = with_settings(JOB, [setting])
     assert crossing_for(job, [IN_BYTES_FROM // 2] * 2, upgraded).dtype == dtype
+
+
+@pytest.mark.parametrize("flags", [(), PORTABLE["AVX2"], None])
+def test_every_build_adds_a_change_to_the_same_bits(flags, monkeypatch):
+    crossing, (weights, step) = InBytes([LAYOUT.size]), GRADIENTS[0, :2]
+    expected = crossing.changed(weights, sent := crossing.coded(step / 3))
+    kernel = None if flags is None else compiled("crossing", *flags)
+    monkeypatch.setattr("splitlap.server.crossing.compiled", lambda *_: kernel)
+    assert torch.equal(crossing.changed(weights, sent), expected)

@@ -46,12 +46,10 @@ def checksum(gradient: Tensor, offset: int = 0) -> Tensor:
     for piece in others:
         sums += piece.sum(0, dtype=torch.float32)
     sums[: len(gradient) - whole] += gradient[whole:]
-    return torch.cat([sums.roll(offset) if offset else sums, torch.linalg.vector_norm(sums)[None]])
+    return with_length(sums.roll(offset) if offset else sums)
 
 
-def joined(pieces: Sequence[Tensor]) -> Tensor:
-    """Derives a gradient's checksum from those of its pieces."""
-    sums = torch.stack(list(pieces))[:, :-1].sum(0)
+def with_length(sums: Tensor) -> Tensor:
     return torch.cat([sums, torch.linalg.vector_norm(sums)[None]])
 
 

@@ -4,19 +4,19 @@ Sums and weights are always fp32. Each server steps one piece of a block: it is 
 gradient for that piece, and sends them all its change. See journal/larger-adapter.md.
 """
 
-import os
-from collections.abc import Callable, Iterable, Sequence
+import ctypes
+from collections.abc import Sequence
 from itertools import accumulate
-from typing import Any, TypeVar
 
 import torch
 from torch import Tensor
 from torch.nn.functional import pad
 
 from splitlap.job import Job
-from splitlap.learning.optimizer import MOST_THREADS
-from splitlap.learning.threads import executor
-from splitlap.server.checksums import checksum, joined
+from splitlap.learning.kernels.buffers import empty
+from splitlap.learning.kernels.builds import PORTABLE
+from splitlap.learning.kernels.loader import compiled
+from splitlap.server.checksums import BUCKETS, change, checksum, with_length
 from splitlap.wire.quantiser import to_root_bytes
 
 ROUNDED_FROM = 2**16  # weights. Every server sends at once, and such bursts lose packets
@@ -24,8 +24,6 @@ IN_BYTES_FROM = 2**24  # weights, which in bf16 take half a second at a gigabit
 SUMMED_COLUMNS = 2**17  # that are widened at a time, in the cache
 ROW, UNIT_BYTES = 128, 4  # values that share a unit, and its size
 LEAST_UNIT = 1e-30  # processors differ in what they make of subnormal numbers
-
-T = TypeVar("T")
 
 
 class Crossing:
@@ -35,9 +33,10 @@ class Crossing:
         self.sizes, self.lengths, self.dtype = sizes, sizes, dtype
 
     def pieces(self, gradient: Tensor) -> tuple[Sequence[Tensor], Tensor | None]:
-        """Returns what to send to each server and, if that is rounded, its checksum."""
+        """Returns what to send to each server and, if that is rounded, the rounding's checksum."""
         sent = gradient.to(self.dtype)
-        return sent.split(self.sizes), None if sent is gradient else checksum(sent)
+        rounding = None if sent is gradient else change(checksum(gradient), checksum(sent))
+        return sent.split(self.sizes), rounding
 
     def summed(self, rows: Tensor, size: int) -> Tensor:
         """Adds up what the servers sent for one piece, of that size."""
@@ -56,35 +55,31 @@ class InBytes(Crossing):
 
     def __init__(self, sizes: list[int]) -> None:
         super().__init__(sizes, torch.uint8)
-        self.lengths = [-(-size // ROW) * (UNIT_BYTES + ROW) for size in sizes]
+        self.lengths = [_length(size) for size in sizes]
 
     def pieces(self, gradient: Tensor) -> tuple[Sequence[Tensor], Tensor | None]:
-        def code(piece: Tensor, offset: int) -> tuple[Tensor, Tensor]:
-            sent = self.coded(piece)
-            return sent, checksum(_decoded(sent, len(piece)), offset)
-
+        sent, sums = [], torch.zeros(2, BUCKETS, device=gradient.device)
         offsets = accumulate(self.sizes[:-1], initial=0)
-        sent, sums = zip(*_each(code, gradient.split(self.sizes), offsets), strict=True)
-        return sent, joined(sums)
+        for piece, offset in zip(gradient.split(self.sizes), offsets, strict=True):
+            coded, own = _coded(piece)
+            sent.append(coded)
+            sums += own.roll(offset, 1)
+        return sent, change(*map(with_length, sums))
 
     def summed(self, rows: Tensor, size: int) -> Tensor:
-        total = _decoded(rows[0], size)
-        for row in rows[1:]:
-            total += _decoded(row, size)
+        total = torch.zeros(size, device=rows.device)
+        for row in rows:
+            _add(total, row, total)
         return total
 
     def coded(self, piece: Tensor) -> Tensor:
-        rows = pad(piece, (0, -len(piece) % ROW)) if len(piece) % ROW else piece
-        peaks, codes = to_root_bytes(rows.view(-1, ROW))
-        units = peaks.div_(127**2).clamp_min_(LEAST_UNIT)
-        return torch.cat([units.flatten().view(torch.uint8), codes.flatten()])
+        return _coded(piece)[0]
 
     def changed(self, weights: Tensor, changes: Tensor) -> Tensor:
-        def add(old: Tensor, change: Tensor, new: Tensor) -> None:
-            torch.add(old, _decoded(change, len(old)), out=new)
-
-        result = torch.empty_like(weights)
-        _each(add, weights.split(self.sizes), changes.split(self.lengths), result.split(self.sizes))
+        result = empty(len(weights)) if weights.is_cpu else torch.empty_like(weights)
+        parts = weights.split(self.sizes), changes.split(self.lengths), result.split(self.sizes)
+        for old, sent, new in zip(*parts, strict=True):
+            _add(old, sent, new)
         return result
 
 
@@ -99,14 +94,44 @@ def crossing_for(job: Job, sizes: list[int], may_use_bytes: bool) -> Crossing:
     return Crossing(sizes, torch.bfloat16)
 
 
+def _length(size: int) -> int:
+    return -(-size // ROW) * (UNIT_BYTES + ROW)
+
+
+def _kernel(tensor: Tensor) -> ctypes.CDLL | None:
+    flags = PORTABLE.get(torch.backends.cpu.get_cpu_capability(), ())
+    return compiled("crossing", *flags) if tensor.is_cpu else None
+
+
+def _coded(piece: Tensor) -> tuple[Tensor, Tensor]:
+    """Returns its bytes, and the buckets' sums of the piece and of what those bytes stand for."""
+    if kernel := _kernel(piece):
+        sent = torch.empty(_length(len(piece)), dtype=torch.uint8)
+        sums = torch.zeros(2, BUCKETS + ROW, dtype=torch.float64)
+        kernel.code(_at(piece), ctypes.c_long(len(piece)), _at(sent), _at(sums))
+        sums[:, :ROW] += sums[:, BUCKETS:]
+        return sent, sums[:, :BUCKETS].float()
+    peaks, codes = to_root_bytes(pad(piece, (0, -len(piece) % ROW)).view(-1, ROW))
+    units = peaks.div_(127**2).clamp_min_(LEAST_UNIT)
+    sent = torch.cat([units.flatten().view(torch.uint8), codes.flatten()])
+    return sent, torch.stack([checksum(x)[:-1] for x in (piece, _decoded(sent, len(piece)))])
+
+
+def _add(old: Tensor, sent: Tensor, new: Tensor) -> None:
+    if kernel := _kernel(old):
+        kernel.add(_at(sent), ctypes.c_long(len(old)), _at(old), _at(new))
+    else:
+        torch.add(old, _decoded(sent, len(old)), out=new)
+
+
+def _at(tensor: Tensor) -> ctypes.c_void_p:
+    assert tensor.is_contiguous()
+    return ctypes.c_void_p(tensor.data_ptr())
+
+
 def _decoded(sent: Tensor, size: int) -> Tensor:
     """Only one product rounds, so every processor gives the same bits."""
     rows = len(sent) // (UNIT_BYTES + ROW)
     units = sent[: UNIT_BYTES * rows].view(torch.float32)
     roots = sent[UNIT_BYTES * rows :].view(rows, ROW).float().sub_(128)
     return roots.abs().mul_(roots).mul_(units[:, None]).flatten()[:size]
-
-
-def _each(work: Callable[..., T], *arguments: Iterable[Any]) -> list[T]:
-    with executor("step", 1, min(MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:
-        return list(pool.map(work, *arguments))

@@ -17,7 +17,6 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
 from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
-from splitlap.server import checksums
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
@@ -205,9 +204,8 @@ class Replica:
 
     def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
         with self.stopwatch.timing("coding"):
-            (sent, rounded), terms = self._crossing.pieces(self._gradient), []
-            if rounded is not None:  # so that rounding needs no wider tolerance
-                terms.append(Term(checksums.change(checksum(self._gradient), rounded)))
+            sent, rounding = self._crossing.pieces(self._gradient)
+        terms = [] if rounding is None else [Term(rounding)]  # so the tolerance need not be wider
         with self.stopwatch.timing("reduce"):
             total = self._reduce(sent)
         if self._waiting:

@@ -43,6 +43,9 @@ def _defining(macro: str, variants: list[Flags]) -> list[Flags]:
 
 KERNELS = {
     "causal": Kernel((), [*EVERY, HALVED]),
+    "crossing": Kernel(
+        ("-fopenmp-simd", "-fno-math-errno", "-ffp-contract=off", "-lm"), [(), *PORTABLE.values()]
+    ),
     "draw": Kernel(("-fno-math-errno", "-lm"), EVERY),
     "encoder": Kernel(("-ffp-contract=off", "-lm"), [AVX2, AVX512, VNNI]),
     "head": Kernel(
