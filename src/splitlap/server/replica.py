@@ -17,7 +17,6 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
 from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
-from splitlap.server import checksums
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
@@ -185,13 +184,13 @@ class Replica:
     ) -> Tensor:
         """Steps on every server, by `share` of the rate. Returns the weights as a new tensor.
 
-        A merge has no `merging` while a server of 0.3.0 takes part.
+        Only the shared block's steps have a `merging`.
         """
         self.made, self.factors = Made(), Factors()
-        if (rare := self._optimizer.rare) is None:
+        if (rare := self._optimizer.rare) is None or merging is None:
             return self._step(batch, progress, share, merging)
         steps, steps_of_a, drops = self._optimizer.steps, rare.steps, rare.drops
-        rare.expect(self._tiers_oldest(merging.oldest) if merging else None)
+        rare.expect(self._tiers_oldest(merging.oldest))
         self._step(batch, progress, share, merging)
         if rare.steps > steps_of_a:
             self.made = self.made._replace(age=rare.age)
@@ -204,9 +203,9 @@ class Replica:
         return int(self._gather(self._gradient.new_tensor([own]), [1] * len(self._sizes)).max())
 
     def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
-        (sent, rounded), terms = self._crossing.pieces(self._gradient), []
-        if rounded is not None:  # so that rounding needs no wider tolerance
-            terms.append(Term(checksums.change(checksum(self._gradient), rounded)))
+        with self.stopwatch.timing("coding"):
+            sent, rounding = self._crossing.pieces(self._gradient)
+        terms = [] if rounding is None else [Term(rounding)]  # so the tolerance need not be wider
         with self.stopwatch.timing("reduce"):
             total = self._reduce(sent)
         if self._waiting:
@@ -252,9 +251,10 @@ class Replica:
         own = self.weights.split(self._sizes)[self._collective.rank]
         with self.stopwatch.timing("optimizer"):
             change = self._optimizer.change(gradient, step, norm, own)
-        change = self._crossing.coded(hardshrink(change, SMALLEST_CHANGE))
+            change = self._crossing.coded(hardshrink(change, SMALLEST_CHANGE))
         with self.stopwatch.timing("gather"):
             changes = self._gather(change, self._crossing.lengths)
+        with self.stopwatch.timing("adding"):
             self.weights = self._crossing.changed(self.weights, changes)
         return self.weights
 
