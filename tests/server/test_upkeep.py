@@ -9,6 +9,7 @@ import os
 import shutil
 import threading
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -924,7 +925,10 @@ def test_the_operator_tells_a_server_that_is_cut_off(story, monkeypatch, command
             await dialler.greet(dialler.home)
 
 
-@pytest.mark.parametrize("command", ["revoke cluster office", "invite cluster office --replace"])
+@pytest.mark.parametrize(
+    "command",
+    ["revoke cluster office", "invite cluster office --replace", "revoke cluster c --now"],
+)
 @pytest.mark.parametrize(("is_silent", "is_running"), [(True, True), (True, False), (False, True)])
 def test_the_operator_outwaits_a_server_that_cannot_be_told(
     story, monkeypatch, command, is_silent, is_running
@@ -934,9 +938,9 @@ def test_the_operator_outwaits_a_server_that_cannot_be_told(
 
     @story
     async def _(tier):
-        await tier.start("a", "b")
+        await tier.start(*"abc")
         tier.office()
-        tier.save(1, "ab", running=is_running)
+        tier.save(1, "abc", running=is_running)
         if is_silent:
             tier.stop("b")
         assert await tier.run(command) == 0
@@ -1069,9 +1073,10 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             await leader.take_commit()
             begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
             member = Mock(_channels={0: Mock()}, _marks=begin.marks)
-            Member._carry_out(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
+            Member._to_office(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
             welcome = member._channels[0].send.call_args.args[0]
             channel = Mock(receive=AsyncMock(side_effect=[welcome, ChannelClosed("")]))
+            office._take_welcome = partial(Office._take_welcome, office)
             with suppress(ChannelClosed):
                 await Office._listen(office, channel)
             tier.stop(name)

@@ -163,13 +163,16 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
                 await supplies.start()
         with activity.doing("check"):
             await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
+        log.write("reached", watch.commit.generation, point="model")
         await node.gathering.run(folder, options.cores, options.device)
+        log.write("reached", watch.commit.generation, point="decision")
         with activity.doing("layers"):
             engine = await asyncio.to_thread(
                 Engine, folder, node.model, watch.job, options.device, options.lanes, supplies.start
             )
             await engine.load(watch.job)
             await asyncio.to_thread(require_unchanged, node.model, folder)
+        log.write("reached", watch.commit.generation, point="layers")
         gc.freeze()  # a collection would otherwise stop the loop to walk all of torch
         await node.tier.run(engine)
 
@@ -591,7 +594,7 @@ class Node:
             unlearnt = {names[office]: x for office, x in commit.unlearnt(record).items()}
             before = tuple(sorted(names.get(office, UNNAMED) for office in earlier))
             about = steps, record.older_split, dict(sorted(unlearnt.items())), before
-            whole = m.Weights(reference.number, files[WEIGHTS_FILE], *about)
+            whole = m.Weights(reference.number, files[WEIGHTS_FILE], *about, commit.recited(record))
             await send_in_pieces(channel, whole)
 
     async def keep_looking(self) -> None:
