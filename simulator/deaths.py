@@ -43,7 +43,7 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     train = Train(mode=mode, sequence_length=TOKENS, window=1, merge_every=every)
     job = make_job(train, every_seconds=seconds)
     faults = (Fault("lose_connection", 1),)  # with none, no work could be sent again
-    scenario = Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed)
+    scenario = Scenario(job, tuple(offices), rng.choice([3, 4, 5, 8]), faults, seed=seed)
     world = World(replace(scenario, block_bytes=rng.choice([2**16, 2**23, 2**26])))
     tier = world.tier
     while not world.referee.counts["apply"]:  # for 5 s more, the first score forbids a salvage
@@ -56,7 +56,8 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
         rng.choice([tier.crash, tier.crash, tier.lose_power, tier.pause])(server, 20)
         while tier.generation is lost:
             world.clock.step()
-        undone = max(lost.replicas.shared) - world.referee.newest.merges
+        assert tier.generation
+        undone = max(lost.replicas.shared) - tier.generation.begins_from.merges
         how = "rolled back" if tier.rollbacks > rollbacks else "undid"
         require(undone <= 1, "cost", "the loss of {} {} {} merges", server, how, undone)
     return end(world)
@@ -78,7 +79,8 @@ def _churn(seed: int, rng: Random) -> Result:
     scenario = Scenario(
         job, offices, rng.choice([4, 6]), tuple(faults), tier_delay=0.005, seed=seed
     )
-    world = World(replace(scenario, ledger_delay=rng.choice([0, 0, 0.5])))
+    scenario = replace(scenario, ledger_delay=rng.choice([0, 0, 0.5]))
+    world = World(_of_any_size(scenario, rng))
     run_for(world, CHURN_SECONDS)
     return end(world)
 
@@ -93,4 +95,10 @@ def _storm(seed: int, rng: Random) -> Result:
     job = rng.choice([scenario.job, structs.replace(scenario.job, checkpoint=Checkpoint())])
     servers, all_faults = rng.choice([3, 4, 4, 5, 6]), (*faults, *scenario.faults)
     scenario = replace(scenario, job=job, servers=servers, faults=all_faults)
-    return World(replace(scenario, ledger_delay=rng.choice([0, 0.3]))).run()
+    scenario = replace(scenario, ledger_delay=rng.choice([0, 0.3]))
+    return World(_of_any_size(scenario, rng)).run()
+
+
+def _of_any_size(scenario: Scenario, rng: Random) -> Scenario:
+    """A large job takes a server back without a checkpoint."""
+    return rng.choice([scenario, replace(scenario, checkpoint_bytes=15 * 10**7)])

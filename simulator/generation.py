@@ -1,6 +1,7 @@
 """One generation: its members' meeting, the real leader, and the steps of its commits."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from functools import partial
 from random import Random
 from typing import Any, Protocol
 
@@ -8,17 +9,21 @@ from simulator.links import Commit, Machine, Network, Reference
 from simulator.member import Member, Replicas
 from simulator.referee import Checkpoint, Referee, require
 from splitlap.lab.plan.clock import Clock, Poller, Process
+from splitlap.protocol import failover_messages as f
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
+from splitlap.protocol.ledger import BlockId
+from splitlap.protocol.messages import Block
 from splitlap.protocol.replication import COPIES
+from splitlap.protocol.salvage import salvage_fields
 from splitlap.protocol.shard.kept import Kept
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
-MERGE_STEPS, SALVAGE_STEPS = ("merging", "told"), ("offered", "chosen", "copied")
+MERGE_STEPS, SALVAGE_STEPS = ("merging", "told"), ("offered", "chosen", "begun")
 
 
 class Surroundings(Protocol):
@@ -46,6 +51,7 @@ class Host(Protocol):
     machine: Machine
     rules: Failover
     anchors: Kept
+    news: Mapping[BlockId, Block]
     commit: Commit
 
     @property
@@ -69,19 +75,27 @@ class Generation:
     leader: Leader  # once all have met
     reference: Reference  # of the open checkpoint
 
-    def __init__(self, host: Host, servers: list[str], before: Commit) -> None:
+    def __init__(
+        self,
+        host: Host,
+        servers: list[str],
+        before: Commit,
+        salvage: f.Salvage | None = None,
+        salvaged: Checkpoint | None = None,
+    ) -> None:
         """`before` is the commit record that its leader, `host`, has just replaced."""
         self.host, self.tier, self.name, self.servers = host, host.tier, host.name, servers
         self.referee, self.rng, self.clock = host.tier.referee, host.rng, host.clock
         self.number, self.start = host.commit.generation, before.checkpoint
         self._base = self.referee.committed[self.start[0] if self.start else 0]
         require(self._base is self.referee.newest, "saved", "a generation undid a commit")
-        self.replicas = Replicas(servers, self._base, self.referee, self.tier.network)
+        self.salvage, self.begins_from = salvage, salvaged or self._base
+        self.replicas = Replicas(servers, self.begins_from, self.referee, self.tier.network)
         self.members: dict[str, Member] = {}
         self.process = host.term
         self.saving_since: float | None = None
-        self._rollback = before.running
-        self.tier.rollbacks += before.running
+        self._rollback = before.running and not salvage
+        self.tier.rollbacks += self._rollback
         self._arrived: set[str] = set()
         self._waiting: dict[str, tuple[Process, Callable[[], None]]] = {}
 
@@ -105,16 +119,17 @@ class Generation:
                 process.after(3 * self.tier.network.delay(), then)
 
     def join(self, server: Host, to_leader: Callable[[t.ToLeaderMessage], None]) -> Member:
-        name, record = server.name, self._base.record
-        member = Member(
-            name, self.number, self.replicas, self.referee, self.rng, to_leader, server.anchors
-        )
+        name, record, start = server.name, self._base.record, (self._base, server.news)
+        parts = self.replicas, self.referee, self.rng, to_leader, server.anchors
+        member = Member(name, self.number, *parts, *start)
         self.members[name], member.slowdown = member, server.machine.slowdown
         self.replicas.on_failure[member.process] = lambda: server.tell_rules(
             server.rules.end, "no gradients came"
         )
         fields = {"checkpoint": record.number, "version": record.version, "members": self.servers}
         fields["frozen_layers"] = self.referee.scenario.job.model.frozen_layers
+        if self.salvage:
+            fields |= salvage_fields(self.begins_from.record, self.salvage)
         self.referee.record(name, self.number, Log("resume", fields | {"rollback": self._rollback}))
         return member
 
@@ -132,6 +147,7 @@ class Generation:
             self._rollback,
             commit.gathers,
             commit.gathered_seconds,
+            salvage=self.begins_from.record if self.salvage else None,
         )
         self.poller = Poller(self.process, self.rng.choice([1e-4, 2e-3]), self._poll)
         return self.leader
@@ -162,14 +178,16 @@ class Generation:
                 case Persist():
                     self._then("collected", self._seal, effect)
                 case KeepScores():
-                    self.host.swap(
-                        lambda: None,
-                        history=self.leader.history,
-                        absences=self._absences,
-                        gathered_seconds=self.leader.gathered_seconds,
-                    )
+                    self._keep_scores(lambda: None)
+                case HandOn():
+                    finished = partial(self.host.tell_rules, self.host.rules.finished, False)
+                    self.process.after(0.05, self._keep_scores, finished)
                 case Finish():
                     self.process.after(0.05, self._finish, effect)
+
+    def _keep_scores(self, then: Callable[[], None]) -> None:
+        history, gathered = self.leader.history, self.leader.gathered_seconds
+        self.host.swap(then, history=history, absences=self._absences, gathered_seconds=gathered)
 
     @property
     def _absences(self) -> dict[str, float]:
@@ -182,7 +200,7 @@ class Generation:
     def _seal(self, persist: Persist) -> None:
         server, shared = self.replicas.at_barrier
         self._new = Checkpoint(
-            persist.record, server, shared.keys, shared.merges, self._base.missed
+            persist.record, server, shared.keys, shared.merges, self.begins_from.missed
         )
         self.reference = (persist.record.number, self.number)
         for name in self.servers:

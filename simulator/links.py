@@ -17,7 +17,7 @@ from splitlap.protocol.tier_messages import Merged
 
 ALIVE_SECONDS = 6.0
 
-Reference = tuple[int, ...]  # a checkpoint's number and generation, and a salvage's version
+Reference = tuple[int, int]  # a checkpoint's number and generation
 
 DISK_BYTES_A_SECOND = 5e8
 

@@ -1,7 +1,7 @@
 """One server's part in one generation: the real shard, with the server block as symbols."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import partial
 from itertools import count
@@ -27,7 +27,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
-from splitlap.protocol.ledger import Record
+from splitlap.protocol.ledger import BlockId, Record
 from splitlap.protocol.loans import Settlement
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
@@ -41,7 +41,12 @@ from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.tier_messages import Close
 
 Task = Pass | s.HeldOutPass
+AtMerge = Callable[[Record], Checkpoint]  # joins a record with both blocks
 NEWS_A_BLOCK = 4
+
+
+def fixed(salvage: Checkpoint) -> AtMerge:
+    return lambda record: replace(salvage, record=record)
 
 
 class Replicas:
@@ -72,7 +77,7 @@ class Replicas:
             self._taken.add(term.key)
             self._sums[version].append(term.key)
 
-    def at_merge(self, record: Record, merge: int) -> Checkpoint:
+    def at_merge(self, merge: int, record: Record) -> Checkpoint:
         """Joins a record with both blocks as they were after that merge."""
         server = frozenset(self._weights[: self._lengths[merge]])
         return Checkpoint(record, server, self.shared[merge].keys, merge, self._missed[merge])
@@ -129,6 +134,8 @@ class Member:
         rng: Random,
         to_leader: Callable[[t.ToLeaderMessage], None],
         anchors: Kept,
+        saved: Checkpoint,
+        news: Mapping[BlockId, m.Block],
     ) -> None:
         self.name, self.generation, self.replicas = name, generation, replicas
         self.referee, self.rng, self.to_leader = referee, rng, to_leader
@@ -141,14 +148,18 @@ class Member:
         self.shard = Shard(job, costs, generation, start.record, block, addresses, anchors)
         self.poller = Poller(self.process, rng.choice([1e-4, 2e-3]), self._poll)
         self.slowdown = 1.0
-        self.unsaved = Unsaved[int]((generation,), len(replicas.servers))
+        salvage = None if start is saved else fixed(start)
+        self.unsaved = Unsaved((generation,), len(replicas.servers), start.record, salvage)
+        if salvage:
+            block = Symbol.of(shared=Shared(saved.client, saved.merges), size=NEWS_A_BLOCK)
+            self.shard.feed.go_on(m.Block(saved.record.block, block, True, keep=True), news)
         self._gatherings = Gatherings(job.train, start.record, len(replicas.servers))
         self._keepings: deque[Keeping] = deque()  # of the merges under way
         self.links: dict[Connection, int] = {}
         self._connections: dict[int, Connection] = {}
         self._numbers = count()
         self._open_version = self._newest_weights = start.record.version
-        self._saved = self._scored = start
+        self._saved = self._scored = saved
         self._computed_at: dict[object, int] = {}
         self._closes = 0  # as they are read, which may be a poll before they are carried out
         self._output_in: dict[Key, int] = {}
@@ -191,7 +202,7 @@ class Member:
 
     def from_leader(self, message: t.ToShardMessage) -> None:
         if isinstance(message, t.Merged):
-            self.unsaved.told(message)
+            self._confirm(self.unsaved.told(message))
             return
         if isinstance(message, t.Committed):
             self.unsaved.committed()
@@ -244,10 +255,10 @@ class Member:
         anchors = len(self.shard.anchors.kept)
         trips = len(self._accepted) + sum(self._unflushed.values()) + anchors
         costs, budget = self.scenario.costs, self.shard.budget
-        held = trips * costs.trip_bytes + len(self._asked) * costs.contribution_bytes
-        within = held <= budget.held <= budget.total
+        used = trips * costs.trip_bytes + len(self._asked) * costs.contribution_bytes
+        within = used <= budget.held <= budget.total
         require(
-            within, "accepted", "{} bytes held, {} reserved, of {}", held, budget.held, budget.total
+            within, "accepted", "{} bytes held, {} reserved, of {}", used, budget.held, budget.total
         )
         return self.shard.wake_at
 
@@ -421,12 +432,19 @@ class Member:
     def _merged(self) -> None:
         before = self.replicas.shared[self._newest_merge]
         self._newest_merge += 1
-        self.unsaved.stepped(self._newest_merge, self._keepings.popleft().missed_versions)
+        missed = self._keepings.popleft().missed_versions
+        self._confirm(
+            self.unsaved.stepped(partial(self.replicas.at_merge, self._newest_merge), missed)
+        )
         shared = self.replicas.shared[self._newest_merge]
         news = Symbol.of(shared=shared)
         news.before = before
         self.shard.merged(Symbol.of(shared=shared, size=NEWS_A_BLOCK), news)
         self.poller.now()
+
+    def _confirm(self, ready: t.Ready | None) -> None:
+        if ready:
+            self.to_leader(ready)
 
     def _flushed(self, link: int) -> None:
         if link in self._connections:

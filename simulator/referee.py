@@ -170,12 +170,13 @@ class Referee:
         require(age <= self.train.bound, "fresh", "an update {} merges old was merged", age)
         return Shared(merged, base.merges + 1)
 
-    def commits(self, new: Checkpoint) -> None:
+    def is_whole(self, new: Checkpoint) -> None:
+        """Checks a checkpoint, or a salvage, against the newest commit."""
         old, record = self.newest, new.record
         halves = new.client - new.server
         require(not halves, "saved", "only the client's half of {} was committed", halves)
         kept = old.server <= new.server and old.client <= new.client
-        require(kept and record.number > old.record.number, "saved", "a commit lost saved work")
+        require(kept, "saved", "a commit lost saved work")
         for side, weights in (("server_set", new.server), ("client_set", new.client)):
             listed = {(c, n) for c, each in record.accounts.items() for n in getattr(each, side)}
             require(listed == weights, "saved", "{} is wrong about {}", side, listed ^ weights)
@@ -187,7 +188,12 @@ class Referee:
             require(not kept_out.edges, "complete", "{} never withdrew {}", client, kept_out)
         tokens = TOKENS * len(new.client)
         require(record.tokens_saved == tokens, "saved", "tokens_saved is not {}", tokens)
-        self.newest = self.committed[record.number] = new
+
+    def commits(self, new: Checkpoint) -> None:
+        self.is_whole(new)
+        old, number = self.newest, new.record.number
+        require(number > old.record.number, "saved", "a commit lost saved work")
+        self.newest = self.committed[number] = new
         if len(new.client) > len(old.client):
             self._progress_at = max(self._progress_at, self.clock.now)
             self._empty_checkpoints = 0

@@ -1,23 +1,23 @@
 """One server's process: the real failover, with its registry, disk and links simulated."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from random import Random
 from typing import Any, Protocol
 
-from simulator.generation import MODEL, Generation, Surroundings, require_copies
+from simulator.generation import MODEL, Generation, Surroundings
 from simulator.links import Commit, End, Reference, Registry
 from simulator.lobby import Lobby
-from simulator.member import Member
+from simulator.member import AtMerge, Member, fixed
 from simulator.referee import Checkpoint, require
 from simulator.scenario import Scenario
 from splitlap.lab.plan.clock import Clock, Poller, Process
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
-from splitlap.protocol.leader.checkpointing import commit_fields
-from splitlap.protocol.lifecycle import state
+from splitlap.protocol.ledger import BlockId
+from splitlap.protocol.messages import Block
 from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.kept import Kept
@@ -25,13 +25,11 @@ from splitlap.protocol.shard.kept import Kept
 DIAL_SECONDS = 2.0
 PROBE_SECONDS = 1.5
 SOURCE_PATIENCE_SECONDS = 5.0
-REBUILT_BYTES_A_SECOND = 5e8
 
 
 @dataclass
 class Store:
     reference: Reference
-    is_salvage: bool = False
 
 
 @dataclass
@@ -50,7 +48,7 @@ class Cluster(Surroundings, Protocol):
     registry: Registry
     processes: dict[str, "Server"]
     generation: Generation | None
-    offered: dict[Reference, Checkpoint]
+    offered: dict[tuple[str, int], Checkpoint]
 
     def view(self) -> f.View: ...
 
@@ -61,10 +59,6 @@ def _versions_of_job(scenario: Scenario, saved: Checkpoint) -> float:
     """Returns how many it has if all its text goes on to be learnt in batches like those so far."""
     steps = scenario.job.train.epochs * sum(office.per_epoch for office in scenario.offices)
     return saved.record.version * max(1, steps / max(1, len(saved.server)))
-
-
-def _named(offer: f.Offer) -> Reference:
-    return offer.reference.number, offer.reference.generation, offer.version
 
 
 class Server:
@@ -82,9 +76,8 @@ class Server:
         self.anchors = Kept()
         self.commit = Commit()  # as it last read it to change it
         self._leads: Generation | None = None
-        self._took_part_in: Generation | None = None
-        self._unsaved: Unsaved[int] | None = None
-        self._salvage: f.Offer | None = None
+        self._unsaved: Unsaved[AtMerge] | None = None
+        self.news: Mapping[BlockId, Block] = {}  # of its last generation
         self._early: list[tuple[str, Any]] = []
         self._downloads: dict[Reference, float] = {}  # when each ends
         self._fetch_seconds = 0.0
@@ -153,24 +146,15 @@ class Server:
                 soon(self._dial, leader, join)
             case f.Prepare():
                 soon(self._prepare)
-            case f.Salvage(offer):
-                self._salvage = offer
-                self._reached("chosen")
-            case f.Open(members, holders) if holders and self._salvage:
-                self._reached("copied")
-                commit = partial(self._open_from, self._salvage, members, holders)
-                self._find(_named(self._salvage), commit)
-                self._salvage = None
-            case f.Open(members):
-                self._salvage = None
-                soon(self._open, members, self.commit)
+            case f.Open(members, salvage):
+                if salvage:
+                    self._reached("chosen")
+                soon(self._open, members, salvage)
             case f.Tell(server, message):
                 self.send(server, message)
             case f.AskToProbe(server, others):
                 failed = None if self._leads else self.commit
                 self.send(server, ProbePeers(others, self.commit.checkpoint, failed))
-            case f.AskToStore(server) if self._salvage:
-                self.send(server, Store(_named(self._salvage), True))
             case f.AskToStore(server) if self._leads:
                 self.send(server, Store(self._leads.reference))
             case f.Replicated(holders) if self._leads:
@@ -288,6 +272,7 @@ class Server:
             case Generation():
                 self.rules.invited()
                 self.lobby.invited_to = message.number
+                self._take_up_salvage(message)
                 self._find(message.start, partial(self._arrive, message))
             case ProbePeers(_, newest) if newest and newest not in self.machine.memory:
                 self._find(newest, partial(self._probe, leader, message))
@@ -316,22 +301,23 @@ class Server:
         self.term.after(seconds, self._to_leader, leader, answer)
 
     def _offer(self, commit: Commit | None) -> f.Offer | None:
-        unsaved, generation = self._unsaved, self._took_part_in
-        if not (commit and commit.running and unsaved and unsaved.merged and generation):
+        unsaved = self._unsaved
+        if not (commit and commit.running and unsaved and unsaved.tensors):
             return None
         base = self.tier.referee.committed[commit.checkpoint[0] if commit.checkpoint else 0].record
-        record = unsaved.record((commit.generation,), commit.updated(base), base.number + 1)
-        if record is None:
+        if (record := unsaved.record((commit.generation,), base)) is None:
             return None
-        saved = generation.replicas.at_merge(record, unsaved.tensors or 0)
-        reference = state.Reference(record.number, record.generation, "")
-        wait = unsaved.merged.score_in_seconds
-        took = record.seconds - base.seconds
-        offer = f.Offer(record.version, "", reference, unsaved.servers, wait, unsaved_seconds=took)
-        self.tier.offered[_named(offer)] = saved
-        self.machine.memory.add(_named(offer))
+        self.tier.offered[self.name, record.version] = unsaved.tensors(record)
         self._reached("offered")
-        return offer
+        return unsaved.offer(record, "")
+
+    def _take_up_salvage(self, generation: Generation) -> None:
+        self._unsaved, salvage, start = None, generation.salvage, generation.begins_from
+        if salvage and self.name in salvage.holders:
+            origin = (generation.number,)
+            self._unsaved = Unsaved(origin, len(generation.servers), start.record, fixed(start))
+        else:
+            self.news = {}
 
     def _reached(self, step: str) -> None:
         assert self.tier.generation
@@ -346,7 +332,7 @@ class Server:
     def _find(self, reference: Reference | None, then: Callable[[bool], None]) -> None:
         machine, size, now = self.machine, self.tier.scenario.checkpoint_bytes, self.clock.now
         if reference is None or reference in machine.memory:
-            self.term.after(size / REBUILT_BYTES_A_SECOND, then, True)
+            self.term.after(0, then, True)
             return
         reading = machine.disk_seconds(size) if reference in machine.disk else None
         sources = [
@@ -380,7 +366,7 @@ class Server:
             if found and not full:
                 self.machine.disk.add(order.reference)
             problem = "no copy reached it" if not found else "no space left" if full else ""
-            self._to_leader(leader, f.Stored(order.reference[0], problem, order.is_salvage))
+            self._to_leader(leader, f.Stored(order.reference[0], problem))
 
         seconds = self.machine.disk_seconds(self.tier.scenario.checkpoint_bytes)
         self.term.after(seconds + self.rng.choice([0.005, 0.02, 0.1]), written)
@@ -401,40 +387,39 @@ class Server:
         else:
             self._find(self.commit.checkpoint, loaded)
 
-    def _open_from(
-        self, offer: f.Offer, members: list[str], holders: tuple[str, ...], found: bool
-    ) -> None:
-        require_copies(self.tier.machines, reference := _named(offer), holders)
-        if not found:
-            self.tell_rules(self.rules.end, "no good copy arrived")
-            return
-        base = replace(self.commit, checkpoint=reference, history=None, absences=None)
-        base = replace(base, running=False, score_in_seconds=offer.score_in_seconds)
-        saved = self.tier.offered[reference]
-        self._open(members, replace(base, gathers=base.gathers and not saved.record.merged), saved)
-
-    def _open(self, members: list[str], base: Commit, salvage: Checkpoint | None = None) -> None:
+    def _open(self, members: list[str], salvage: f.Salvage | None) -> None:
         def begin() -> None:
-            if salvage:
-                record, missed = salvage.record, salvage.missed
-                versions = _versions_of_job(self.tier.scenario, salvage)
-                require(8 * missed <= versions, "saved", "moments miss {} versions", missed)
-                require(record.generation == base.generation, "saved", "undone work came back")
-                self.tier.referee.commits(salvage)
-                self.tier.referee.counts["salvage"] += 1
-                self.tier.referee.record(
-                    self.name, record.generation, Log("commit", commit_fields(record))
-                )
+            salvaged = self._checked(salvage, before) if salvage else None
             self._hold_members()
-            generation = self.tier.generation = Generation(self, members, base)
+            generation = Generation(self, members, before, salvage, salvaged)
+            self.tier.generation = generation
             for server in members[1:]:
                 self.send(server, generation)
+            self._take_up_salvage(generation)
+            if salvage:
+                self._reached("begun")
             self._arrive(generation, True)
 
-        score_in_seconds = 0 if base.running else base.score_in_seconds
-        changes = {"generation": base.generation + 1, "leader": self.name, "running": True}
-        changes |= {x: getattr(base, x) for x in ("checkpoint", "history", "absences", "gathers")}
-        self.swap(begin, **changes, score_in_seconds=score_in_seconds)
+        before = self.commit
+        wait = 0 if before.running else before.score_in_seconds
+        wait = salvage.offer.score_in_seconds if salvage else wait
+        changes = {"generation": before.generation + 1, "leader": self.name, "running": True}
+        self.swap(begin, **changes, score_in_seconds=wait)
+
+    def _checked(self, salvage: f.Salvage, before: Commit) -> Checkpoint:
+        referee, last = self.tier.referee, self.tier.generation
+        salvaged = self.tier.offered[salvage.holders[0], salvage.offer.version]
+        referee.is_whole(salvaged)
+        record, versions = salvaged.record, _versions_of_job(self.tier.scenario, salvaged)
+        require(8 * salvaged.missed <= versions, "saved", "moments miss {}", salvaged.missed)
+        assert last
+        is_latest = record.generation == before.generation or record == last.begins_from.record
+        require(is_latest, "saved", "undone work came back")
+        referee.counts["hand on" if salvage.offer.is_planned else "salvage"] += 1
+        for server in last.servers if record.generation == last.number else ():
+            line = {"time": self.clock.now, "event": "salvage", "generation": last.number}
+            referee.events[server].append(line | {"version": record.version})
+        return salvaged
 
     def _arrive(self, generation: Generation, found: bool) -> None:
         lower = generation.servers[: generation.servers.index(self.name)]
@@ -443,11 +428,27 @@ class Server:
         elif not all(self._reaches(x) and self.tier.machines[x].is_awake for x in lower):
             self.term.after(1, self.tell_rules, self.rules.could_not_meet, "it cannot meet them")
         else:
-            generation.arrive(self.name, self.term, partial(self._take_part, generation))
+            generation.arrive(self.name, self.term, partial(self._get_salvage, generation))
+
+    def _get_salvage(self, generation: Generation) -> None:
+        """Only the weights travel, since the moments are those of the newest checkpoint."""
+        if not generation.salvage or self._unsaved:
+            self._take_part(generation)
+            return
+        giver, scenario = generation.salvage.holders[-1], self.tier.scenario
+        seconds = scenario.block_bytes * self.machine.download_slowdown / scenario.tier_rate
+
+        def arrived() -> None:
+            if self._reaches(giver):
+                self._take_part(generation)
+            else:
+                self.tell_rules(self.rules.end, "no salvage came")
+
+        self.term.after(seconds, arrived)
 
     def _take_part(self, generation: Generation) -> None:
         member = self.member = generation.join(self, partial(self._to_leader, generation.name))
-        self._took_part_in, self._unsaved = generation, member.unsaved
+        self._unsaved, self.news = member.unsaved, member.shard.feed.news
         self.rules.met()
         self.lobby.hand_to(member)
         self._fetch_seconds = 0

@@ -5,7 +5,7 @@ from functools import partial
 from random import Random
 
 from simulator.generation import Generation
-from simulator.links import Machine, Network, Reference, Registry
+from simulator.links import Machine, Network, Registry
 from simulator.member import Member
 from simulator.referee import Checkpoint, Referee, require
 from simulator.server import Server
@@ -46,7 +46,7 @@ class Tier:
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
         self.rollbacks = 0
-        self.offered: dict[Reference, Checkpoint] = {}  # by survivors
+        self.offered: dict[tuple[str, int], Checkpoint] = {}  # by survivor and version
         self.roster = frozenset(office.name for office in self.scenario.offices)
         self.final: Status | None = None
         self.stop_requested, self._resumes = False, True

@@ -8,7 +8,6 @@ import msgspec
 
 from splitlap.job import Job
 from splitlap.protocol.effects import Effect
-from splitlap.protocol.lifecycle.state import Reference
 from splitlap.protocol.messages import Message
 
 SILENCE_SECONDS = 6.0  # after which a link between servers is broken
@@ -67,15 +66,21 @@ class Heartbeat(Message, frozen=True):
 
 
 class Offer(Message, frozen=True):
-    """A survivor's last whole merge, which it has sealed as the next checkpoint."""
+    """A survivor's last whole merge."""
 
     version: int
     digest: str  # of the ledger and the weights
-    reference: Reference
     servers: int  # in its generation
     score_in_seconds: float = 0
-    lines: dict[str, list[bytes]] = msgspec.field(default_factory=dict)  # of each one's event log
-    unsaved_seconds: float = 0  # that its work took, and would take again
+    rounding: str = ""  # a digest of the block that offices hold, in which processors may differ
+    is_planned: bool = False  # its generation ended there in good order
+
+
+class Salvage(msgspec.Struct, frozen=True):
+    """The merge that a generation begins from."""
+
+    offer: Offer
+    holders: tuple[str, ...]  # the members that have it
 
 
 class Veto(Message, frozen=True):
@@ -96,7 +101,7 @@ class Leaving(Message, frozen=True):
 class Stored(Message, frozen=True):
     checkpoint: int
     problem: str = ""
-    is_salvage: bool = False  # if that is given up, the next checkpoint has its number
+    is_salvage: bool = False  # as the `Store` was
 
 
 ToFailover = Heartbeat | Probed | Leaving | Stored  # the leader's other rules never see these
@@ -169,14 +174,7 @@ class Open(Effect):
     """
 
     members: list[str]  # in rank order, this server first
-    holders: tuple[str, ...] = ()  # of the salvage, if the same swap is to commit that
-
-
-@dataclass(slots=True)
-class Salvage(Effect):
-    """Make this the open checkpoint, until `Open`."""
-
-    offer: Offer
+    salvage: Salvage | None = None
 
 
 @dataclass(slots=True)

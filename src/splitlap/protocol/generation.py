@@ -1,7 +1,7 @@
 """Who leads, who is a member, and when to regroup: one server's rules, across generations.
 
-    resting -> campaigning -> following ----------------------------------------------> resting
-                           -> gathering -> preparing -> probing -> salvaging -> leading -> resting
+    resting -> campaigning -> following ---------------------------------> resting
+                           -> gathering -> preparing -> probing -> leading -> resting
 
 - Whoever holds the registry's lease leads, and the others dial it. The lease only keeps servers
   from competing: the compare-and-swap on the commit record is what fences an old leader. So the
@@ -13,15 +13,14 @@
   try. None may do better, and each try gives up unsaved work, so it does so ever less often.
 - Any broken link between members ends the generation, and the next starts from the newest
   committed checkpoint. There is no other way to start, so every crash exercises it. If they can,
-  the survivors first commit their last whole merge as that checkpoint (`salvage.py`).
+  the survivors bring along their work since then, up to their last whole merge (`salvage.py`).
 - A change that can wait (a server joins, leaves or sits out, the job's settings change) drains
   the tier and commits first. While nothing can be saved it is put off, even once the drain has
-  begun, or it would stop training.
+  begun, or it would stop training. A large job's save is dear, so where no server is going away
+  it hands its last merge on in memory instead.
 - After a planned stop, newcomers wait for as long as they would need to repay a regrouping. So in
   a rolling restart, one regrouping lets one server go and takes the last one back. They wait as
   long after a start without servers that were still loading, so that those join together.
-- A large job's regrouping is dear. So its start waits as long for servers that are still loading,
-  and a slow server stays until the others have lost as much by waiting for it.
 - Nothing here gives up a download or a load, but the others may go on without its server.
 
 Feed it events, then call `poll` and carry out the effects in order.
@@ -49,7 +48,7 @@ from splitlap.protocol.outage import (
 )
 from splitlap.protocol.probation import Stalls
 from splitlap.protocol.replication import COPIES, Replication, spread
-from splitlap.protocol.salvage import choose
+from splitlap.protocol.salvage import WITNESSES, choose
 
 LEASE_SECONDS = 3.0
 REST_SECONDS = 0.1
@@ -59,7 +58,6 @@ HEAD_START_SECONDS = 1.0
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
 LAST_GATHER_SECONDS = 0.35  # likewise, if only one is missing after a failure: it has died
 COLD_GATHER_SECONDS = 20.0
-SALVAGE_SECONDS, SALVAGE_PREPARATIONS = 5.0, 3  # for its copies: the sum of the two
 STEER_SECONDS = 1.0
 RIVAL_SECONDS = REGISTRY_SILENCE_SECONDS + COLD_GATHER_SECONDS  # to stand down, after an outage
 LONELY_SECONDS = 6.0
@@ -70,24 +68,17 @@ STUCK_LEAVE_SECONDS = 10.0  # for a server that is restarting to show itself
 SCORES_AWAITED_SECONDS = 5.0  # by a server that leaves or joins
 LONGEST_UNSCORED_SECONDS = 300.0  # then a join waits, or joins could cut every scoring short
 AWAY_SECONDS = 30.0  # after it has left, for its revocation to arrive
-REGROUP_SECONDS = 5.0  # about what one costs the whole tier, if its checkpoint is small
-SAVES_A_REGROUPING = 3  # if it is large: the drain, the save, and the next start take about as long
+REGROUP_SECONDS = 5.0  # about what one costs the whole tier
+QUICK_SAVE_SECONDS = 1.0  # a regrouping may as well commit first, which keeps the moments exact
 SAVED_BYTES_A_SECOND = 100e6  # a gigabit, or a common disk
 LONGEST_JOIN_GAP_SECONDS = 30.0
 TIMING_GAP_SECONDS = 20.0  # while it sits out as too slow
 LONGEST_SLOW_SECONDS = 1800.0  # then it is judged by real work again
 
 Phase = Literal[
-    "resting",
-    "campaigning",
-    "following",
-    "gathering",
-    "preparing",
-    "probing",
-    "salvaging",
-    "leading",
+    "resting", "campaigning", "following", "gathering", "preparing", "probing", "leading"
 ]
-WITH_LEASE = ("gathering", "preparing", "probing", "salvaging", "leading")
+WITH_LEASE = ("gathering", "preparing", "probing", "leading")
 
 
 class Failover(Core):
@@ -123,12 +114,9 @@ class Failover(Core):
         self._most_are_late = False  # for this gathering
         self._reached_at = -inf  # when its leader, or most of its members, last got through to it
         self._offers: dict[str, f.Offer | f.Veto | None] = {}
-        self._able: list[str] = []  # the members, or those who are to be
-        self._preparing_since = self._salvage_until = 0.0
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._joining_since = inf
-        self._held_up_seconds = 0.0  # of the whole tier's work, by slow servers
         self._unscored = (-inf, now)  # the last checkpoint scored, and when a later one began to be
         self._unreached_by: set[str] = set()
         self._loading: set[str] = set()
@@ -201,7 +189,7 @@ class Failover(Core):
                 self._stands_from = max(self._stands_from, now + HEAD_START_SECONDS)
         self.phase, self.leader, self._members, self._heard_at = "resting", None, [], {}
         self._is_member = self._probing = self._draining = self._most_are_late = False
-        self._offers, self._able, self._joining_since, self._is_needed = {}, [], inf, False
+        self._offers, self._joining_since, self._is_needed = {}, inf, False
         self._unreached_by, self._short_since, self._parting_since = set(), inf, inf
         self._due_at = now + (ENDED_REST_SECONDS if self.view.ended else REST_SECONDS)
 
@@ -285,7 +273,7 @@ class Failover(Core):
             self._departure_at = now
             self.lineup.leaving.add(server)
             self.probation.excuse(server, now)
-        elif isinstance(message, f.Stored) and message.is_salvage == (self.phase == "salvaging"):
+        elif isinstance(message, f.Stored):
             self.replication.stored(server, message.checkpoint, message.problem, now)
 
     def unreached_by(self, servers: Collection[str]) -> None:
@@ -306,7 +294,6 @@ class Failover(Core):
         self.replication.lost(server)
         self.outage.in_touch.discard(server)
         self._stalls.forget(server)
-        self._able = [each for each in self._able if each != server]
         if server in self._members:
             self.end(f"{server}: {reason}", now)
 
@@ -320,8 +307,7 @@ class Failover(Core):
             self._began_upgraded = upgraded
             self.leader, self._stalls = leader, Stalls(self.name, now)
             self._steer_at = self._accompanied_at = now
-            self._held_up_seconds = 0
-            leader.cadence.expect(self.checkpoint_bytes / SAVED_BYTES_A_SECOND)
+            leader.cadence.expect(self._save_seconds)
 
     def members_renewed(self, asked_at: float) -> None:
         self.outage.leased_at = max(self.outage.leased_at, asked_at)
@@ -332,7 +318,7 @@ class Failover(Core):
             self.replication.begin(checkpoint, now)
 
     def finished(self, ended: bool, now: float) -> None:
-        """Ends a generation that has committed all its work. The job has `ended`, or regroups."""
+        """Ends a generation in good order. The job has `ended`, or regroups."""
         self.now = now
         self.probation.forget_processes()
         if not ended and self._unfitness and len(self._members) > 1:
@@ -365,8 +351,6 @@ class Failover(Core):
         if self._probing and (others := self.lineup.able_to_meet(now, self._members)) is not None:
             self._probing = False
             self._line_up([self.name, *others])
-        if self.phase == "salvaging":
-            self._salvage()
         if self.leader is not None and self.replication.checkpoint is not None:
             self._replicate()
         if self.leader is not None:
@@ -486,10 +470,7 @@ class Failover(Core):
         awaited = set(self.view.servers) - excused - self.lineup.linked
         could_come = self.view.alive - len(self._loading - self._together)
         outnumbered = 2 * len(self._together) < could_come
-        until = self._gather_until
-        if awaited & self._loading:
-            until += max(0, self._regrouping_seconds - COLD_GATHER_SECONDS)
-        until = min(until, self._warm_until)
+        until = min(self._gather_until, self._warm_until)
         missing = (awaited | {*self._gone} & {*self.view.servers}) - self._together
         if self._has_failed and len(missing) == 1 and not outnumbered:
             until = min(until, self._warm_until - WARM_GATHER_SECONDS + LAST_GATHER_SECONDS)
@@ -501,7 +482,7 @@ class Failover(Core):
         if outnumbered:
             self._stand_down("most servers are up but cannot reach this one")
         else:
-            self.phase, self._preparing_since = "preparing", self.now
+            self.phase = "preparing"
             self.emit(f.Prepare())
 
     def _probe(self) -> None:
@@ -513,34 +494,17 @@ class Failover(Core):
 
     def _line_up(self, able: list[str]) -> None:
         if self.phase == "probing":
-            self._able, offer, self._offers = able, choose(self._offers.values()), {}
-            if offer is None:
-                self._open()
-                return
-            patience = SALVAGE_SECONDS + SALVAGE_PREPARATIONS * (self.now - self._preparing_since)
-            patience = max(patience, offer.unsaved_seconds)  # which a rollback would cost
-            self.phase, self._salvage_until = "salvaging", self.now + patience
-            self.replication.begin(offer.reference.number, self.now)
-            self.emit(f.Salvage(offer))
+            self._open(able)
         elif self.leader is not None and len(able) > len(self._members):
             self._joining_since = min(self._joining_since, self.now)
-            self._regroup(self.leader)
+            self._regroup(self.leader, all_stay=True)
 
-    def _open(self, holders: tuple[str, ...] = ()) -> None:
-        self.phase, self._members, self._is_member = "leading", self._able, True
-        self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(self._able, self.now)
+    def _open(self, members: list[str]) -> None:
+        self.phase, self._members, self._is_member = "leading", members, True
+        self.outage.leased_at, self._heard_at = self.now, dict.fromkeys(members, self.now)
         if self._loading - self._together:
             self._departure_at = self.now
-        self.replication.end()
-        self.emit(f.Open(self._able, holders))
-
-    def _salvage(self) -> None:
-        if not self._is_short:
-            self._ask_to_store()
-        if self.replication.is_done:
-            self._open(tuple(self.replication.holders))
-        elif self._is_short or self.now > self._salvage_until:
-            self._open()
+        self.emit(f.Open(members, choose(self._offers, members)))
 
     def _replicate(self) -> None:
         self._ask_to_store()
@@ -550,7 +514,7 @@ class Failover(Core):
 
     def _ask_to_store(self) -> None:
         def preference(server: str) -> tuple[bool, bool]:
-            member, leader = server in self._able, self.leader  # a member needs no download
+            member, leader = server in self._members, self.leader  # a member needs no download
             slow = member and leader is not None and leader.placement.is_slow(server, self.now)
             return not member, slow
 
@@ -572,11 +536,10 @@ class Failover(Core):
             leader.request("stopped")
         else:
             leader.lift_stop()
-        self._held_up_seconds += STEER_SECONDS * leader.placement.share_held_up(now)
-        has_repaid = REGROUP_SECONDS + self._held_up_seconds >= self._regrouping_seconds
-        if laggards := leader.laggards if has_repaid else []:
+        if laggards := leader.laggards:
             self._leave_out(laggards, leader)
-        if laggards or view.job != leader.job or view.upgraded != self._began_upgraded:
+            self._regroup(leader, all_stay=True)
+        if view.job != leader.job or view.upgraded != self._began_upgraded:
             self._regroup(leader)
         is_left = self._leave_by < inf or not lineup.leaving.isdisjoint(self._members)
         is_sick = self.name in self.probation.out(now) and len(self._members) > 1
@@ -589,9 +552,12 @@ class Failover(Core):
         if leader.evaluator.scoring and self._unscored[0] != leader.history.latest_checkpoint:
             self._unscored = leader.history.latest_checkpoint, now
         if self._draining and self._join_is_urgent(leader):
-            leader.request("regroup", urgent=True)
+            leader.hurry()
         newcomers = set(lineup.eligible(view.servers, now)) - set(self._members)
-        if self._is_worth_regrouping(len(newcomers)) and not (self._probing or self._draining):
+        # They fetch the newest checkpoint, and all would wait if that were replaced meanwhile.
+        is_early = self._is_large and leader.is_about_to_commit
+        is_busy = self._probing or self._draining or is_early
+        if self._is_worth_regrouping(len(newcomers)) and not is_busy:
             self._probe()
         if lineup.linked or leader.directory.owners or view.alive == 1:
             self._accompanied_at = now
@@ -624,10 +590,12 @@ class Failover(Core):
         return newcomers > 0 and self.now - self._departure_at >= wait
 
     @property
-    def _regrouping_seconds(self) -> float:
-        """What one costs the whole tier."""
-        save = self.checkpoint_bytes / SAVED_BYTES_A_SECOND
-        return max(REGROUP_SECONDS, SAVES_A_REGROUPING * save)
+    def _save_seconds(self) -> float:
+        return self.checkpoint_bytes / SAVED_BYTES_A_SECOND
+
+    @property
+    def _is_large(self) -> bool:
+        return self._save_seconds > QUICK_SAVE_SECONDS
 
     def _note_save(self) -> None:
         if self.leader is not None and self.leader.cadence.took_seconds:
@@ -643,10 +611,16 @@ class Failover(Core):
                 self.lineup.slow.add(server)
                 self.emit(f.Tell(server, f.TooSlow(usual)))
 
-    def _regroup(self, leader: Leader) -> None:
-        if self.replication.stuck_since == inf and has_registry(self.view, self.now):
-            self._draining = True
-            leader.request("regroup", self.now - self._parting_since > SCORES_AWAITED_SECONDS)
+    def _regroup(self, leader: Leader, all_stay: bool = False) -> None:
+        """`all_stay`: every member stays up, so the tier can keep its work in memory."""
+        if self.replication.stuck_since < inf or not has_registry(self.view, self.now):
+            return
+        self._draining = True
+        staying = len(set(self._members) - self.lineup.slow) - bool(self._unfitness)
+        hands_on = all_stay and self._is_large and self._began_upgraded and staying >= WITNESSES
+        leader.request("hand on" if hands_on else "regroup")
+        if self.now - self._parting_since > SCORES_AWAITED_SECONDS:
+            leader.hurry()
 
     def _stand_down(self, reason: str) -> None:
         self.log("resign", reason=reason)

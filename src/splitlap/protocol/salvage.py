@@ -1,33 +1,31 @@
-"""How the survivors of a generation that has failed save its last whole merge.
+"""How a generation goes on from the last one's last whole merge, which no disk has yet.
 
 1. At a merge, both blocks hold exactly what the ledger shows, as at a barrier. So the leader
    tells every server each merge's changes to the ledger, and each keeps the last merge for which
    it has both those and the stepped weights.
-2. Before the next generation, each survivor offers that merge as a checkpoint. It does so only if
-   no generation or recovery has come since, and the newest checkpoint lacks some of its work.
+2. Before the next generation, each survivor offers that merge. It does so only if no generation or
+   recovery has come since, and the newest checkpoint lacks some of its work.
 3. The new leader takes the newest merge on which two survivors agree: the *salvage*. It takes none
    if two differ on one merge, or if any has seen the weights blow up or differ.
-4. A salvage needs the copies of any checkpoint, and the swap that opens the generation commits it.
-   If those take longer than its work did, the generation starts from the last checkpoint instead.
+4. The generation begins from the salvage at once, and a member that lacks it gets it from another.
+   Its work is not saved until that generation's first checkpoint, and is offered again till then.
 5. The optimizers' moments are sharded, so a salvage has those that were last gathered. Over the
    whole job, they may miss only one version in `VERSIONS_FOR_EACH_MISSED`. A merge gathers them if
    it could not be salvaged otherwise, which in a long job is hardly ever.
+6. A large job regroups in the same way to take a server in, or to leave a slow one out. It drains
+   into a *last* merge, and ends the generation once every member has that whole.
 
-See journal/server-loss.md.
+See journal/server-loss.md and journal/regrouping-from-memory.md.
 """
 
 from collections import Counter, deque
-from collections.abc import Iterable
+from collections.abc import Mapping, Sequence
 from typing import Generic, NamedTuple, TypeVar
-
-from msgspec.structs import replace
 
 from splitlap.job import Train
 from splitlap.protocol import failover_messages as f
-from splitlap.protocol.leader.checkpointing import newly_merged
-from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.tier_messages import Close, Merged
-from splitlap.protocol.turns import Turns, in_doubt
+from splitlap.protocol.ledger import Record
+from splitlap.protocol.tier_messages import Close, Merged, Ready
 
 WITNESSES = 2
 MOST_LINE_BYTES = 2**24  # compressed: about 200,000 trips since the last commit
@@ -78,26 +76,29 @@ class Gatherings:
 class Unsaved(Generic[T]):
     """One server's last whole merge in one generation. `T` is the shell's tensors."""
 
-    def __init__(self, origin: Origin, servers: int) -> None:
-        self.origin, self.servers = origin, servers
+    def __init__(
+        self, origin: Origin, servers: int, start: Record, tensors: T | None = None
+    ) -> None:
+        """Takes the generation's start, with its `tensors` if that is a salvage."""
+        self.origin, self.servers, self._start, self.tensors = origin, servers, start, tensors
         self.merged: Merged | None = None
-        self.tensors: T | None = None
         self.is_doubted = False
         self._missed_versions: int | None = 0
-        self._accounts: dict[str, Account] = {}  # those that this generation has changed
-        self._turns: dict[str, Turns] = {}  # likewise
+        self._accounts, self._turns = dict(start.accounts), dict(start.turns)
         self._told: deque[Merged] = deque()
         self._stepped: deque[tuple[T | None, int | None]] = deque()
         self._lines: list[dict[str, bytes] | None] = []  # by merge. None: there were too many
         self._line_bytes = self._lines_at_barrier = 0
 
-    def told(self, merged: Merged) -> None:
+    def told(self, merged: Merged) -> Ready | None:
+        """Returns the answer for the leader, if that makes a last merge whole."""
         self._told.append(merged)
-        self._pair()
+        return self._pair()
 
-    def stepped(self, tensors: T | None, missed_versions: int | None = 0) -> None:
+    def stepped(self, tensors: T | None, missed_versions: int | None = 0) -> Ready | None:
+        """Likewise."""
         self._stepped.append((tensors, missed_versions))
-        self._pair()
+        return self._pair()
 
     def committed(self) -> None:
         """Drops the log lines up to the barrier, since their servers have synced them."""
@@ -109,38 +110,42 @@ class Unsaved(Generic[T]):
         servers = self.merged.lines if self.merged else ()
         return {server: [each[server] for each in self._lines if each] for server in servers}
 
-    def record(self, origin: Origin, base: Record, number: int) -> Record | None:
-        """Makes this merge's record, as the checkpoint after `base`, if rule 2 allows.
+    def record(self, origin: Origin, base: Record) -> Record | None:
+        """Describes this merge, which goes on from the checkpoint `base`, if rule 2 allows.
 
         `origin` is that of the registry's last generation.
         """
-        merged, accounts = self.merged, base.accounts | self._accounts
-        if not (merged and merged.may_save and origin == self.origin) or None in self._lines:
+        if origin != self.origin or not self._may_go_on:
             return None
-        if self._missed_versions is None:
-            return None
-        new, turns = newly_merged(base.accounts, accounts), base.turns | self._turns
-        steps = {client: len(each.saved) for client, each in accounts.items()}
-        sizes = {client: each.whole_epoch for client, each in accounts.items()}
-        record = Record(
-            number=number,
-            generation=origin[0],
-            version=merged.version,
-            merges=merged.merges,
-            tokens_saved=merged.tokens,
-            seconds=max(base.seconds, merged.seconds),
-            accounts=accounts,
-            merged=new,
-            absent_seconds={x: away for x, away in base.absent_seconds.items() if x not in new},
-            history=replace(base.history, unbalanced=in_doubt(turns, steps, sizes)),
-            turns=turns,
-            missed_versions=self._missed_versions,
-        )
+        record = self._start
+        if merged := self.merged:
+            record = Record(
+                number=base.number,
+                generation=origin[0],
+                version=merged.version,
+                merges=merged.merges,
+                tokens_saved=merged.tokens,
+                seconds=max(base.seconds, merged.seconds),
+                accounts=self._accounts,
+                turns=self._turns,
+                missed_versions=self._missed_versions or 0,
+            )
         return record if record.version > base.version and record.work != base.work else None
 
-    def _pair(self) -> None:
+    def offer(self, record: Record, digest: str, rounding: str = "") -> f.Offer:
+        wait = self.merged.score_in_seconds if self.merged else 0
+        is_planned = bool(self.merged and self.merged.is_last)
+        return f.Offer(record.version, digest, self.servers, wait, rounding, is_planned)
+
+    @property
+    def _may_go_on(self) -> bool:
+        if self.merged is None:
+            return self.tensors is not None
+        return self.merged.may_save and None not in (self._missed_versions, *self._lines)
+
+    def _pair(self) -> Ready | None:
         if not (self._told and self._stepped):
-            return
+            return None
         merged = self.merged = self._told.popleft()
         self.tensors, self._missed_versions = self._stepped.popleft()
         self._turns.update(merged.turns)
@@ -151,17 +156,36 @@ class Unsaved(Generic[T]):
             self._lines, self._line_bytes, self._lines_at_barrier = [None], 0, 0
         if merged.is_barrier:
             self._lines_at_barrier = len(self._lines)
+        return Ready(self._may_go_on and not self.is_doubted) if merged.is_last else None
 
 
-def choose(answers: Iterable[f.Offer | f.Veto | None]) -> f.Offer | None:
-    """Applies rule 3. Of equal offers, it returns the first."""
-    given = list(filter(None, answers))
-    offers = [each for each in given if isinstance(each, f.Offer)]
-    votes = Counter((each.version, each.digest) for each in offers)
-    if len(offers) < len(given) or len({version for version, _ in votes}) < len(votes):
+def choose(
+    answers: Mapping[str, f.Offer | f.Veto | None], members: Sequence[str]
+) -> f.Salvage | None:
+    """Applies rule 3 to each server's answer. One of the next `members` must have the merge."""
+    if any(isinstance(each, f.Veto) for each in answers.values()):
         return None
-    agreed = [x for x in offers if votes[x.version, x.digest] >= min(WITNESSES, x.servers)]
-    return max(agreed, key=lambda each: each.version, default=None)
+    offers = {server: each for server, each in answers.items() if isinstance(each, f.Offer)}
+    votes = Counter((each.version, each.digest) for each in offers.values())
+    if len({version for version, _ in votes}) < len(votes):
+        return None
+    own = {server: offers[server] for server in members if server in offers}
+    agreed = [x for x in own.values() if votes[x.version, x.digest] >= min(WITNESSES, x.servers)]
+    if not agreed:
+        return None
+    best = max(agreed, key=lambda each: each.version)
+    same = (x for x in own if (own[x].version, own[x].rounding) == (best.version, best.rounding))
+    return f.Salvage(best, tuple(same))
+
+
+def salvage_fields(start: Record, salvage: f.Salvage) -> dict[str, int]:
+    """Returns what a `resume` event says of the merge that its generation goes on from."""
+    return {
+        "salvaged_from": start.generation,
+        "salvaged_version": start.version,
+        "salvaged_merges": start.merges,
+        "planned": salvage.offer.is_planned,
+    }
 
 
 def _may_miss(missed: int, versions: float) -> bool:

@@ -102,6 +102,12 @@ class Copied(Message, frozen=True):
     weights_digest: str
 
 
+class Ready(Message, frozen=True):
+    """The server has the generation's last merge whole."""
+
+    can_offer: bool  # or the next generation needs a checkpoint after all
+
+
 class BlownUp(Message, frozen=True):
     """A merge took the shared block beyond what can be sent. It precedes that barrier's Copied."""
 
@@ -254,19 +260,20 @@ class Close(Message, frozen=True):
 
 
 class Merged(Message, frozen=True):
-    """What a checkpoint of this merge would record, so that any survivors can write one."""
+    """What a checkpoint of this merge would record, so that any survivors can go on from it."""
 
     version: int
     merges: int
     tokens: int
     seconds: float
     is_barrier: bool
-    may_save: bool  # no verdict or score forbade a barrier here
+    may_save: bool  # the leader has seen no divergence
     score_in_seconds: float
     shifts: Retired = None
     accounts: dict[str, Account] = field(default_factory=dict)  # those that have changed
     lines: dict[str, bytes] = field(default_factory=dict)  # by server
     turns: dict[str, Turns] = field(default_factory=dict)  # those that have changed
+    is_last: bool = False  # of a generation that hands it on. The answer is `Ready`
 
 
 class Committed(Message, frozen=True):
@@ -287,8 +294,9 @@ class StartEvaluation(Message, frozen=True):
 
 
 ToLeaderMessage = (
-    Claim | Confirm | Release | Tally | Closed | Copied | BlownUp | Scored | Anchored | Report
-)
+    Claim | Confirm | Release | Tally | Closed | Copied | Ready | BlownUp | Scored | Anchored
+    | Report
+)  # fmt: skip
 ToShardMessage = (
     Admit
     | Deny

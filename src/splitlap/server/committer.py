@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import cast
 
@@ -14,15 +14,15 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
-from splitlap.protocol.evaluation import History
+from splitlap.protocol.failover_messages import Salvage
 from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
-from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
+from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -104,40 +104,23 @@ async def open_generation(
     members: list[str],
     watch: Watch,
     engine: Engine,
-    salvage: tuple[Kept, float] | None = None,
+    salvage: Salvage | None = None,
 ) -> Begin:
-    """Claims the next generation, after which no earlier leader can commit.
-
-    With `salvage`, its copies and the seconds until the next scoring, that also commits `start`.
-    """
+    """Claims the next generation, after which no earlier leader can commit."""
     servers, shape = watch.roster.servers, (engine.shape.width, engine.shape.client.size)
     if not servers.keys() >= set(members):
         raise GenerationOver("a server has been revoked")
-    mark, is_same, rollback = secrets.randbits(48), job == start.job, watch.own_commit.running
-    step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time())
-    if salvage:
-        history = start.record.history
-        pinned = history.to_keep | pinned_by_salvage(watch.own_commit)
-        save = _save(salvage[0], job, start.record, history, pinned)
-        step, rollback = replace(step, salvage=save, score_in_seconds=salvage[1]), False
+    mark, is_same = secrets.randbits(48), job == start.job
+    offer = salvage.offer if salvage else None
+    rollback = watch.own_commit.running and not salvage
+    step = Open(tuple(members), engine.fingerprint, shape, is_same, mark, time.time(), offer)
     await watch.apply(step)
     commit, addresses = watch.own_commit, {name: servers[name] for name in members}
     restore = restore_mark(commit.restores, commit.generation)
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
-    return Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
-
-
-def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterable[int]) -> Save:
-    return Save(
-        kept,
-        job.checkpoint.keep,
-        frozenset(pinned),
-        history.best_checkpoint,
-        frozenset(record.history.to_keep | history.to_keep),
-        has_work=bool(record.merged),
-        model=record.handover(history),
-    )
+    begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
+    return replace(begin, salvage=salvage)
 
 
 class Committer:
@@ -178,6 +161,7 @@ class Committer:
             watch.own_commit.was_over,
             begin.upgraded,
             holds_sum(begin.job, start),
+            member.salvage,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
         self.poller = Poller(self._poll)
@@ -258,6 +242,8 @@ class Committer:
                     self.poller.spawn(self._persist(effect))
                 case KeepScores() if not self._swapping.locked():
                     self.poller.spawn(self._keep_scores())
+                case HandOn():
+                    self.poller.spawn(self._hand_on())
                 case Finish():
                     self.poller.spawn(self._finish(effect, self.leader.measures.roster))
 
@@ -269,8 +255,9 @@ class Committer:
         timeline, is_holding = self.watch.own_commit.timeline, holds_sum(self.job, saved)
         reference, files = await asyncio.to_thread(saved.sealed, timeline, self.copies.room)
         files = self.copies.share(reference, files)
+        sealed = Sealed(reference, without_tensors(files), self.member.rounding_at_barrier)
         for server in self.leader.servers:
-            self._send(server, Sealed(reference, without_tensors(files)))
+            self._send(server, sealed)
         self.reference, self._holders = reference, asyncio.Future()
         self._replicate(reference.number)
         holders = await self._holders
@@ -283,7 +270,16 @@ class Committer:
         self, reference: Reference, holders: tuple[str, ...], effect: Persist
     ) -> None:
         kept, history = Kept(reference, holders), self.leader.history
-        await self.watch.apply(_save(kept, self.job, effect.record, history, effect.keep))
+        save = Save(
+            kept,
+            self.job.checkpoint.keep,
+            frozenset(effect.keep),
+            history.best_checkpoint,
+            frozenset(effect.record.history.to_keep | history.to_keep),
+            has_work=bool(effect.record.merged),
+            model=effect.record.handover(history),
+        )
+        await self.watch.apply(save)
 
     async def _keep_scores(self) -> None:
         async with self._swapping:
@@ -291,6 +287,10 @@ class Committer:
             waits = self._absences(), leader.gathered_seconds
             number = leader.measures.record.number
             await self.watch.apply(Score(leader.history, number, *waits, leader.handover))
+
+    async def _hand_on(self) -> None:
+        await self._keep_scores()
+        self.finished.set()
 
     def _absences(self) -> dict[str, float]:
         return dict(self.leader.measures.attendance.away_seconds)

@@ -17,7 +17,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Coroutine, Mapping
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
@@ -29,6 +29,7 @@ from splitlap.protocol.lifecycle.retention import Holding
 from splitlap.server import peers
 from splitlap.storage.checkpoints import (
     MANIFEST,
+    RECORD_FILE,
     TENSORS,
     BadCopy,
     CheckpointStore,
@@ -39,6 +40,7 @@ from splitlap.storage.checkpoints import (
 )
 from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.contents import Contents
+from splitlap.storage.migration import read_record
 from splitlap.storage.registry_copy import RegistryCopy
 from splitlap.storage.room import Room
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -78,6 +80,7 @@ class Copies:
         store.allocate = self.room.allocate
         self._credentials, self._log = credentials, log
         self._remembered: dict[Reference, Callable[[], Mapping[str, bytes]]] = {}
+        self._exact: dict[Reference, tuple[Contents, bytes]] = {}  # of those, if none needs a check
         self._in_use: WeakValueDictionary[Reference, Files] = WeakValueDictionary()
         self._loads: dict[Reference, asyncio.Task[Files | None]] = {}
         self._searches: dict[Reference, asyncio.Task[Search]] = {}
@@ -102,12 +105,27 @@ class Copies:
     def remembers(self, reference: Reference) -> bool:
         return reference in self._remembered
 
-    def remember(self, reference: Reference, tensors: Contents, rest: dict[str, bytes]) -> None:
+    def remember(
+        self,
+        reference: Reference,
+        tensors: Contents,
+        rest: dict[str, bytes],
+        is_exact: bool = False,
+    ) -> None:
         """Keeps a checkpoint in memory.
 
         `rest` are its files `without_tensors`. Any newer checkpoint is one that was undone.
         """
         self._remember(reference, lambda: tensors.to_files(self.room.allocate) | rest)
+        if is_exact:
+            self._exact[reference] = tensors, rest[RECORD_FILE]
+
+    def exact(self, reference: Reference) -> Contents | None:
+        """Returns that checkpoint at once, if its tensors here are known to be the very ones."""
+        if reference not in self._exact:
+            return None
+        tensors, record = self._exact[reference]
+        return replace(tensors, record=read_record(record))
 
     def share(self, reference: Reference, files: Mapping[str, bytes]) -> Files:
         """Returns the one copy of these files that all use, for as long as any refers to it."""
@@ -166,6 +184,10 @@ class Copies:
             writing = self._writer.submit(self._write, reference, files, first)
             return await asyncio.wrap_future(writing)
 
+    def write_ahead(self, write: Callable[[], None]) -> None:
+        """Has the disk do that before it takes the next copy. Nobody waits for it."""
+        self._writer.submit(write)
+
     async def held(self) -> set[str]:
         """Names the copies on the disk that are not known to be damaged."""
         return await asyncio.wrap_future(self._readers.submit(self.store.names)) - self._damaged
@@ -214,6 +236,7 @@ class Copies:
         newest = record.commit.newest
         least = newest.number if newest else 0
         self._remembered = {k: v for k, v in self._remembered.items() if k.number >= least}
+        self._exact = {k: v for k, v in self._exact.items() if k in self._remembered}
 
         def remove(has_newer: bool) -> None:
             has_newest = has_newer or bool(newest and copy_name(newest) in self.store.names())
@@ -229,6 +252,7 @@ class Copies:
     def _remember(self, reference: Reference, build: Callable[[], Mapping[str, bytes]]) -> None:
         older = [each for each in self._remembered.items() if each[0].number < reference.number]
         self._remembered = dict(deque([*older, (reference, build)], self._most_remembered))
+        self._exact = {k: v for k, v in self._exact.items() if k in self._remembered}
 
     async def _recall(self, reference: Reference) -> Search:
         def rebuild(build: Callable[[], Mapping[str, bytes]]) -> tuple[dict[str, bytes], bool]:

@@ -1,7 +1,6 @@
 """The base model on this server, loaded once and used by every generation."""
 
 import asyncio
-import gc
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -16,6 +15,7 @@ from splitlap.learning.model import Shape, describe, initial_weights
 from splitlap.learning.model_files import has_digest
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message
+from splitlap.protocol.salvage import salvage_fields
 from splitlap.protocol.shard.admission import Budget
 from splitlap.protocol.shard.kept import Kept
 from splitlap.server.collective import Collective
@@ -24,6 +24,7 @@ from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
 from splitlap.server.replica import Replica
+from splitlap.server.salvaging import Salvaged
 from splitlap.server.widening import widened
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.storage.commit import Commit
@@ -82,15 +83,13 @@ class Engine:
         room.disk_to_spare = 2 * costs.checkpoint_bytes
 
     async def starting_point(
-        self, job: Job, files: dict[str, bytes] | None, patient: bool = True
+        self, job: Job, saved: Contents | None, patient: bool = True
     ) -> Contents:
         """A checkpoint comes as it was saved, and may have to be `fitted`."""
         # During an upgrade, the leader may have filled in its own release's default.
         loaded = keeping_replay(job, self._loaded_for)
         require_resumable(with_rank(loaded, job.model.lora_rank), job)
-        gc.collect()  # the last generation is a cycle, and the collector cannot see its size
-        if files is not None:
-            saved = await asyncio.to_thread(Contents.from_files, files)
+        if saved is not None:
             at_its_rank = with_rank(job, saved.job.model.rank)
             saved.require_layouts(*await asyncio.to_thread(self.layouts, at_its_rank))
             return saved
@@ -117,7 +116,8 @@ class Engine:
     async def member(
         self,
         begin: Begin,
-        start: Contents,
+        base: Contents,
+        salvaged: Salvaged | None,
         collective: Collective,
         log: EventLog,
         to_leader: Callable[[Message], None],
@@ -128,7 +128,8 @@ class Engine:
 
         `earlier` loads a kept checkpoint, by its number.
         """
-        job, record = begin.job, start.record
+        job, record = begin.job, base.record
+        start = salvaged.after(base) if salvaged else base
         if begin.generation != self._took_part_in + 1:
             self.lanes.forget_pace()  # it was paused or slow then, and may not be now
         self._took_part_in = begin.generation
@@ -138,7 +139,8 @@ class Engine:
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
         parts = self.sizes, replica, self.lanes, self.anchors
-        member = Member(begin, start, *parts, log, to_leader, earlier, room)
+        since = (base, salvaged.at) if salvaged else None
+        member = Member(begin, start, *parts, log, to_leader, earlier, room, since)
         log.write(
             "resume",
             begin.generation,
@@ -152,11 +154,15 @@ class Engine:
             frozen_layers=job.model.frozen_layers,
             logs_cuts=True,
             budget_bytes=member.shard.budget.limit,
+            **(
+                salvage_fields(salvaged.record, begin.salvage) if salvaged and begin.salvage else {}
+            ),
         )
         _log.info(
-            "Generation %d begins at checkpoint %d with %s, led by %s.",
+            "Generation %d begins at checkpoint %d%s with %s, led by %s.",
             begin.generation,
             record.number,
+            " and the work since," if salvaged else "",
             counted(len(begin.members), "server"),
             next(iter(begin.members)),
         )

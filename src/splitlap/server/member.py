@@ -73,6 +73,7 @@ class AtBarrier:
     client: Tensor
     client_optimizer: dict[str, Tensor]
     digest: str
+    rounding: str  # a digest of `client`, which processors may round differently
 
 
 class Member:
@@ -90,7 +91,9 @@ class Member:
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
         room: Room,
+        salvaged: tuple[Contents, AtMerge] | None = None,
     ) -> None:
+        """`salvaged` has the newest checkpoint, if `start` is a merge since."""
         self.generation, self.job, self._marks = begin.generation, begin.job, begin.marks
         self.sizes, self.replica, self.lanes = sizes, replica, lanes
         self._learnt = Learnt(start.layouts[0], begin.job)
@@ -107,13 +110,20 @@ class Member:
         self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
         self.at_barrier: asyncio.Future[AtBarrier] | None = None
-        self._saved_weights = self._scored_weights = self._for_passes(start.client, replica.weights)
+        self._saved_weights = self._for_passes(start.client, replica.weights)
         self._weights = {start.record.version: self._saved_weights}
+        self.salvage = start.record if salvaged else None
+        base, at = salvaged or (start, None)
+        if at:
+            saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
+            self.shard.feed.go_on(saved_block, at.news if at.job == begin.job else {})
+            self._saved_weights = self._for_passes(base.client, base.server.to(replica.weights))
+        self._scored_weights = self._saved_weights
         self._reference = Reference(self._starting_model)
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
-        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members))
+        self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), start.record, at)
         tier = len(begin.members), pays_for_salvage_until(begin, saved)
         self._gatherings = Gatherings(begin.job.train, start.record, *tier)
         self._gathered: States = start.optimizer, start.client_optimizer
@@ -226,7 +236,7 @@ class Member:
 
     def from_leader(self, message: m.Message) -> None:
         if isinstance(message, t.Merged):
-            self.unsaved.told(message)
+            self._confirm(self.unsaved.told(message))
             return
         if isinstance(message, t.Committed):
             self.unsaved.committed()
@@ -244,9 +254,21 @@ class Member:
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
         self.poller.soon()
 
+    @property
+    def rounding_at_barrier(self) -> str:
+        assert self.at_barrier is not None
+        return self.at_barrier.result().rounding
+
+    def _keep(self, keeping: Keeping, at: AtMerge | None) -> None:
+        self._confirm(self.unsaved.stepped(at, keeping.missed_versions))
+
+    def _confirm(self, ready: t.Ready | None) -> None:
+        if ready:
+            self.to_leader(ready)
+
     def _whole_block(self, saved: Contents) -> bytes:
-        codec = self.sizes.codec
-        return (codec.encode_block if saved.record.number else codec.encode_untrained)(saved.client)
+        codec, is_trained = self.sizes.codec, saved.record.number or saved.record.version
+        return (codec.encode_block if is_trained else codec.encode_untrained)(saved.client)
 
     async def _score_earlier(self, order: t.StartEvaluation) -> None:
         if (start := await self._earlier(order.kept)) is None:
@@ -544,8 +566,7 @@ class Member:
         self._run(self._tier, self._stepped, self._next_for_passes, before, self._served)
         if keeping := self._gatherings.close(close):
             above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
-            keep = partial(self.unsaved.stepped, missed_versions=keeping.missed_versions)
-            self._run(self._merger, keep, self._at_merge, above, keeping)
+            self._run(self._merger, partial(self._keep, keeping), self._at_merge, above, keeping)
         if close.barrier is not None:
             self.at_barrier = self._run(self._merger, None, self._copy_state, above)
             self.poller.spawn(self._report_copied(self.at_barrier))
@@ -799,14 +820,15 @@ class Member:
         else:
             unstepped = above, shared.replica.unstepped_state()
         blocks = weights, shared.held, shared.replica.weights
-        return AtMerge(self.job, *blocks, self._gathered, unstepped)
+        return AtMerge(self.job, *blocks, self._gathered, unstepped, self.shard.feed.news)
 
     def _copy_state(self, server: Future[Taken]) -> AtBarrier:
         (weights, _), shared = server.result(), self._shared.result()
         digest = weights_digest(weights, shared.replica.weights)
         blocks = self._in_room({"client": shared.held, "server": weights})
         above, below = self._gathered  # by this merge
-        return AtBarrier(blocks["server"], above, blocks["client"], below, digest)
+        rounding = weights_digest(shared.held)
+        return AtBarrier(blocks["server"], above, blocks["client"], below, digest, rounding)
 
     def _state(self, replica: Replica) -> dict[str, Tensor]:
         if len(self._begin.members) == 1:  # so nothing is gathered

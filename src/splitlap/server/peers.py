@@ -51,6 +51,7 @@ class Begin(Message, frozen=True):
     # Seeds the audit's projections of gradients. It is never stored or logged.
     secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
     upgraded: bool = False  # see `Rollout.is_upgraded`. If so, every node has the newest formats
+    salvage: f.Salvage | None = None  # work since `start`, from which it goes on
 
 
 class Sealed(Message, frozen=True):
@@ -58,6 +59,7 @@ class Sealed(Message, frozen=True):
 
     reference: Reference
     files: dict[str, bytes]
+    rounding: str = ""  # as in an `Offer`
 
 
 class ProbePeers(Message, frozen=True):
@@ -66,7 +68,7 @@ class ProbePeers(Message, frozen=True):
     servers: tuple[str, ...]
     newest: Reference | None
     padding: bytes = PADDING
-    failed: Commit | None = None  # the record, if its generation left unsaved work to offer
+    unsaved_by: Commit | None = None  # the record, if its generation left work to offer
 
 
 class Stranded(Message, frozen=True):
@@ -78,7 +80,7 @@ class Stranded(Message, frozen=True):
 class Store(Message, frozen=True):
     reference: Reference
     stranded: dict[str, bytes]  # by server
-    is_salvage: bool = False
+    is_salvage: bool = False  # only from a leader of release 0.4.0
 
 
 class Over(Message, frozen=True):

@@ -1,4 +1,4 @@
-"""Turns a server's last whole merge into a checkpoint. `protocol/salvage.py` has the rules.
+"""Turns a server's last whole merge into a generation's start. `protocol/salvage.py` has the rules.
 
 The weights are those of the merge, and so is every sum of gradients that waits for a step. The
 optimizers' moments are sharded, and a dead server's are gone, so all are as last gathered.
@@ -6,21 +6,27 @@ optimizers' moments are sharded, and a dead server's are gone, so all are as las
 
 import hashlib
 import zlib
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import cast
 
 import msgspec
+import numpy as np
 import torch
-from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.optimizer import FromTorch
 from splitlap.protocol import failover_messages as f
+from splitlap.protocol.ledger import BlockId, Record
+from splitlap.protocol.messages import Block
 from splitlap.protocol.salvage import Origin, Unsaved
+from splitlap.server.collective import Collective
 from splitlap.server.peers import Begin
 from splitlap.server.replica import WAITING
 from splitlap.storage.commit import Commit, restore_mark
-from splitlap.storage.contents import Contents, in_room
+from splitlap.storage.contents import Contents, read_sealed, to_file
 from splitlap.storage.events import event_line
 from splitlap.storage.room import Room
 
@@ -37,6 +43,27 @@ class AtMerge:
     unrounded_client: Tensor  # which is the same on any processor
     gathered: States
     unstepped: States | None  # the sums that wait, if those were gathered at an earlier merge
+    news: Mapping[BlockId, Block] = field(default_factory=dict)  # so that offices need no whole one
+
+    @cached_property
+    def digests(self) -> tuple[str, str]:
+        """Of what every server has alike, and of the block as this one has rounded it."""
+        return weights_digest(self.server, self.unrounded_client), weights_digest(self.client)
+
+
+@dataclass(frozen=True)
+class Salvaged:
+    """A merge that a generation may begin from."""
+
+    record: Record
+    at: AtMerge
+
+    def after(self, base: Contents) -> Contents:
+        at, (above, below) = self.at, self.at.gathered
+        if at.unstepped:
+            above = earlier_moments(above) | at.unstepped[0]
+            below = earlier_moments(below) | at.unstepped[1]
+        return Contents(self.record, at.job, at.client, at.server, above, base.layouts, below)
 
 
 def origin_of(begin: Begin) -> Origin:
@@ -61,45 +88,83 @@ def earlier_moments(state: dict[str, Tensor]) -> dict[str, Tensor]:
     Its momentum and its waiting sums have since reached the weights, and must not do so again.
     """
     return {
-        key: torch.zeros_like(tensor) if key.endswith("/momentum") else tensor
+        key: tensor.new_zeros(()).expand_as(tensor) if key.endswith("/momentum") else tensor
         for key, tensor in state.items()
         if not key.startswith(WAITING)
     }
 
 
 def make_offer(
-    unsaved: Unsaved[AtMerge], commit: Commit, base: Contents, room: Room
-) -> tuple[f.Offer, Contents, dict[str, bytes]] | None:
-    """Seals the merge as the checkpoint after `base`. Returns it with its contents and files."""
-    before, at, merged = commit.updated(base.record), unsaved.tensors, unsaved.merged
-    history = before.history.among((x.number for x in commit.checkpoints), before.candidate)
-    number = commit.next_checkpoint
-    record = unsaved.record(last_origin(commit), replace(before, history=history), number)
-    if not (record and at and merged):
+    unsaved: Unsaved[AtMerge], commit: Commit, base: Record, job: Job
+) -> tuple[f.Offer, Salvaged] | None:
+    record, at = unsaved.record(last_origin(commit), base), unsaved.tensors
+    if not (record and at) or at.job.model.rank != job.model.rank:
         return None
-    above, below = at.gathered
-    if at.unstepped:
-        if any(f"/{FromTorch.PREFIX}" in key for key in above):
-            return None  # nothing tells which of another package's tensors hold gradients
-        above = in_room(earlier_moments(above) | at.unstepped[0], room)
-        below = in_room(earlier_moments(below) | at.unstepped[1], room)
-    blocks = in_room({"client": at.client, "server": at.server}, room)
-    saved = Contents(record, at.job, blocks["client"], blocks["server"], above, base.layouts, below)
-    reference, files = saved.sealed(commit.timeline, room)
+    if at.unstepped and any(f"/{FromTorch.PREFIX}" in key for key in at.gathered[0]):
+        return None  # nothing tells which of another package's tensors hold gradients
     ledger = hashlib.sha256(msgspec.json.encode(record.accounts, order="sorted")).hexdigest()
-    digest = ledger + weights_digest(at.server, at.unrounded_client)
-    more = merged.score_in_seconds, unsaved.lines(), record.seconds - before.seconds
-    return f.Offer(record.version, digest, reference, unsaved.servers, *more), saved, files
+    weights, rounding = at.digests
+    return unsaved.offer(record, ledger + weights, rounding), Salvaged(record, at)
+
+
+def shared_out(
+    own: Salvaged | None, begin: Begin, base: Contents, group: Collective, room: Room
+) -> Salvaged:
+    """Gives the salvage to each member that lacks it. Only the two of each pair wait for that."""
+    assert begin.salvage
+    names, holders = list(begin.members), begin.salvage.holders
+    lacking = [name for name in names if name not in holders]
+    givers = {name: holders[-1 - at % len(holders)] for at, name in enumerate(lacking)}
+    if own and not lacking:
+        return own
+    file = nothing = torch.empty(0, dtype=torch.uint8)
+    if own and names[group.rank] in givers.values():
+        file = torch.frombuffer(_to_file(own, base, room), dtype=torch.uint8)
+    outgoing = [file if givers.get(name) == names[group.rank] else nothing for name in names]
+    sizes = group.exchange([torch.tensor([len(x)]) for x in outgoing], [1] * len(names)).tolist()
+    into = torch.frombuffer(room.allocate(sum(sizes)), dtype=torch.uint8)[: sum(sizes)]
+    group.exchange(outgoing, sizes, into)
+    return own or _from_file(into.numpy().data, begin.job, base)
+
+
+def _to_file(salvaged: Salvaged, base: Contents, room: Room) -> bytes:
+    """Leaves out the server block's moments, two thirds of the bytes, if `base` has the same."""
+    at, record = salvaged.at, msgspec.json.encode(salvaged.record)
+    above, below = at.gathered
+    states = {"below": below}
+    if at.unstepped:
+        states |= {"waits above": at.unstepped[0], "waits below": at.unstepped[1]}
+    if not at.unstepped or int(above.get("steps", 0)) != int(base.optimizer.get("steps", 0)):
+        states["above"] = above
+    parts = {"record": record, "states": msgspec.json.encode(list(states))}
+    tensors = {
+        name: torch.from_numpy(np.frombuffer(x, np.int8).copy()) for name, x in parts.items()
+    }
+    tensors |= {"server": at.server, "client": at.client, "unrounded": at.unrounded_client}
+    tensors |= {f"{name}:{key}": x for name, state in states.items() for key, x in state.items()}
+    return to_file(tensors, room.allocate)
+
+
+def _from_file(file: memoryview, job: Job, base: Contents) -> Salvaged:
+    tensors = read_sealed(cast(bytes, file))
+    names = msgspec.json.decode(tensors["states"].numpy().data, type=list[str])
+    states: dict[str, dict[str, Tensor]] = {name: {} for name in names}
+    for label, tensor in tensors.items():
+        name, _, key = label.partition(":")
+        if key:
+            states[name][key] = tensor
+    gathered = states.get("above", base.optimizer), states["below"]
+    unstepped = (states["waits above"], states["waits below"]) if "waits above" in states else None
+    blocks = tensors["server"], tensors["client"], tensors["unrounded"]
+    record = msgspec.json.decode(tensors["record"].numpy().data, type=Record)
+    return Salvaged(record, AtMerge(job, *blocks, gathered, unstepped))
 
 
 def packed_lines(lines: bytes) -> bytes:
     return zlib.compress(lines, 1)
 
 
-def lines_up_to(offer: f.Offer) -> dict[str, bytes]:
-    """Unpacks each server's lines, and ends them with the `cut` that shows `audit` a whole log."""
-    reference = offer.reference
-    barrier = event_line("cut", reference.generation, {"checkpoint": reference.number})
-    return {
-        x: b"".join(map(zlib.decompress, pieces)) + barrier for x, pieces in offer.lines.items()
-    }
+def lines_up_to(record: Record, lines: Mapping[str, Sequence[bytes]]) -> dict[str, bytes]:
+    """Unpacks each server's lines, and ends them with one that shows `audit` a whole log."""
+    end = event_line("salvage", record.generation, {"version": record.version})
+    return {x: b"".join(map(zlib.decompress, pieces)) + end for x, pieces in lines.items()}

@@ -1,7 +1,6 @@
 """One server across generations: carries out what the rules in `protocol/generation.py` decide."""
 
 import asyncio
-import dataclasses
 import logging
 import random
 import time
@@ -15,10 +14,10 @@ from splitlap.job import Job
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import LEASE_SECONDS, Failover
-from splitlap.protocol.leader.checkpointing import commit_fields
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
 from splitlap.protocol.outage import MEMBERS_RENEWAL_SECONDS
+from splitlap.protocol.replication import COPIES
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard import kept
 from splitlap.protocol.tier_messages import Copied
@@ -37,11 +36,19 @@ from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.poller import Poller, first_of
 from splitlap.server.resizing import require_rank
-from splitlap.server.salvaging import AtMerge, last_origin, lines_up_to, make_offer
+from splitlap.server.salvaging import (
+    AtMerge,
+    Salvaged,
+    last_origin,
+    lines_up_to,
+    make_offer,
+    origin_of,
+    shared_out,
+)
 from splitlap.server.supplies import NotSupplied
 from splitlap.server.watch import GenerationOver, Notices, Watch
 from splitlap.storage.checkpoints import Reference
-from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit, Kept
+from splitlap.storage.commit import HEAD_FILE, LEADER_LEASE, STATUS_FILE, Commit
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import BackgroundLog, keep_stranded
 from splitlap.storage.members_lease import MembersLease
@@ -81,7 +88,7 @@ class Tier:
         self._releases: set[asyncio.Future[None]] = set()  # of leases, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
         # What lasts until the next `End`.
-        self._salvage: f.Offer | None = None
+        self._offered: Salvaged | None = None
         self._links: dict[str, Channel] = {}  # the leader's to the others, or the one to the leader
         self._tasks: set[asyncio.Task[None]] = set()
         self._cleanup = ExitStack()
@@ -208,20 +215,16 @@ class Tier:
                 self._spawn(self._follow(leader, join))
             case f.Prepare():
                 self._spawn(self._prepare())
-            case f.Salvage(offer):
-                self._salvage, self._stranded = offer, lines_up_to(offer)
-            case f.Open(members, holders) if self._prepared:
-                salvage = self._salvage if holders else None
-                self._spawn(self._lead(members, *self._prepared, salvage, holders))
-                self._prepared, self._salvage, self._stranded = None, None, {}
+            case f.Open(members, salvage) if self._prepared:
+                self._spawn(self._lead(members, *self._prepared, salvage))
+                self._prepared = None
             case f.Tell(server, message):
                 self._send(server, message)
             case f.AskToProbe(server, others):
                 commit = self.watch.own_commit
-                failed = commit if commit.running and self._prepared else None
-                self._send(server, peers.ProbePeers(others, commit.start, failed=failed))
-            case f.AskToStore(server) if self._salvage:
-                self._send(server, peers.Store(self._salvage.reference, self._stranded, True))
+                asks = self._prepared and self._may_salvage(commit)
+                probe = peers.ProbePeers(others, commit.start, unsaved_by=commit if asks else None)
+                self._send(server, probe)
             case f.AskToStore(server) if self._committer:
                 self._send(server, peers.Store(self._committer.reference, self._stranded))
             case f.Replicated(holders) if self._committer:
@@ -271,7 +274,7 @@ class Tier:
         self._cleanup.close()
         self.meeting.clear()
         self._early.clear()
-        self._stranded, self._salvage = {}, None
+        self._stranded, self._offered = {}, None
         while self._links:
             self._links.popitem()[1].close("the generation is over")
 
@@ -367,10 +370,10 @@ class Tier:
                 if leader != self.name:
                     self._rules.end("", time.monotonic())
                     self._poller.soon()
-            case peers.Sealed(reference, files) if self.member:
-                self.copies.remember(
-                    reference, self._engine.at_barrier(self.member, Record()), files
-                )
+            case peers.Sealed(reference, files, rounding) if self.member:
+                saved = self._engine.at_barrier(self.member, Record())
+                is_exact = rounding == self.member.rounding_at_barrier
+                self.copies.remember(reference, saved, files, is_exact)
                 self.member.log_heads.sealed(files)
             case _ if self.member:
                 self.member.from_leader(message)
@@ -386,29 +389,40 @@ class Tier:
         addresses = {name: at for name, at in self.watch.roster.servers.items() if name in servers}
         seconds = 0 if self.member else self.copies.download_seconds
         unreached = await peers.unreachable(addresses, self.watch.server.credentials)
-        if probe.failed and self._survives(probe.failed):
+        if probe.unsaved_by and self._survives(probe.unsaved_by):
             base = await self._load(self.watch.job, newest, partial(self._fetch, [leader]))
-            offer = await self._offer(probe.failed, base)
+            offer = await self._offer(probe.unsaved_by, base.record)
         self._to_leader(leader, f.Probed(unreached, seconds, peers.PADDING, offer))
 
+    def _may_salvage(self, commit: Commit) -> bool:
+        """Servers of release 0.4.0 can begin only from a checkpoint."""
+        return commit.running and self.watch.server.upgraded.is_set()
+
     def _survives(self, commit: Commit) -> bool:
-        """Tells whether it has a merge of that record's failed generation, and frees any other."""
+        """Tells whether it has a merge of that record's last generation, and frees any other."""
         if self._unsaved and not (commit.running and self._unsaved.origin == last_origin(commit)):
             self._unsaved = None
         return self._unsaved is not None
 
-    async def _offer(self, commit: Commit, base: Contents) -> f.Offer | f.Veto | None:
+    async def _offer(self, commit: Commit, base: Record) -> f.Offer | f.Veto | None:
         assert self._unsaved
         if self._unsaved.is_doubted:
             return f.Veto()
-        if merged := self._unsaved.tensors:  # the rank may have grown since `base`
-            base = dataclasses.replace(base, layouts=self._engine.layouts(merged.job))
-        made = await asyncio.to_thread(make_offer, self._unsaved, commit, base, self.copies.room)
-        if made is None:
-            return None
-        offer, saved, files = made
-        self.copies.remember(offer.reference, saved, without_tensors(files))
+        made = await asyncio.to_thread(make_offer, self._unsaved, commit, base, self.watch.job)
+        offer, self._offered = made or (None, None)
         return offer
+
+    def _take_up_salvage(self, begin: Begin) -> Salvaged | None:
+        """Returns this server's copy of it. From now on that is the new generation's to offer."""
+        last, own, self._unsaved, self._offered = self._unsaved, self._offered, None, None
+        if not (last and own and begin.salvage and self.name in begin.salvage.holders):
+            return None
+        record, lines = own.record, last.lines()
+        if lines and self.name in begin.salvage.holders[:COPIES]:
+            place = self.watch.folder, record.generation, record.number + 1
+            self.copies.write_ahead(lambda: keep_stranded(*place, lines_up_to(record, lines), True))
+        self._unsaved = Unsaved(origin_of(begin), len(begin.members), record, own.at)
+        return own
 
     async def _store(self, leader: str, order: peers.Store) -> None:
         reference, stranded, is_salvage = order.reference, order.stranded, order.is_salvage
@@ -446,9 +460,9 @@ class Tier:
             self._from_leader(leader, await channel.receive(peers.DECODER))
 
     async def _serve_under(self, leader: str, begin: Begin) -> None:
-        self._invited_to = begin.generation
+        self._invited_to, own = begin.generation, self._take_up_salvage(begin)
         start = await self._load(begin.job, begin.start, partial(self._fetch, begin.members))
-        member = await self._take_part(leader, begin, start)
+        member = await self._take_part(leader, begin, start, own)
         while self._early:
             member.from_leader(self._early.popleft()[1])
 
@@ -480,9 +494,9 @@ class Tier:
         self._prepared = job, await self._load(job, commit.start, fetch)
         base = self._prepared[1]
         await require_rank(self.watch, job, base.job)
-        self._rules.prepared(await self._offer(commit, base) if self._survives(commit) else None)
-        record = base.record
+        record, offers = base.record, self._survives(commit) and self._may_salvage(commit)
         del base
+        self._rules.prepared(await self._offer(commit, record) if offers else None)
         self._poller.soon()
         while self._rules.phase == "probing":
             if notice := self._rules.notice:
@@ -490,33 +504,21 @@ class Tier:
             await asyncio.sleep(1)
 
     async def _lead(
-        self,
-        members: list[str],
-        job: Job,
-        start: Contents,
-        salvage: f.Offer | None,
-        holders: tuple[str, ...],
+        self, members: list[str], job: Job, start: Contents, salvage: f.Salvage | None
     ) -> None:
-        watch, engine, kept, base = self.watch, self._engine, None, start.record
-        if salvage:
-            start = await self._load(job, salvage.reference, partial(self._fetch, holders))
-            kept = Kept(salvage.reference, holders), salvage.score_in_seconds
+        watch, engine = self.watch, self._engine
         self._invited_to = watch.own_commit.generation + 1
         gathered = (
             {} if start.record.number else await asyncio.to_thread(read_offices, watch.registry)
         )
-        self._spawn(self._report_unwritten(job, base))
-        begin = await open_generation(job, start, members, watch, engine, kept)
-        if salvage:
-            # The last leader may have died before it logged the commit of `base`.
-            fields = commit_fields(start.record) | {"base_checkpoint": base.number}
-            fields |= {"base_version": base.version, "base_merges": base.merges}
-            self.log.write("commit", start.record.generation, **fields, salvaged=True)
+        self._spawn(self._report_unwritten(job, start.record))
+        begin = await open_generation(job, start, members, watch, engine, salvage)
+        own = self._take_up_salvage(begin)
         self._lease = self._lease_of(begin)
         await asyncio.to_thread(self._lease.hold)
         for server in members[1:]:
             self._send(server, begin)
-        member = await self._take_part(self.name, begin, start)
+        member = await self._take_part(self.name, begin, start, own)
         committer = self._committer = Committer(
             begin, start, member, watch, engine, self.copies, self._send, self._replicate
         )
@@ -563,10 +565,11 @@ class Tier:
         await asyncio.to_thread(self._engine.size_room, self.copies.room, job)
         if reference is None:
             return await self._engine.starting_point(job, None)
-        files = await fetch(reference)
-        start = await self._engine.starting_point(job, files)
-        self.copies.remember(reference, start, without_tensors(files))
-        return start
+        if (saved := self.copies.exact(reference)) is None:
+            files = await fetch(reference)
+            saved = await asyncio.to_thread(Contents.from_files, files)
+            self.copies.remember(reference, saved, without_tensors(files), is_exact=True)
+        return await self._engine.starting_point(job, saved)
 
     async def _earlier(self, begin: Begin, number: int) -> Contents | None:
         """Loads a kept checkpoint, or for 0 the weights before training. None if it has no copy."""
@@ -577,11 +580,14 @@ class Tier:
             if reference.number == number:
                 search = await self.copies.find(reference, self.sources(reference, begin.members))
                 if search.files:
-                    saved = await self._engine.starting_point(begin.job, search.files)
+                    saved = await asyncio.to_thread(Contents.from_files, search.files)
+                    saved = await self._engine.starting_point(begin.job, saved)
                     return await self._engine.fitted(saved, begin.job)
         return None
 
-    async def _take_part(self, leader: str, begin: Begin, start: Contents) -> Member:
+    async def _take_part(
+        self, leader: str, begin: Begin, start: Contents, own: Salvaged | None
+    ) -> Member:
         engine, to_leader = self._engine, partial(self._to_leader, leader)
         await engine.load(begin.job)
         start = await engine.fitted(start, begin.job)
@@ -595,7 +601,9 @@ class Tier:
             raise
         self._cleanup.enter_context(closing(met))
         earlier, room = partial(self._earlier, begin), self.copies.room
-        member = await engine.member(begin, start, met, self.log, to_leader, earlier, room)
+        if begin.salvage:
+            own = await asyncio.to_thread(shared_out, own, begin, start, met, room)
+        member = await engine.member(begin, start, own, met, self.log, to_leader, earlier, room)
         self.member, self._unsaved = member, member.unsaved
         member.link_to_others(self.watch.server.credentials, self.watch.commit.job)
         self._cleanup.callback(engine.remains.add, member)

@@ -66,7 +66,7 @@ class Contents:
         return seal(self.record.number, self.record.generation, files)
 
     @classmethod
-    def from_files(cls, files: dict[str, bytes]) -> "Contents":
+    def from_files(cls, files: Mapping[str, bytes]) -> "Contents":
         """Decodes files that have passed their checksums."""
         weights = read_sealed(files[WEIGHTS_FILE])
         layouts = msgspec.json.decode(files[LAYOUTS_FILE], type=tuple[Layout, Layout])

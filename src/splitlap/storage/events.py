@@ -5,7 +5,7 @@ N counts from 1, so a reader can tell when the oldest parts have been removed.
 
 No save waits long for one server's disk. The lines that are stranded in its memory go with the
 checkpoint to the servers that store it, so that a crash cannot lose the record of saved work.
-A salvage comes with no sync, so all the servers' lines since the last cut go with it.
+A salvage comes with no sync, so survivors store all the servers' lines since the last cut.
 """
 
 import contextlib

@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import NamedTuple
 
-from splitlap.operator.audit.logs import BEGINNING, Block, Evidence, Generation, Life
+from splitlap.operator.audit.logs import BEGINNING, Block, Event, Evidence, Generation, Life
 from splitlap.operator.audit.report import Report, listed
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
@@ -21,6 +22,14 @@ class Checkpoint:
     record: Record | None = None
 
 
+class Salvage(NamedTuple):
+    """A merge that no checkpoint has, and from which a later generation went on."""
+
+    generation: int
+    version: int
+    merges: int
+
+
 @dataclass
 class Chain:
     """One generation."""
@@ -31,6 +40,7 @@ class Chain:
     whole: bool  # no line of any of its servers is missing
     has_leader: bool = False  # nor of its leader
     members: Sequence[str] = ()  # empty if no log names them
+    salvage: Salvage | None = None  # that it began from, which is later than `start`
     checkpoints: list[Checkpoint] = field(default_factory=list)
 
 
@@ -86,6 +96,12 @@ class History:
 
         return bool(chain.members) and all(map(has_them, chain.members))
 
+    def reaches(self, chain: Chain, salvage: Salvage) -> bool:
+        """Whether all the servers' logs reach that merge, with the lines that others kept."""
+        logged, holed = self.evidence.generations[chain.number], self.evidence.holed
+        whole = {name for name in logged.resumes if (name, salvage.version) in logged.salvaged}
+        return bool(chain.members) and whole - holed >= set(chain.members)
+
     def merged(self, checkpoint: Checkpoint) -> Mapping[str, Ranges] | None:
         """What it added to the client block. None if its leader died before logging that."""
         return checkpoint.record.merged if checkpoint.record else self._logged_merged(checkpoint)
@@ -96,7 +112,7 @@ class History:
             return {name: (x.server_set, x.client_set) for name, x in record.accounts.items()}
         stated = self.evidence.spool.get("ledger", checkpoint.generation, checkpoint.number)
         version, sets = stated or (None, None)
-        # A salvage takes the number of a cut that was never committed.
+        # A salvage of release 0.4.0 took the number of a cut that was never committed.
         if sets is None or version not in (None, checkpoint.version):
             return None
         return {name: (Ranges(tuple(a)), Ranges(tuple(b))) for name, (a, b) in sets.items()}
@@ -135,7 +151,7 @@ class History:
                 number, None, line.get("bound", bound), False, members=line.get("members", ())
             )
             return
-        if len({(line["checkpoint"], line["version"]) for line in resumes.values()}) > 1:
+        if len({(x["checkpoint"], x["version"], _salvage(x)) for x in resumes.values()}) > 1:
             self._unsaved(f"the servers of generation {number} resumed from different steps")
         line = next(iter(resumes.values()))
         start, members = line["checkpoint"], line.get("members", resumes)
@@ -150,8 +166,9 @@ class History:
                 )
         elif line["version"] != (self.checkpoints[start].version if start else 0):
             self._unsaved(f"generation {number} resumed checkpoint {start} at another version")
+        logged = all(whole), all(whole[:1]), list(members)
         self.chains[number] = Chain(
-            number, start, line.get("bound", bound), all(whole), all(whole[:1]), list(members)
+            number, start, line.get("bound", bound), *logged, _salvage(line)
         )
 
     def _last_at_barrier(self, checkpoint: int) -> Chain | None:
@@ -167,7 +184,7 @@ class History:
         return chain if have_barrier else None
 
     def _add_base_of_salvage(self, chain: Chain) -> None:
-        """Adds the checkpoint before a salvage, if its leader died before logging the commit."""
+        """Adds the checkpoint before a salvage that release 0.4.0 committed, if it has no line."""
         for line in self.evidence.generations[chain.number].commits:
             if "base" in line and chain.start is not None:
                 number, version, merges = line["base"]
@@ -290,3 +307,9 @@ class History:
 
     def _unsaved(self, what: str) -> None:
         self.report.violate("saved", f"{what}.")
+
+
+def _salvage(resume: Event) -> Salvage | None:
+    if "salvaged_from" not in resume:
+        return None
+    return Salvage(*(resume[f"salvaged_{name}"] for name in ("from", "version", "merges")))

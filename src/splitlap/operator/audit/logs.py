@@ -48,6 +48,7 @@ class Generation:
     # By server: the first and last checkpoint of each stretch in which no line is missing.
     spans: dict[str, list[tuple[int, int]]] = field(default_factory=dict)
     diverged: bool = False
+    salvaged: set[tuple[str, int]] = field(default_factory=set)  # logs that reach a merge's version
     commits: list[Event] = field(default_factory=list)
     oldest: tuple[int, str] = (0, "")
     unended: dict[str, list[str]] = field(default_factory=dict)  # by server
@@ -193,6 +194,8 @@ class LogReader:
                 self._commit(event)
             case "cut":
                 self._note_barrier(generation, event["checkpoint"])
+            case "salvage":
+                evidence.generations[generation].salvaged.add((self.node, event["version"]))
             case "ledger":
                 sets = {name: (_edges(a), _edges(b)) for name, (a, b) in event["sets"].items()}
                 stated = event.get("cut_at"), sets

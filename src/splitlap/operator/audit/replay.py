@@ -1,8 +1,8 @@
 """Replays the clients' ledgers along the checkpoints, one checkpoint at a time.
 
 A checkpoint at version V adds its generation's server gradients from before V, and the
-contributions to its merges. This shares no rule with `protocol/`, so that a broken rule cannot
-excuse itself.
+contributions to its merges. A generation's first also adds those of the salvage that it began from.
+This shares no rule with `protocol/`, so that a broken rule cannot excuse itself.
 """
 
 from collections import Counter, defaultdict
@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from math import inf
 
-from splitlap.operator.audit.history import Chain, Checkpoint, History
+from splitlap.operator.audit.history import Chain, Checkpoint, History, Salvage
 from splitlap.operator.audit.logs import BEGINNING, Life
 from splitlap.operator.audit.report import listed, named
 from splitlap.operator.audit.spool import Cursor, Row
@@ -30,11 +30,18 @@ class Ledger:
 UNKNOWN = Ledger(server_exact=False, client_exact=False)
 
 
+def _inexact(ledger: Ledger) -> Ledger:
+    return Ledger(ledger.server, ledger.client, False, False)
+
+
 class Replay:
     def __init__(self, history: History) -> None:
         self.history, self.evidence, self.report = history, history.evidence, history.report
         self._clients = sorted(self.evidence.clients | self.evidence.per_epoch.keys())
         self._unseen: set[str] = set()  # clients with a merged contribution that no log has
+        self._wanted = sorted({x.salvage for x in history.chains.values() if x.salvage})
+        # At each of those: the ledgers, and the client block's sets by the servers' logs.
+        self._salvaged: dict[Salvage, tuple[dict[str, Ledger], dict[str, Ranges]]] = {}
         self._lives: dict[int, list[Life]] = defaultdict(list)  # by the checkpoint they resumed
         for life in self.evidence.lives:
             if not life.in_doubt:
@@ -47,8 +54,12 @@ class Replay:
         last_use = {chain.start: chain.number for chain in chains}
         for chain in chains:
             start = starts.get(BEGINNING if chain.start is None else chain.start, {})
+            folded: dict[str, Ranges] = {}
+            if chain.salvage:
+                start, folded = self._salvaged.get(chain.salvage, ({}, {}))
             ledgers = dict.fromkeys(self._clients, UNKNOWN) | start
-            for checkpoint in self._follow(chain, ledgers):
+            folded = {client: ledger.client for client, ledger in ledgers.items()} | folded
+            for checkpoint in self._follow(chain, ledgers, folded):
                 if checkpoint.number in last_use:
                     starts[checkpoint.number] = dict(ledgers)
             starts = {at: x for at, x in starts.items() if last_use.get(at, 0) > chain.number}
@@ -59,11 +70,12 @@ class Replay:
             names = listed(self._unseen)
             self.report.pass_over(f"Some of the own updates of {names}: no log has them.")
 
-    def _follow(self, chain: Chain, ledgers: dict[str, Ledger]) -> Iterator[Checkpoint]:
+    def _follow(
+        self, chain: Chain, ledgers: dict[str, Ledger], folded: dict[str, Ranges]
+    ) -> Iterator[Checkpoint]:
         """Brings `ledgers` to each of the chain's checkpoints in turn, and checks them there."""
         applies, folds = (Cursor(self.evidence.spool, x, chain.number) for x in ("apply", "fold"))
-        folded = {client: ledger.client for client, ledger in ledgers.items()}
-        previous = BEGINNING
+        previous, has_folds = BEGINNING, bool(chain.salvage) or not folds.is_empty
         for checkpoint in chain.checkpoints:
             self._apply(chain, applies.below(checkpoint.version), ledgers)
             if checkpoint.merges is not None:
@@ -71,9 +83,9 @@ class Replay:
             is_logged = self.history.has_every_line(chain, previous, checkpoint.number)
             merged = self.history.merged(checkpoint)
             for client, ledger in ledgers.items():
-                known = ledger if is_logged else Ledger(ledger.server, ledger.client, False, False)
+                known = ledger if is_logged else _inexact(ledger)
                 ledgers[client] = self._merge(
-                    client, chain, checkpoint, known, merged, folded[client], not folds.is_empty
+                    client, chain, checkpoint, known, merged, folded[client], has_folds
                 )
             self._check_count(checkpoint, ledgers)
             if (stated := self.history.stated_ledgers(checkpoint)) is not None:
@@ -85,6 +97,12 @@ class Replay:
             self._check_lives(checkpoint, ledgers)
             previous = checkpoint.number
             yield checkpoint
+        for salvage in (each for each in self._wanted if each.generation == chain.number):
+            self._apply(chain, applies.below(salvage.version), ledgers)
+            self._fold(folds.below(salvage.merges + 1), folded)
+            is_logged = self.history.reaches(chain, salvage)
+            there = {x: own if is_logged else _inexact(own) for x, own in ledgers.items()}
+            self._salvaged[salvage] = there, dict(folded)
         self._apply(chain, applies.below(inf), ledgers)  # work that was never saved
         self._fold(folds.below(inf), folded)
 

@@ -80,7 +80,7 @@ class OpenCheckpoint:
             absent_seconds=measures.attendance.save(merged),
             history=history,
             turns=self.turns,
-            missed_versions=measures.record.missed_versions,
+            missed_versions=measures.missed_versions,
         )
         if self.record.work == measures.record.work and not self.steps_held_sum:
             self.record = replace(self.record, same_as=measures.record.weights_from)

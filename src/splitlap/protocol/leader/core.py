@@ -30,7 +30,7 @@ from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, comm
 from splitlap.protocol.leader.crew import Roll
 from splitlap.protocol.leader.decision import Action, Situation, decide
 from splitlap.protocol.leader.directory import Directory
-from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
@@ -51,7 +51,7 @@ FIRST_MOVE_SECONDS = 3
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
-Request = Literal["stopped", "regroup"]
+Request = Literal["stopped", "regroup", "hand on"]  # the last is a regrouping with no checkpoint
 Exit = Ending | Literal["regroup"]  # from a generation
 
 
@@ -72,8 +72,9 @@ class Leader(Core):
         was_over: bool = False,
         upgraded: bool = True,
         holds_sum: bool = False,
+        salvage: Record | None = None,
     ) -> None:
-        """Leads one generation from a checkpoint's record.
+        """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
         `gathered_seconds` is how long earlier generations have waited since the resume.
         """
@@ -82,20 +83,22 @@ class Leader(Core):
         left = job.clients.gather_seconds - gathered_seconds
         self._is_resumed = resumed = resumed and (left > 0 or not gathered_seconds)
         self.job, self.generation, self.servers = job, generation, servers
-        self.version, self.merges, self.now = record.version, record.merges, now
-        self._merged_at = record.version
+        start = replace(salvage, history=record.history) if salvage else record
+        self.version, self.merges, self.now = start.version, start.merges, now
+        self._merged_at, self._has_salvage = start.version, bool(salvage)  # until its barrier
         # Otherwise it goes on with whoever is back.
-        self._is_new = resumed or not (record.number or rollback)
+        self._is_new = resumed or not (record.number or rollback or salvage)
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
-        self.directory = Directory(self, generation, record.accounts, model, job.train.epochs, book)
+        self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
         max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag)
         self.placement = Placement(servers)
-        self.measures = Measures(job, record, self.batching, self.directory.accounts, now, was_over)
+        accounts = self.directory.accounts
+        self.measures = Measures(job, record, self.batching, accounts, now, was_over, start)
         self.broker = Broker(self.placement, self.batching, self.measures)
-        self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
+        self.cadence = Cadence(job.checkpoint, now, start.version, now, now)
         score_at = now + score_in_seconds
         self.evaluator = Evaluator(self, servers, self.directory, self.measures, score_at)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
@@ -106,7 +109,8 @@ class Leader(Core):
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
-        self._merge_ledger = MergeLedger(servers, record.accounts)
+        self._merge_ledger = MergeLedger(servers, start.accounts)
+        self._unready: set[str] = set()  # servers that have yet to confirm the last merge
         self.finished = self._has_ended_job = False
         self.unheard: set[str] = set()  # offices that had got no step through by the job's limit
         self._excuses_absence = False  # while the servers keep offices out
@@ -147,6 +151,10 @@ class Leader(Core):
     @property
     def _whole_batch(self) -> int:
         return self.job.train.batch or len(self.measures.roster)
+
+    @property
+    def is_about_to_commit(self) -> bool:
+        return self.open is not None or self._has_salvage
 
     @property
     def laggards(self) -> list[str]:
@@ -205,6 +213,8 @@ class Leader(Core):
                 self._take_release(server, message)
             case t.Copied(digest) if self.open is not None:
                 self._take_copied(self.open, server, digest)
+            case t.Ready(can_offer) if server in self._unready:
+                self._take_ready(server, can_offer)
             case t.BlownUp():
                 self._block_blew_up = True
                 if self.open is not None and self.open.record is None:
@@ -221,6 +231,15 @@ class Leader(Core):
     def _note_time(self, now: float) -> None:
         self.now = now
         self.measures.note_time(now)
+
+    def _take_ready(self, server: str, can_offer: bool) -> None:
+        self._unready.remove(server)
+        if not can_offer:
+            self.request("regroup")
+        if not self._unready and self._hands_on:
+            self.finished = True
+            self.log("finish", ending="regroup")
+            self.emit(HandOn())
 
     def _take_tally(self, server: str, tally: t.Tally) -> None:
         self.batching.note_tally(server, tally)
@@ -275,12 +294,11 @@ class Leader(Core):
     def note_deadline(self) -> None:
         self._has_deadline = True
 
-    def request(self, what: Request, urgent: bool = False) -> None:
-        """Asks for a stop or a regrouping.
+    def hurry(self) -> None:
+        """Has a regrouping leave a scoring under way to the next generation."""
+        self._is_urgent = True
 
-        An `urgent` regrouping leaves a scoring under way to the next generation.
-        """
-        self._is_urgent |= urgent
+    def request(self, what: Request) -> None:
         self._requests.add(what)
         if what == "stopped":
             self.evaluator.note_stop()
@@ -291,10 +309,17 @@ class Leader(Core):
             self.evaluator.lift_stop()
 
     @property
-    def _request(self) -> Request | None:
+    def _request(self) -> Exit | None:
         if "stopped" in self._requests:
             return "stopped"
         return "regroup" if self._requests and not self.puts_off_regrouping else None
+
+    @property
+    def _hands_on(self) -> bool:
+        """Whether the regrouping needs no checkpoint. Every other way out does."""
+        has_other_cause = self.has_diverged or self.measures.ending() or self.rounds.wants_rest
+        is_asked = self._requests == {"hand on"} and not self.puts_off_regrouping
+        return is_asked and self._has_new_work() and not has_other_cause
 
     def committed(self, now: float, holds_sum: bool = False) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
@@ -353,7 +378,7 @@ class Leader(Core):
         if not self._has_results and self.batching.total("results"):
             self._has_results = True
             self._sweep()
-        if not self.finished:
+        if not (self.finished or self._unready):
             self.evaluator.advance(now)
             self._advance()
         return self.take_effects()
@@ -395,9 +420,8 @@ class Leader(Core):
         return is_idle and self.open is None and not self._has_new_work()
 
     def _has_new_work(self) -> bool:
-        return (
-            self.batching.total("results") + self.batching.total("folded") > self._work_at_barrier
-        )
+        work = self.batching.total("results") + self.batching.total("folded")
+        return work > self._work_at_barrier or self._has_salvage
 
     def _offer_lanes(self, borrowers: Collection[str], grants: dict[str, int]) -> None:
         for server in borrowers:
@@ -486,13 +510,13 @@ class Leader(Core):
         situation = self._situation(ending, admitting, is_asked=request is not None)
         self._do(decide(situation), situation, ending)
 
-    def _ending(self, request: Request | None) -> Exit | None:
+    def _ending(self, request: Exit | None) -> Exit | None:
         """Returns that toward which this generation is going, if it is to take no more work."""
         if self.has_diverged:
             return "diverged"
         return self.measures.ending() or request or self._for_rounds()
 
-    def _request_in_force(self) -> Request | None:
+    def _request_in_force(self) -> Exit | None:
         """A regrouping has to wait for the scores anyway, so training goes on until they are in.
 
         Likewise for an open checkpoint, before whose commit it could not begin its own.
@@ -511,7 +535,15 @@ class Leader(Core):
     def _can_save(self, ending: Exit | None) -> bool:
         if ending == "diverged":
             return self.open is None and not self.evaluator.scoring
+        if self._has_salvage and not ending and self._awaits_scorers():
+            return False
         return self.open is None and not self.evaluator.holds_up_barrier(self.now)
+
+    def _awaits_scorers(self) -> bool:
+        """Tells whether offices may yet score the checkpoint that a salvage's will replace."""
+        must_score = self.evaluator.is_at_scored_start or not self.measures.record.trained
+        owes_score = self._start_unscored and must_score and self.measures.started_at is None
+        return owes_score or self._awaits_offices()
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
         batching, train, now = self.batching, self.job.train, self.now
@@ -556,6 +588,9 @@ class Leader(Core):
         if situation.is_at_rest and action is not Action.COLLECT:
             self._score_at_rest(ending)
         match action:
+            case Action.SAVE if ending and situation.is_idle and self._hands_on:
+                self._unready = set(self.servers)
+                self._close(merge=True)
             case Action.SAVE:
                 self._close(merge=True, barrier=True)
             case Action.MERGE:
@@ -594,6 +629,8 @@ class Leader(Core):
         return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None
 
     def _is_barrier_due(self, has_work: bool) -> bool:
+        if self._has_salvage:
+            return not self._awaits_scorers()
         for_a_score = self.evaluator.wants_checkpoint()
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
 
@@ -735,6 +772,7 @@ class Leader(Core):
             self._next_checkpoint, self._all_saved_at = number + 1, self.now
             self._start_unscored &= self.measures.started_at is None
             self._work_at_barrier = self._folded_at_barrier = 0
+            self._has_salvage = False
             self.evaluator.note_barrier(self.now)
             self.cadence.count_from(self.version, self.now)
 
@@ -779,17 +817,16 @@ class Leader(Core):
     def _merged(self, is_barrier: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""
         measures, evaluator, now = self.measures, self.evaluator, self.now
-        must_score = evaluator.is_at_scored_start or not measures.record.trained
-        owes_score = evaluator.holds_up_barrier(now) or (self._start_unscored and must_score)
         return t.Merged(
             self.version,
             self.merges,
             measures.tokens_before,
             measures.seconds,
             is_barrier,
-            not (owes_score or self.has_diverged),
+            not self.has_diverged,
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
             turns=dict(measures.crew.turns.by_office),
+            is_last=bool(self._unready),
         )
 
     def _wrap_up(self, ending: Exit) -> None:

@@ -31,6 +31,11 @@ class KeepScores(Effect):
 
 
 @dataclass(slots=True)
+class HandOn(Effect):
+    """Keep the scores, and end this generation. Every member has its last merge, for the next."""
+
+
+@dataclass(slots=True)
 class Finish(Effect):
     """End the job, or with "regroup" only this generation. Everything that can be saved is."""
 

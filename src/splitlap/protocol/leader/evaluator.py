@@ -543,7 +543,7 @@ class Evaluator:
         self._near_misses = self._near_misses + 1 if self._was_near_miss(scored, now) else 0
         is_due_again = 0 < self._near_misses <= MOST_TRIES
         self.due_at = now if is_due_again else max(now, self._began_at + gap)
-        if scores and not self._order.last:  # a salvage may replace it before any barrier
+        if scores and not self._order.last:  # the generation may fail before any barrier
             self.core.emit(KeepScores())
 
     def _was_near_miss(self, scored: Candidate, now: float) -> bool:

@@ -68,8 +68,10 @@ class Measures:
         accounts: dict[str, Account],
         now: float,
         was_over: bool = False,
+        start: Record | None = None,
     ) -> None:
-        """Follows the live `batching` and `accounts`."""
+        """Follows the live `batching` and `accounts`. The `start` may be later than `record`."""
+        start = start or record
         self.job, self.record, self.batching, self.accounts = job, record, batching, accounts
         self.now, self._cut_of = now, cache(job.cut_of)
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
@@ -79,13 +81,13 @@ class Measures:
         self.rounds = record.history.rounds
         self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
-        self.crew = (RoundCrew if self.is_in_round else Crew)(job, record, self.attendance)
+        self.crew = (RoundCrew if self.is_in_round else Crew)(job, start, self.attendance)
         self.owing_scores: set[str] = set()  # absent offices for which the ending waits
         self._running_since: float | None = None
-        self.tokens_before, self._saved_before = record.tokens_saved, record.saved
-        self._saved_before += sum(len(each.retired) for each in record.accounts.values())
-        self._seconds_before = record.seconds
-        self.limit_left_at_start = self.limit_left(record.tokens_saved)
+        self.tokens_before, self._saved_before = start.tokens_saved, start.saved
+        self._saved_before += sum(len(each.retired) for each in start.accounts.values())
+        self._seconds_before, self.missed_versions = start.seconds, start.missed_versions
+        self.limit_left_at_start = self.limit_left(start.tokens_saved)
         self.count_work()
 
     def note_time(self, now: float) -> None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection
 from math import inf
-from statistics import fmean, median_low
+from statistics import median_low
 
 from splitlap.protocol.status import ClientLoad
 from splitlap.protocol.tier_messages import Report
@@ -68,13 +68,6 @@ class Placement:
         """Lists servers that have lost all their clients, and were very slow when last busy."""
         slow = [s for s in self.servers if self.is_slow(s, now) and self.paces[s] > LAGGARD_FACTOR]
         return [server for server in slow if server not in owners.values()]
-
-    def share_held_up(self, now: float) -> float:
-        """Returns the share of their time that the others' lanes wait, while a server is slow."""
-        quick = [x.waits for server, x in self.reports.items() if not self.is_slow(server, now)]
-        if not 0 < len(quick) < len(self.reports):
-            return 0
-        return fmean(x.get("versions", 0) + x.get("exchange between servers", 0) for x in quick)
 
     def take_report(self, server: str, report: Report, now: float) -> None:
         self.reports[server] = report

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.failover_messages import Offer
 from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
@@ -84,8 +85,7 @@ class Open(Struct, frozen=True):
     has_same_settings: bool  # as the checkpoint that it starts from
     mark: int  # random
     at: float
-    salvage: "Save | None" = None  # the last generation's unsaved work, to commit and start from
-    score_in_seconds: float = 0  # after a salvage
+    salvage: Offer | None = None  # the last generation's unsaved work, from which this one goes on
 
 
 class Save(Struct, frozen=True):
@@ -226,10 +226,9 @@ def _step(state: State, step: Step) -> Commit:
     match step:
         case Open():
             _require_in_roster(state, step.members)
-            if step.salvage:
-                commit = _step(replace(state, commit=commit), step.salvage)
-                commit = replace(commit, running=False, score_in_seconds=step.score_in_seconds)
-            is_unbroken = step.has_same_settings and not commit.running
+            salvage, has_failed = step.salvage, commit.running
+            wait = salvage.score_in_seconds if salvage else commit.score_in_seconds
+            is_unbroken = step.has_same_settings and bool(salvage or not has_failed)
             return replace(
                 commit,
                 generation=commit.generation + 1,
@@ -237,11 +236,11 @@ def _step(state: State, step: Step) -> Commit:
                 leader=step.members[0],
                 model=step.model,
                 shape=step.shape,
-                rollbacks=commit.rollbacks + commit.running,
-                salvages=commit.salvages + bool(step.salvage),
+                rollbacks=commit.rollbacks + (has_failed and not salvage),
+                salvages=commit.salvages + bool(salvage and not salvage.is_planned),
                 running=True,
                 began_at=commit.began_at if commit.has_begun else step.at,
-                score_in_seconds=commit.score_in_seconds if is_unbroken else 0,
+                score_in_seconds=wait if is_unbroken else 0,
             )
         case Save():
             # `revoke` moves only what was committed before it.
