@@ -101,4 +101,4 @@ def _storm(seed: int, rng: Random) -> Result:
 
 def _of_any_size(scenario: Scenario, rng: Random) -> Scenario:
     """A large job takes a server back without a checkpoint."""
-    return rng.choice([scenario, replace(scenario, checkpoint_bytes=15 * 10**7)])
+    return rng.choice([scenario, replace(scenario, block_bytes=2**26, tier_rate=5e9)])

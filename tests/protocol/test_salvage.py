@@ -14,25 +14,24 @@ from splitlap.job import Train
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
-from splitlap.protocol.generation import Failover
+from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.ledger import Account, Record
-from splitlap.protocol.lifecycle.state import Reference
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.replication import Replication
 from splitlap.protocol.salvage import Gatherings, Unsaved
+from splitlap.protocol.shard.feed import Feed
 from splitlap.protocol.tier_messages import Close, Merged
 from splitlap.protocol.turns import Turns
 
 
 def a_ledger_is_taken_before_its_step(self, merged, real=Unsaved.told):
     self._accounts.update(merged.accounts)
-    real(self, merged)
+    return real(self, merged)
 
 
 def weights_are_taken_before_their_ledger(self, tensors, missed, real=Unsaved.stepped):
-    real(self, tensors, missed)
-    self.tensors = tensors
+    ready, self.tensors = real(self, tensors, missed), tensors
+    return ready
 
 
 def any_generation_is_offered(self, origin, *more, real=Unsaved.record):
@@ -54,21 +53,25 @@ def only_cuts_gather(self, close, real=Gatherings.close):
     return real(self, replace(close, versions_to_come=0))
 
 
-def one_copy_will_do(self, real=Failover._salvage):
-    if self.replication.holders:
-        self._open(tuple(self.replication.holders))
-    else:
-        real(self)
+def a_salvage_counts_as_saved(self, *given, salvage=None, real=Leader.__init__):
+    job, generation, record, *rest = given
+    start = replace(salvage, history=record.history) if salvage else record
+    real(self, job, generation, start, *rest)
+
+
+def a_salvage_is_scored_as_its_checkpoint(self, saved, news, real=Feed.go_on):
+    real(self, self.newest, news)
 
 
 MUTATIONS = {
-    "nothing is kept": (generation, "choose", lambda offers: None, "rolled back"),
+    "nothing is kept": (generation, "choose", lambda *_: None, "rolled back"),
     "an early ledger": (Unsaved, "told", a_ledger_is_taken_before_its_step, "is wrong about"),
     "early weights": (Unsaved, "stepped", weights_are_taken_before_their_ledger, "is wrong about"),
     "any generation": (Unsaved, "record", any_generation_is_offered, "saved"),
     "a late release": (MergeLedger, "note", a_release_counts_after_the_close, "is wrong about"),
     "no release": (MergeLedger, "close", a_release_is_overlooked, "is wrong about"),
-    "one copy": (Failover, "_salvage", one_copy_will_do, "copies"),
+    "saved too soon": (Leader, "__init__", a_salvage_counts_as_saved, "saved"),
+    "the wrong half": (Feed, "go_on", a_salvage_is_scored_as_its_checkpoint, "halves"),
     "any moments": (salvage, "_may_miss", lambda *_: True, "moments miss"),
     "no gathering": (Gatherings, "close", only_cuts_gather, "rolled back"),
 }
@@ -94,60 +97,123 @@ def test_the_simulator_notices(mutation, monkeypatch):
             return str(error)
         return ""
 
-    assert any(evidence in violation(seed) for seed in [*range(0, 24, 4), *range(1, 2000, 4)])
+    seeds = [*range(0, 24, 4), *range(1, 2000, 4)]
+    if mutation in ("saved too soon", "the wrong half"):  # which need jobs that end, and score
+        seeds = range(2, 400, 4)
+    assert any(evidence in violation(seed) for seed in seeds)
 
 
-def offer(version, digest="a", servers=4):
-    return f.Offer(version, digest, Reference(1, 1, "0" * 64), servers)
+def offer(version, digest="a", servers=4, rounding=""):
+    return f.Offer(version, digest, servers, rounding=rounding)
 
 
 @pytest.mark.parametrize(
-    ("offers", "version"),
+    ("offers", "version", "holders"),
     [
-        ([offer(8), offer(8), offer(6), offer(6)], 8),
-        ([offer(8), offer(6), offer(6)], 6),
-        ([offer(8), offer(6), None], None),
-        ([offer(8, servers=1)], 8),
-        ([offer(8), offer(8), offer(8, "b")], None),
-        ([offer(8), offer(8, "b"), offer(6), offer(6)], None),
-        ([offer(8), offer(8), f.Veto()], None),
+        ([offer(8), offer(8), offer(6), offer(6)], 8, "ab"),
+        ([offer(8), offer(6), offer(6)], 6, "bc"),
+        ([offer(8), offer(8, rounding="other"), offer(8), None], 8, "ac"),
+        ([offer(6), offer(6), None, None, offer(8), offer(8)], 6, "ab"),  # e and f are no members
+        ([offer(8), offer(6), None], None, ""),
+        ([offer(8, servers=1)], 8, "a"),
+        ([offer(8), offer(8), offer(8, "b")], None, ""),
+        ([offer(8), offer(8, "b"), offer(6), offer(6)], None, ""),
+        ([offer(8), offer(8), f.Veto()], None, ""),
     ],
 )
-def test_the_newest_merge_that_two_agree_on_is_kept_unless_any_has_a_doubt(offers, version):
-    chosen = salvage.choose(offers)
-    assert (chosen and chosen.version) == version
+def test_the_newest_merge_that_two_agree_on_is_kept_unless_any_has_a_doubt(
+    offers, version, holders
+):
+    chosen = salvage.choose(dict(zip("abcdef", offers, strict=False)), "abcd")
+    assert (chosen and chosen.offer.version) == version
+    assert not chosen or chosen.holders == tuple(holders)
 
 
-@pytest.mark.parametrize(("servers", "rollbacks"), [(3, 1), (4, 0)])
-@pytest.mark.parametrize("rank", [0, 1])
-def test_too_few_survivors_for_three_copies_roll_back_at_once(servers, rollbacks, rank):
-    world = run(world_of(servers), 20)
-    tier = world.tier.generation.members.values()
-    while any(each.unsaved.merged.is_barrier for each in tier):  # or there is nothing to salvage
+def with_unsaved_work(world):
+    tier = run(world, 20).tier.generation.members.values()
+    while any(each.unsaved.merged.is_barrier for each in tier):
         world.clock.step()
+    return world
+
+
+@pytest.mark.parametrize(("servers", "rollbacks"), [(2, 1), (3, 0), (4, 0)])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_two_survivors_keep_their_work_and_a_lone_one_rolls_back(servers, rollbacks, rank):
+    world = with_unsaved_work(world_of(servers))
     died_at = world.clock.now
     world.tier.crash(members(world)[rank], 100)
     assert times(run(world, died_at + 10), "resume", generation=2)[-1] < died_at + 2
     assert world.tier.rollbacks == rollbacks
 
 
-@pytest.mark.parametrize(("fault", "seconds"), [("fill_disk", 2), ("busy_disk", 8)])
-def test_survivors_whose_disks_fail_roll_back_and_train_on(fault, seconds):
-    world = run(world_of(4), 20)
+@pytest.mark.parametrize("fault", ["fill_disk", "busy_disk"])
+def test_survivors_train_on_at_once_though_a_disk_fails_and_call_nothing_saved(fault):
+    world = with_unsaved_work(world_of(4))
+    died_at, saved = world.clock.now, world.referee.newest
     getattr(world.tier, fault)(members(world)[2], 100)
     world.tier.crash(members(world)[1], 100)
-    assert times(run(world, 40), "resume", generation=2)[-1] < 20 + seconds
-    assert world.tier.rollbacks == 1
+    assert times(run(world, died_at + 20), "resume", generation=2)[-1] < died_at + 2
+    assert not world.tier.rollbacks and world.referee.newest is saved
+    assert world.tier.generation.leader.measures.saved == saved.record.saved
 
 
-def test_a_late_copy_of_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_number():
-    rules = run(world_of(4), 4).tier.generation.host.rules
-    rules.replication = Replication()
-    rules.replicate(7, 4)
-    asked = [each.server for each in rules.poll(4) if isinstance(each, f.AskToStore)]
-    rules.heard(asked[0], f.Stored(7, is_salvage=True), 4)
-    rules.heard(asked[1], f.Stored(7), 4)
-    assert rules.replication.holders == asked[1:2]
+def test_a_salvage_outlasts_deaths_that_come_before_its_checkpoint():
+    world = with_unsaved_work(world_of(6))
+    saved, versions = world.referee.newest, []
+    for _ in range(3):
+        lost = world.tier.generation
+        world.tier.crash(members(world)[1], 100)
+        while world.tier.generation is lost or not world.tier.generation.is_running:
+            world.clock.step()
+        versions.append(world.tier.generation.begins_from.record.version)
+    assert world.referee.newest is saved and not world.tier.rollbacks
+    assert saved.record.version < versions[0] == versions[-1]
+    assert run(world, world.clock.now + 10).referee.newest.record.version > versions[-1]
+
+
+def test_a_death_while_the_base_is_scored_keeps_the_work_and_the_base_gets_its_score():
+    offices = tuple(OfficeSpec(f"client-{n}", 400, 40, rtt=0.1) for n in range(4))
+    world = World(Scenario(JOB, offices, 4))
+    while not (world.tier.generation and len(world.tier.generation.replicas.shared) > 3):
+        world.clock.step()
+    assert world.tier.generation.leader.evaluator.holds_up_barrier(world.clock.now)
+    world.tier.crash(members(world)[1], 100)
+    assert world.run().status.losses[0].checkpoint == 0 == world.tier.rollbacks
+
+
+def test_offices_need_only_the_news_of_a_salvage():
+    world = with_unsaved_work(world_of(4))
+    world.tier.crash(members(world)[1], 100)
+    events = run(world, world.clock.now + 4).referee.events
+    blocks = [x for own in events.values() for x in own if x["event"] == "adopt"]
+    assert [x for x in blocks if (x["generation"], x["made_in"]) == (2, 1) and not x["whole"]]
+
+
+def large_job(servers=4):
+    offices = tuple(OfficeSpec(f"client-{n}", 10**5, 0, rtt=0.2) for n in range(8))
+    job = make_job(replace(JOB.train, batch=16, max_lag=2), every_seconds=200)
+    return World(Scenario(job, offices, servers, block_bytes=4 * 10**8, server_compute=0.3))
+
+
+def test_a_large_job_takes_a_server_back_without_a_save_or_a_fetch_in_the_way():
+    world = run(large_job(), 60)
+    world.tier.crash(members(world)[1], 40)
+    run(world, 200)
+    assert len(members(world)) == 4 and world.tier.failures == 1
+    assert world.referee.counts["hand on"] == 1
+    drained_at = max(at for at in times(world, "accept", generation=2))
+    assert min(times(world, "accept", generation=3)) - drained_at < 12
+    assert not times(world, "replay", generation=3)  # so nothing was undone
+
+
+def test_a_large_job_regroups_by_a_checkpoint_if_its_members_cannot_offer_their_merge(monkeypatch):
+    world = run(large_job(), 60)
+    world.tier.crash(members(world)[1], 40)
+    run(world, 95)
+    monkeypatch.setattr(Unsaved, "_may_go_on", False)
+    run(world, 200)
+    assert len(members(world)) == 4 and world.tier.failures == 1
+    assert not world.referee.counts["hand on"]
 
 
 def merge(number, lines=b"", **fields):
@@ -157,13 +223,13 @@ def merge(number, lines=b"", **fields):
 
 
 def record_after(*events):
-    unsaved = Unsaved((1,), 4)
+    unsaved = Unsaved((1,), 4, Record())
     for merged in events:
         if merged == "committed":
             unsaved.committed()
         else:
             unsaved.told(merged), unsaved.stepped(None)
-    return unsaved.record((1,), Record(), 1)
+    return unsaved.record((1,), Record())
 
 
 def test_no_merge_is_offered_that_the_leader_could_not_have_cut():
@@ -179,8 +245,11 @@ def test_a_ruin_that_the_leader_has_seen_is_not_salvaged():
 
 def test_a_salvage_after_a_turn_is_in_doubt_until_the_others_have_taught_again():
     turns = {"a": Turns(alone=2, last_mended_at=3)}
-    record = record_after(merge(1, turns=turns), merge(2))
-    assert record.turns == turns and record.handover(record.history).is_doubted
+    salvaged = record_after(merge(1, turns=turns), merge(2))
+    leader = Leader(JOB, 2, Record(), 1, ["server"], "model", 0, salvage=salvaged)
+    leader.set_roster(frozenset("ab"))
+    leader.evaluator.note_doubt(salvaged.accounts)
+    assert replace(salvaged, number=1).handover(leader.history).is_doubted
 
 
 def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():
@@ -196,7 +265,8 @@ def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight
     train = Train(optimizer=draw.choice(["soap", "adam"]))
     overstated = draw.choice([0, 1, 4])  # the leader's forecast
     while start.version < versions:
-        unsaved, gathered, gatherings = Unsaved((1,), 4), seen, Gatherings(train, start, 4)
+        unsaved, gathered = Unsaved((1,), 4, start), seen
+        gatherings = Gatherings(train, start, 4)
         for count in range(1, every + draw.randint(1, life)):
             to_come = overstated * max(0, versions - start.version - count)
             close = Close(1, 0, count % every == 0, None, versions_to_come=to_come)
@@ -204,7 +274,7 @@ def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight
                 gathered = seen + count if keeping.gathers else gathered
                 unsaved.told(merge(start.version + count))
                 unsaved.stepped(None, keeping.missed_versions)
-        start, seen = unsaved.record((1,), start, start.number + 1), gathered
+        start, seen = unsaved.record((1,), start), gathered
         assert 8 * (start.version - seen) <= max(start.version, versions if overstated else 0)
     assert 8 * seen >= 7 * start.version
 
@@ -224,11 +294,3 @@ def test_a_long_job_gathers_only_at_its_cuts_though_every_merge_can_be_saved(ver
 def test_under_an_older_leader_a_large_job_exchanges_nothing_for_a_salvage():
     rule = Gatherings(Train(optimizer="soap"), Record(), 4, pays_until=0)
     assert rule.close(Close(1, 0, True, None)) == (False, False, None)
-
-
-def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
-    offices = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.5) for n in range(4))
-    world = run(World(Scenario(make_job(JOB.train, every_seconds=100), offices, 4)), 60)
-    world.tier.busy_disk(members(world)[2], 20)
-    world.tier.crash(members(world)[1], 100)
-    assert times(run(world, 90), "resume", generation=2) and not world.tier.rollbacks

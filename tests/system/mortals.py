@@ -5,6 +5,7 @@ import os
 import signal
 import threading
 import time
+from contextlib import suppress
 
 import lenders
 from altered_nodes import folder_of, with_known_gradients
@@ -12,9 +13,10 @@ from altered_nodes import folder_of, with_known_gradients
 from splitlap.cli.main import main
 from splitlap.client.learner import Learner
 from splitlap.job import Job
+from splitlap.protocol import generation
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.lifecycle.commands import Open
-from splitlap.server.collective import Collective
+from splitlap.server.collective import Collective, CollectiveError
 from splitlap.server.copies import Copies
 from splitlap.server.member import Member
 from splitlap.server.replica import Replica
@@ -23,6 +25,8 @@ from splitlap.server.watch import Watch
 DEATHS = "deaths"  # beside the run's folder: a line for each, in their order
 IN_EXCHANGE, IN_MERGE = "a follower in an exchange", "the leader in a merge"
 STORING, COMMITTING = "a survivor that is to store", "the survivors' leader before its commit"
+RETURN = "no death, but a server that returns and gets the work from memory"
+MISSED = "missed"  # the others have begun without the dead, which stay down till then
 MERGES_A_LIFE = 6  # of a generation, before one of its servers dies
 FEWEST_MERGED = 20  # so that most merges' sums wait
 
@@ -31,7 +35,7 @@ def start(words, then=main):
     folder = folder_of(words)
     run, state = folder.parents[1], threading.local()
     deaths = (run.parent / DEATHS).read_text().splitlines()
-    now = {"merges": 0, "leads": False, "is_member": False}
+    now = {"merges": 0, "leads": False, "is_salvage": False}
 
     def next_death():
         return next((each for each in deaths if not (run / each).exists()), None)
@@ -42,7 +46,8 @@ def start(words, then=main):
                 (run / how).touch(exist_ok=False)
             except FileExistsError:
                 return
-            last_act()
+            with suppress(CollectiveError):  # the others may have hung up by now
+                last_act()
             now["log"]._writing.acquire()  # no thread may write between the cut and the kill
             os.truncate(folder / "events.jsonl", now["synced"])  # as a power cut would
             os.kill(os.getpid(), signal.SIGKILL)
@@ -50,13 +55,15 @@ def start(words, then=main):
     def begin(self, begun, *more, real=Member.__init__):
         real(self, begun, *more)
         self.log.sync()
-        now.update(merges=0, leads=folder.name == next(iter(begun.members)), is_member=True)
+        now.update(
+            merges=0, leads=folder.name == next(iter(begun.members)), is_salvage=bool(begun.salvage)
+        )
         now.update(log=self.log, synced=self.log.path.stat().st_size)
         now["fate"] = next_death()  # so that two deaths in exchanges end two generations
-
-    def close(self, real=Member.close):
-        now["is_member"] = False
-        return real(self)
+        if next_death() == RETURN and begun.salvage:
+            (run / MISSED).touch()
+            if begun.salvage.offer.is_planned and folder.name not in begun.salvage.holders:
+                (run / RETURN).touch()
 
     def merged(self, *given, real=Member._merged):
         now["merges"] += 1
@@ -82,7 +89,7 @@ def start(words, then=main):
         real(self, *tensors)
 
     async def keep(self, *given, real=Copies.keep):
-        if not now["is_member"]:
+        if now["is_salvage"]:
             die(STORING)
         return await real(self, *given)
 
@@ -93,10 +100,14 @@ def start(words, then=main):
 
     def forward(self, seq, real=Learner._forward):
         is_late = 2 * seq > self.snapshot.per_epoch * self.job.train.epochs
-        time.sleep(0.2 if is_late and next_death() else 0)
+        time.sleep({None: 0, RETURN: 2}.get(next_death(), 0.2) * is_late)
         return real(self, seq)
 
-    Member.__init__, Member.close, Member._merged = begin, close, merged
+    if RETURN in deaths:
+        generation.QUICK_SAVE_SECONDS = 0
+        while (folder / "events.jsonl").exists() and not (run / MISSED).exists():
+            time.sleep(0.05)
+    Member.__init__, Member._merged = begin, merged
     Replica._gather, Collective._transfer = gather, transfer
     Copies.keep, Watch.apply, Learner._forward = keep, apply, forward
     return then(words)
