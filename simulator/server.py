@@ -18,13 +18,14 @@ from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.ledger import BlockId
 from splitlap.protocol.messages import Block
-from splitlap.protocol.outage import MEMBERS_LEASE_SECONDS, knows_roster
+from splitlap.protocol.outage import knows_roster
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard.kept import Kept
 
 DIAL_SECONDS = 2.0
 PROBE_SECONDS = 1.5
 SOURCE_PATIENCE_SECONDS = 5.0
+REBUILT_BYTES_A_SECOND = 5e8
 
 
 @dataclass
@@ -128,9 +129,7 @@ class Server:
             self._carry_out(effect)
 
     def _carry_out(self, effect: Effect) -> None:
-        # A periodic renewal draws nothing, or its period would decide every seed's history.
-        jitter = 2 if isinstance(effect, f.RenewMembers) else self.rng.uniform(1, 3)
-        soon = partial(self.term.after, self.tier.scenario.tier_delay * jitter)
+        soon = partial(self.term.after, self.tier.scenario.tier_delay * self.rng.uniform(1, 3))
         match effect:
             case Log():
                 self.tier.referee.record(self.name, self.rules.view.generation, effect)
@@ -140,8 +139,6 @@ class Server:
                 soon(self._renew, inquires)
             case f.Release(holder) if self.clock.now >= self.machine.registry_lost_until:
                 self.process.after(self.network.delay(), self.registry.release, holder)
-            case f.RenewMembers(asked_at):
-                soon(self._renew_members, asked_at)
             case f.Follow(leader, join):
                 soon(self._dial, leader, join)
             case f.Prepare():
@@ -173,9 +170,6 @@ class Server:
         if self.member:
             self.member.close()
             self.lobby.keep(self.member)
-            if self.clock.now >= self.machine.registry_lost_until:
-                leases, number = self.registry.members_until, self.member.generation
-                leases[number] = min(leases[number], self.clock.now)
         self.member, self._leads, self._early = None, None, []
         while self.links:
             self.links.popitem()[1].close()
@@ -207,14 +201,6 @@ class Server:
         if answers:
             self.rules.unreached_by(self.registry.unreached_by(self.name) if inquires else ())
         self.tell_rules(self.rules.elected, self.registry.hold(self.name) if answers else None)
-
-    def _renew_members(self, asked_at: float) -> None:
-        if self.clock.now >= self.machine.registry_lost_until:
-            self._hold_members()
-            self.rules.members_renewed(asked_at)
-
-    def _hold_members(self) -> None:
-        self.registry.members_until[self.commit.generation] = self.clock.now + MEMBERS_LEASE_SECONDS
 
     # Links.
 
@@ -332,7 +318,7 @@ class Server:
     def _find(self, reference: Reference | None, then: Callable[[bool], None]) -> None:
         machine, size, now = self.machine, self.tier.scenario.checkpoint_bytes, self.clock.now
         if reference is None or reference in machine.memory:
-            self.term.after(0, then, True)
+            self.term.after(size / REBUILT_BYTES_A_SECOND, then, True)
             return
         reading = machine.disk_seconds(size) if reference in machine.disk else None
         sources = [
@@ -390,7 +376,6 @@ class Server:
     def _open(self, members: list[str], salvage: f.Salvage | None) -> None:
         def begin() -> None:
             salvaged = self._checked(salvage, before) if salvage else None
-            self._hold_members()
             generation = Generation(self, members, before, salvage, salvaged)
             self.tier.generation = generation
             for server in members[1:]:

@@ -8,7 +8,7 @@ from test_failover import JOB, members, run, times, world_of
 
 from simulator.deaths import simulate_deaths
 from simulator.referee import Violation
-from simulator.scenario import OfficeSpec, Scenario, make_job
+from simulator.scenario import Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.operator.audit import audit_events
@@ -104,7 +104,7 @@ def test_the_simulator_notices(mutation, monkeypatch):
 
 
 def offer(version, digest="a", servers=4, rounding=""):
-    return f.Offer(version, digest, servers, rounding=rounding)
+    return f.Offer(version, digest, None, servers, rounding=rounding)
 
 
 @pytest.mark.parametrize(
@@ -172,13 +172,12 @@ def test_a_salvage_outlasts_deaths_that_come_before_its_checkpoint():
 
 
 def test_a_death_while_the_base_is_scored_keeps_the_work_and_the_base_gets_its_score():
-    offices = tuple(OfficeSpec(f"client-{n}", 400, 40, rtt=0.1) for n in range(4))
-    world = World(Scenario(JOB, offices, 4))
-    while not (world.tier.generation and len(world.tier.generation.replicas.shared) > 3):
-        world.clock.step()
-    assert world.tier.generation.leader.evaluator.holds_up_barrier(world.clock.now)
+    scorers = tuple(OfficeSpec(f"client-{n}", 100, 1, rtt=8 if n else 0.1) for n in range(4))
+    world = run(World(Scenario(JOB, scorers, 4, (Fault("lose_connection", 1e9),))), 8)
+    assert times(world, "share") and not times(world, "commit")
     world.tier.crash(members(world)[1], 100)
-    assert world.run().status.losses[0].checkpoint == 0 == world.tier.rollbacks
+    assert len(members(run(world, 30))) == 3 and not world.tier.rollbacks
+    assert run(world, 200).tier.generation.leader.history.points[0].checkpoint == 0
 
 
 def test_offices_need_only_the_news_of_a_salvage():

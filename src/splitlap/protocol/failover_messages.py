@@ -9,6 +9,7 @@ import msgspec
 from splitlap.job import Job
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.messages import Message
+from splitlap.protocol.tier_messages import Retired
 
 SILENCE_SECONDS = 6.0  # after which a link between servers is broken
 HEARTBEAT_SECONDS = 0.5
@@ -70,8 +71,10 @@ class Offer(Message, frozen=True):
 
     version: int
     digest: str  # of the ledger and the weights
+    reference: Retired
     servers: int  # in its generation
     score_in_seconds: float = 0
+    lines: Retired = None
     rounding: str = ""  # a digest of the block that offices hold, in which processors may differ
     is_planned: bool = False  # its generation ended there in good order
 
@@ -136,13 +139,6 @@ class Renew(Effect):
     """The leader's lease. Answer with `elected`."""
 
     inquires: bool = False  # say first, with `unreached_by`, who has failed to dial this server
-
-
-@dataclass(slots=True)
-class RenewMembers(Effect):
-    """The lease that names the members. If that works, answer with `members_renewed`."""
-
-    asked_at: float
 
 
 @dataclass(slots=True)

@@ -135,7 +135,7 @@ class Unsaved(Generic[T]):
     def offer(self, record: Record, digest: str, rounding: str = "") -> f.Offer:
         wait = self.merged.score_in_seconds if self.merged else 0
         is_planned = bool(self.merged and self.merged.is_last)
-        return f.Offer(record.version, digest, self.servers, wait, rounding, is_planned)
+        return f.Offer(record.version, digest, None, self.servers, wait, None, rounding, is_planned)
 
     @property
     def _may_go_on(self) -> bool:

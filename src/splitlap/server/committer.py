@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import cast
 
@@ -14,6 +14,7 @@ from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Log
+from splitlap.protocol.evaluation import History
 from splitlap.protocol.failover_messages import Salvage
 from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.leader.core import Leader
@@ -121,6 +122,18 @@ async def open_generation(
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
     return replace(begin, salvage=salvage)
+
+
+def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterable[int]) -> Save:
+    return Save(
+        kept,
+        job.checkpoint.keep,
+        frozenset(pinned),
+        history.best_checkpoint,
+        frozenset(record.history.to_keep | history.to_keep),
+        has_work=bool(record.merged),
+        model=record.handover(history),
+    )
 
 
 class Committer:
@@ -270,16 +283,7 @@ class Committer:
         self, reference: Reference, holders: tuple[str, ...], effect: Persist
     ) -> None:
         kept, history = Kept(reference, holders), self.leader.history
-        save = Save(
-            kept,
-            self.job.checkpoint.keep,
-            frozenset(effect.keep),
-            history.best_checkpoint,
-            frozenset(effect.record.history.to_keep | history.to_keep),
-            has_work=bool(effect.record.merged),
-            model=effect.record.handover(history),
-        )
-        await self.watch.apply(save)
+        await self.watch.apply(_save(kept, self.job, effect.record, history, effect.keep))
 
     async def _keep_scores(self) -> None:
         async with self._swapping:

@@ -19,7 +19,7 @@ from splitlap.protocol.failover_messages import Join as Join
 from splitlap.protocol.messages import Message
 from splitlap.protocol.salvage import EVER
 from splitlap.protocol.status import Ending, Status
-from splitlap.protocol.tier_messages import ToLeaderMessage, ToShardMessage
+from splitlap.protocol.tier_messages import Retired, ToLeaderMessage, ToShardMessage
 from splitlap.storage.checkpoints import TENSORS, Reference, copy_name
 from splitlap.storage.commit import Commit, Kept
 from splitlap.storage.room import Allocate, Buffer, on_heap
@@ -68,6 +68,7 @@ class ProbePeers(Message, frozen=True):
     servers: tuple[str, ...]
     newest: Reference | None
     padding: bytes = PADDING
+    failed: Retired = None  # from a leader of release 0.4.0, which could use no offer of ours
     unsaved_by: Commit | None = None  # the record, if its generation left work to offer
 
 
