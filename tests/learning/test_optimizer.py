@@ -16,7 +16,8 @@ from splitlap.learning.optimizer import (
     server_step,
     shared_step,
 )
-from splitlap.learning.step_size import WARM_UP_STEPS, schedule
+from splitlap.learning.step_size import WARM_UP_STEPS
+from splitlap.planning.schedule import schedule
 from splitlap.server.model_check import check_optimizer
 from splitlap.storage.contents import read_sealed, to_file
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from test_protocol_scenarios import events, offices, train
 
 from simulator import generation
-from simulator.absences import WithSpares, simulate_absences
+from simulator.absences import OfficeHours, WithSpares, draw_absences, simulate_absences
 from simulator.connection import Connection
 from simulator.office import Learner
 from simulator.referee import Referee, Violation
@@ -477,12 +477,19 @@ def test_offices_that_wait_for_each_others_anchors_send_their_own(seed):
     assert len({each["client"] for each in events(result, "recall")}) > 1
 
 
-@FINISHED_AND_UNHELD
 def test_a_finished_office_that_holds_nothing_out_is_cleared_after_a_restart():
-    status = simulate_absences(281).status
-    assert status.ending == "complete"
-    if status.is_doubted:
-        raise Withheld(status.notice)
+    status = simulate_absences(281).status  # one server dies, and then the one with the spares
+    assert status.ending == "complete" and not status.is_doubted
+
+
+@pytest.mark.parametrize("schedule", ["linear", "constant"])
+def test_a_last_few_steps_without_anchors_raise_a_doubt_only_at_the_full_rate(schedule):
+    scenario = draw_absences(281)
+    job = replace(scenario.job, train=replace(scenario.job.train, schedule=schedule))
+    others = (each for each in scenario.faults if each.kind != "crash_server")
+    faults = *others, *(Fault("crash_server", 390, 2, server) for server in (0, 1))
+    status = OfficeHours(dataclasses.replace(scenario, job=job, faults=faults)).run().status
+    assert status.ending == "complete" and status.is_doubted == (schedule == "constant")
 
 
 def test_most_offices_do_not_wait_for_the_lost_anchors_of_one_that_worked_beside_them():

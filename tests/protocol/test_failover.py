@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from simulator import tier
+from simulator import links, tier
 from simulator.referee import Violation
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, draw, make_job
 from simulator.world import World
@@ -154,6 +154,25 @@ def test_the_referee_notices_a_drain_that_never_ends():
     world.tier.regroup()
     with pytest.raises(Violation, match="a drain took"):
         run(world, 60)
+
+
+def notices_until(world, seconds):
+    said = set()
+    while world.clock.now < seconds:
+        world.clock.step()
+        said.add(world.tier.generation.host.rules.notice)
+    return " ".join(said)
+
+
+def test_no_disk_is_blamed_for_the_time_that_its_server_was_down():
+    said = notices_until(run(world_of(3, Fault("crash_server", 10, 40, 1)), 5), 70)
+    assert "Nothing is being saved" in said and "Check the disks" not in said
+
+
+def test_no_disk_is_blamed_for_a_large_checkpoints_usual_time(monkeypatch):
+    monkeypatch.setattr(links, "DISK_BYTES_A_SECOND", 6e7)
+    world = run(large_job(), 100)
+    assert "Check the disks" not in notices_until(world, 200) and times(world, "commit")
 
 
 def test_the_status_says_when_a_save_is_late_and_training_goes_on():

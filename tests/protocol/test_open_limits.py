@@ -13,7 +13,7 @@ from simulator import tier
 from simulator.scenario import Scenario
 from simulator.world import World
 from splitlap.protocol.lifecycle.retention import left_on_server
-from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, Restore
 
 
 class StillOpen(Exception):
@@ -60,12 +60,24 @@ def test_stops_hold_few_checkpoints_though_no_server_can_load_them():
     expect(len(history.held) <= 4)
 
 
-@fails("a commit that a restore has undone leaves the same traces")
-def test_a_copy_that_was_never_committed_is_no_stray_after_an_absence():
+def scene_of_a_copy_that_was_never_committed():
     own, saved = Reference(1, 1, "a" * 64), Reference(1, 2, "b" * 64)
     seen = Commit(generation=1)
     now = replace(seen, generation=2, checkpoints=(Kept(saved, ()),), next_checkpoint=2).after(seen)
-    scene = {seen.job: [own]}, [KeptJob(seen, job())], [KeptJob(now, job())]
+    return {seen.job: [own]}, [KeptJob(seen, job())], [KeptJob(now, job())]
+
+
+def test_a_leader_that_was_cut_off_keeps_no_copy_that_it_never_called_saved():
+    found, old, (new,) = scene_of_a_copy_that_was_never_committed()
+    (own,) = found.values()
+    assert not left_on_server(found, old, [new], was_away=True, unannounced=own)
+    recovered = replace(new, commit=replace(new.commit, restores=(Restore(1, 1, 7),)))
+    assert left_on_server(found, old, [recovered], was_away=True, unannounced=own) == {*own}
+
+
+@fails("a commit that a restore has undone leaves the same traces")
+def test_a_followers_copy_that_was_never_committed_is_no_stray_after_an_absence():
+    scene = scene_of_a_copy_that_was_never_committed()
     assert not left_on_server(*scene, was_away=False)
     expect(not left_on_server(*scene, was_away=True))
 

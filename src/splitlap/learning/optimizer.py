@@ -27,8 +27,9 @@ from splitlap.job import Job, Train
 from splitlap.learning.layout import Layout, first_layers_a, is_a
 from splitlap.learning.rare_steps import COUNTS, RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
-from splitlap.learning.step_size import Pace, Step, Sums, schedule, step_size, warm_up
+from splitlap.learning.step_size import Pace, Step, Sums, step_size, warm_up
 from splitlap.learning.threads import executor
+from splitlap.planning.schedule import schedule
 
 BETAS = (0.9, 0.999)
 SOAP_MOMENTUM = 0.6

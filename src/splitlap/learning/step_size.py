@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from splitlap.job import Job, Train
 from splitlap.planning.recipe import NOISE_POWER, calm, harmless_lag, noise, trip_tokens
+from splitlap.planning.schedule import schedule
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
 WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most
@@ -120,16 +121,6 @@ def _of_merge(job: Job, sums: Sums, factors: Factors, width: int) -> tuple[Step,
 
 def _warm_rate(factors: Factors) -> float:
     return math.prod(factors._replace(warm_up=1))
-
-
-def schedule(train: Train, progress: float) -> float:
-    """None ends at zero, so that text which arrives after the expected end still counts."""
-    progress = min(1.0, max(0.0, progress))
-    if train.schedule == "linear":
-        return min(1.0, max(0.02, (1 - progress) / 0.8))
-    if train.schedule == "cosine":
-        return 0.55 + 0.45 * math.cos(math.pi * progress)
-    return 1.0
 
 
 def warm_up(train: Train, number: float, shared: bool) -> float:

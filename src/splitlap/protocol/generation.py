@@ -124,7 +124,8 @@ class Failover(Core):
 
     @property
     def notice(self) -> str:
-        parts = [*self.lineup.notices(self.now), self.replication.notice(self.now)]
+        usual = max(self._save_seconds, self.lineup.save_seconds)
+        parts = [*self.lineup.notices(self.now), self.replication.notice(self.now, usual)]
         if self.leader is not None:
             parts.append(self.replication.site_notice(self.view.sites, self._together))
         if self._rides_outage:

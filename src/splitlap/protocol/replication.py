@@ -62,7 +62,7 @@ class Replication:
         self._needed = COPIES
         self._awaits_site = False
         self._last_holders: list[str] = []
-        self._began_at = 0.0
+        self._began_at = self._polled_at = 0.0
         self._patience = LEAST_PATIENCE_SECONDS
         self._asked_at: dict[str, float] = {}  # of those that have yet to answer
         self._problems: dict[str, tuple[float, str]] = {}
@@ -106,6 +106,9 @@ class Replication:
     ) -> list[str]:
         """Picks who is to store a copy now, of all reachable `servers`, the best first."""
         self._needed = min(COPIES, roster_size)
+        if (paused := now - self._polled_at) > RETRY_SECONDS:  # which is no disk's fault
+            self._asked_at = {server: at + paused for server, at in self._asked_at.items()}
+        self._polled_at = now
         others = [server for server in servers if server not in self.holders]
         hopeful = [server for server in others if server not in self._problems]
         is_stuck = len(self.holders) + len(hopeful) < self._needed
@@ -141,14 +144,16 @@ class Replication:
                 )
         return ""
 
-    def notice(self, now: float) -> str:
+    def notice(self, now: float, usual_seconds: float = 0) -> str:
+        """Blames a server only for its own time, beyond what a checkpoint of this size takes."""
         count = f"checkpoint {self.checkpoint} has {len(self.holders)} of {self._needed} copies"
         if len(self.holders) >= self._needed:
             count = f"checkpoint {self.checkpoint} is at only one site"
         if self.stuck_since <= now:
             causes = "; ".join(f"{server}: {why}" for server, (_, why) in self._problems.items())
             return f"Nothing is being saved: {count} ({causes or 'too few servers are up'})."
-        if self.is_late(now):
-            awaited, seconds = ", ".join(sorted(self._asked_at)), now - self._began_at
-            return f"Saving is late: {count} after {seconds:.0f} s. Check the disks of {awaited}."
+        since = self._polled_at - LATE_SECONDS - usual_seconds
+        if late := sorted(server for server, at in self._asked_at.items() if at < since):
+            seconds, names = now - self._began_at, ", ".join(late)
+            return f"Saving is late: {count} after {seconds:.0f} s. Check the disks of {names}."
         return ""

@@ -193,6 +193,8 @@ class Weigh(Message, frozen=True):
 
 
 class Recall(Message, frozen=True):
+    """Get that office's anchors: from a spare, and what that lacks from the office."""
+
     client: str
     shift: Retired = 0
     share: Retired = 0.0

@@ -272,11 +272,12 @@ class Committer:
         for server in self.leader.servers:
             self._send(server, sealed)
         self.reference, self._holders = reference, asyncio.Future()
-        self._replicate(reference.number)
-        holders = await self._holders
-        async with self._swapping:
-            await self._commit(reference, holders, effect)
-            self.leader.committed(time.monotonic(), is_holding)
+        with self.watch.committing(reference):
+            self._replicate(reference.number)
+            holders = await self._holders
+            async with self._swapping:
+                await self._commit(reference, holders, effect)
+                self.leader.committed(time.monotonic(), is_holding)
         self.poller.now()
 
     async def _commit(

@@ -6,8 +6,9 @@ import math
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -124,6 +125,13 @@ class Watch:
     async def settled_record(self) -> RegistryCopy | None:
         """Returns `record` once the last poll has reached it."""
         return await asyncio.wrap_future(self._disk.submit(lambda: self.record))
+
+    @contextmanager
+    def committing(self, reference: Reference) -> Iterator[None]:
+        """Covers a leader's checkpoint up to its commit. If that is cut short, it was not saved."""
+        self._witness.unannounced |= {reference}
+        yield
+        self._witness.unannounced -= {reference}
 
     async def strays(self) -> tuple[Reference, ...]:
         if not (self.record and self.record.strays):

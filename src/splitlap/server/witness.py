@@ -87,6 +87,7 @@ class Witness:
             copy = None
         self._written = self._latest = copy
         self.record: RegistryCopy | None = None  # the latest with its strays, written or not
+        self.unannounced: frozenset[Reference] = frozenset()  # see `left_on_server`
         self.newest = Commit()
         self._kept_at = self._recorded_at = -math.inf  # of `_latest`, and of `record`
         self.asked_at = math.inf  # when the latest look began
@@ -238,7 +239,7 @@ class Witness:
                 self._declines_stamp = keep_declines(self._folder, declines)
                 self._kept_declines = declines
         with suppress(OSError):  # the next look tries again
-            strays = server_strays(self._folder, old, new, was_away)
+            strays = server_strays(self._folder, old, new, was_away, self.unannounced)
             self._recorded_at = kept_at
             self.record = new = replace(new, strays=strays, declines_stamp=self._declines_stamp)
             if new != self._written:

@@ -5,7 +5,7 @@ such a folder is adopted: what the registry does not list stays there, as strays
 """
 
 import logging
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 from splitlap.errors import UserError
@@ -91,10 +91,14 @@ class _Found(Mapping[str, list[Reference]]):
 
 
 def server_strays(
-    folder: Path, old: RegistryCopy | None, new: RegistryCopy, was_away: bool
+    folder: Path,
+    old: RegistryCopy | None,
+    new: RegistryCopy,
+    was_away: bool,
+    unannounced: Collection[Reference] = (),
 ) -> tuple[Reference, ...]:
     """Finds the strays of `new`, which takes the place of `old` in this folder."""
-    left = left_on_server(_Found(folder), old.jobs if old else (), new.jobs, was_away)
+    left = left_on_server(_Found(folder), old.jobs if old else (), new.jobs, was_away, unannounced)
     return _strays(folder, old, new, left)
 
 

@@ -58,6 +58,7 @@ class Anchoring:
 
     def take(self, server: str, report: t.Anchored) -> None:
         """An office's newest anchors stand for it, and those at any other server go."""
+        is_last_to_report = self._held.keys() ^ self.servers == {server}
         before, self._held[server] = self._held.get(server, frozenset()), report.offices
         for office in before - report.offices:
             if self.holders.get(office) == server:
@@ -69,6 +70,8 @@ class Anchoring:
             if not (office in report.inherited and has_holder):
                 self.holders[office] = server
         self._take_spares(server, report)
+        if is_last_to_report:
+            self._call_up_spares()
         self.recalled |= self.asked & {report.recalled} - report.offices
         self.asked.discard(report.recalled)
         self.measures.crew.outdate()
@@ -80,6 +83,12 @@ class Anchoring:
                 del self.holders[office]
         for office in report.spares - before:
             self.holders.setdefault(office, server)
+
+    def _call_up_spares(self) -> None:
+        """Makes an original of each whose own is gone, so that it gets a spare in its turn."""
+        for office, server in sorted(self.holders.items()):
+            if office not in self._held[server]:
+                self.core.emit(ToShard(server, t.Recall(office)))
 
     def note_release(self, office: str) -> None:
         self.asked.discard(office)

@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 from splitlap.job import Job
 from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
+from splitlap.planning.schedule import schedule
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.leader.turn_book import TurnBook
 from splitlap.protocol.ledger import Record
@@ -245,7 +246,8 @@ class Crew:
         stakes = {x: _stake(work.sizes[x], steps[x], progress) for x in idle if steps[x]}
         in_turn = {office for office in stakes if is_minority or self._is_set_apart(office)}
         missing = self._missing(in_turn, lacking, roll)
-        unheld = self.turns.unheld(lacking & missing, text)
+        rate = schedule(self._job.train, 1 - self._to_come(crew, work))
+        unheld = self.turns.unheld(lacking & missing, text, rate)
         self.turns.note_missing(missing, unheld, self._forgone(unheld, crew, work, stakes))
         self.turns.count_back(self._members, self._ready)
         if self.has_anchors:

@@ -21,7 +21,7 @@ class TurnBook:
         self._versions = 0
         self._last_made_at: Counter[str] = Counter()  # each one's last step, in those versions
         self._missing: dict[str, bool] = {}  # the open turn, and whether anchors hold each
-        self._lacking_since: dict[str, int] = {}  # all offices' steps, when each one's lack began
+        self._lacking_since: dict[str, tuple[int, float]] = {}  # all steps then, and the rate
         self._forgone: set[str] = set()  # finished, and the crew trains without their anchors
 
     @property
@@ -59,11 +59,16 @@ class TurnBook:
         if 2 * sum(sizes.get(office, 0) for office in self._unmixed) > sum(sizes.values()):
             self._unmixed.clear()
 
-    def unheld(self, lacking: set[str], text: int) -> set[str]:
-        """Leaves out those that the crew has hardly trained without, as when all reconnect."""
+    def unheld(self, lacking: set[str], text: int, rate: float) -> set[str]:
+        """Leaves out those that the crew has hardly trained without, as when all reconnect.
+
+        Steps count by the share of the `rate` that is left, since the last ones change little.
+        """
         steps = sum(self.steps.values())
-        self._lacking_since = {x: self._lacking_since.get(x, steps) for x in lacking}
-        return {x for x, since in self._lacking_since.items() if steps - since > LITTLE * text}
+        began = {x: self._lacking_since.get(x, (steps, rate)) for x in lacking}
+        self._lacking_since = {x: (since, max(most, rate)) for x, (since, most) in began.items()}
+        moved = {x: (steps - since) * most for x, (since, most) in self._lacking_since.items()}
+        return {office for office in lacking if moved[office] > LITTLE * text}
 
     def note_missing(self, offices: set[str], unheld: set[str], forgone: set[str]) -> None:
         """These offices miss each version from now on."""

@@ -80,9 +80,16 @@ def is_newer(copy: Reference, commit: Commit) -> bool:
 
 
 def left_on_server(
-    found: Found, old: Sequence[KeptJob], new: Sequence[KeptJob], was_away: bool
+    found: Found,
+    old: Sequence[KeptJob],
+    new: Sequence[KeptJob],
+    was_away: bool,
+    unannounced: Collection[Reference] = (),
 ) -> set[Reference]:
-    """Finds what a server's new record may have left behind. The current job comes last in each."""
+    """Finds what a server's new record may have left behind. The current job comes last in each.
+
+    It led the `unannounced` checkpoints, and saw no commit of them, so none was ever called saved.
+    """
     if not old or old[-1].commit.recovered_at != new[-1].commit.recovered_at:
         listed = {kept.reference for job in old for kept in job.commit.checkpoints}
         return listed.union(*found.values())
@@ -95,7 +102,9 @@ def left_on_server(
         if not descends:  # servers that knew no better have saved past it, on an outdated registry
             left |= {x for x in found.get(seen.job, ()) if x.number <= seen.next_checkpoint}
         if was_away or commit.restores != seen.restores:
-            left |= {x for x in found.get(seen.job, ()) if _may_be_lost(x, seen, commit)}
+            unsaved = unannounced if commit.restores == seen.restores else ()
+            copies = without(found.get(seen.job, ()), unsaved)
+            left |= {each for each in copies if _may_be_lost(each, seen, commit)}
     return left
 
 

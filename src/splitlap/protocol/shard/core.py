@@ -232,6 +232,7 @@ class Shard(Core):
                         self.scoring.leave_out(session)
                     self.desk.review(session)
             case t.Recall(client):
+                self.anchors.kept.call_up([client])
                 for session in self._sessions_of(client):
                     self.anchors.recall(session)
             case t.Committed():
