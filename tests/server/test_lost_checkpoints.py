@@ -201,7 +201,9 @@ async def leading(tier, **fields):
     await tier.look()
     await node.watch.take_commit()
     begin = Begin(1, node.watch.job, {"a": ""}, tier.kept[-1].reference, False)
-    return Committer(begin, start, Mock(), node.watch, Mock(), node.copies, Mock(), Mock())
+    return Committer(
+        begin, start, Mock(salvage=None), node.watch, Mock(), node.copies, Mock(), Mock()
+    )
 
 
 @pytest.mark.parametrize("damaged", ["abc", "ab"])
