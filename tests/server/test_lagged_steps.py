@@ -1,5 +1,7 @@
-"""A step of the server block is shorter when its gradients lag by more than the rate bears."""
+"""Part of a step of the server block is deferred when its gradients lag."""
 
+from collections import deque
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -20,7 +22,7 @@ GRADIENT = 1e-4 * torch.randn(LAYOUT.size, generator=torch.Generator().manual_se
 
 def step_length(lags, optimizer="soap"):
     """Each server has one trip, with its own lag."""
-    job = Job(Model("unused"), train=Train(learning_rate=1.25e-3, optimizer=optimizer))
+    job = Job(Model("unused"), train=Train(learning_rate=1.25e-3, optimizer=optimizer, max_lag=4))
 
     def work(collective):
         replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None)
@@ -33,28 +35,52 @@ def step_length(lags, optimizer="soap"):
     return length
 
 
-@pytest.mark.parametrize(("lags", "share"), [((0, 2), 1), ((2, 2), 1 / 2), ((2, 4), 1 / 3)])
-def test_the_rate_times_the_tiers_mean_lag_stays_within_its_bound(lags, share):
-    assert step_length(lags) == pytest.approx(share * step_length((0, 0)), rel=0.01)
+@pytest.mark.parametrize(("lags", "share"), [((0, 2), 1 / 3), ((2, 2), 1 / 5), ((2, 4), 1 / 7)])
+def test_the_tiers_mean_lag_decides_how_much_of_a_step_is_taken_at_once(lags, share):
+    first = share + (1 - share) / 40
+    assert step_length(lags) == pytest.approx(first * step_length((0, 0)), rel=0.01)
     assert step_length(lags, "sgd") == step_length((0, 0), "sgd")
 
 
-def test_that_bound_is_lower_for_a_large_batch():
-    job = Job(Model("unused"), train=Train(learning_rate=1.25e-3, optimizer="soap", batch=128))
-    assert [server_step(job, 0, 2**16, 1, lag).rate for lag in (0, 1)] == [1.25e-3, 6.25e-4]
+def descent(lag, steps, gradient_at, defers=True):
+    """Returns the weights after each step, on gradients that are `lag` versions old."""
+    job = Job(Model("unused"), train=Train(learning_rate=1e-3, optimizer="soap", max_lag=2))
+    optimizer, step = BlockOptimizer(LAYOUT, job), server_step(job, 0, 1, 1, lag)
+    step = step if defers else replace(step, at_once=1)
+    recent, path = deque([torch.zeros(LAYOUT.size)], lag + 1), []
+    for _ in range(steps):
+        recent.append(recent[-1] + optimizer.change(gradient_at(recent[0]), step))
+        path.append(recent[-1])
+    return torch.stack(path)
 
 
-def steady_steps(max_lag, lag):
-    """Returns their lengths over the rate, in a large batch whose gradient keeps its sign."""
+def test_a_flat_direction_gets_the_whole_rate_at_any_lag():
+    exact, lagging = (descent(lag, 120, lambda _: GRADIENT).diff(dim=0)[-1] for lag in (0, 2))
+    assert float(lagging.norm()) == pytest.approx(float(exact.norm()), rel=0.02)
+
+
+def test_a_steep_direction_that_is_spread_over_all_weights_swings_less_for_it():
+    def swing(defers):
+        noise = torch.Generator().manual_seed(0)
+
+        def gradient_at(weights):
+            steep = 1.5e5 * GRADIENT * (GRADIENT @ weights) / GRADIENT.norm() / LAYOUT.size
+            return steep + 1e-3 * torch.randn(LAYOUT.size, generator=noise)
+
+        return (descent(2, 300, gradient_at, defers)[100:] @ GRADIENT).square().mean()
+
+    assert swing(defers=False) > 3 * swing(defers=True)
+
+
+def steady_step(max_lag):
+    """Returns its length, in a large batch whose gradient keeps its sign."""
     job = Job(Model("unused"), train=Train(learning_rate=1e-3, optimizer="soap", max_lag=max_lag))
-    optimizer, step = BlockOptimizer(LAYOUT, job), server_step(job, 0, 2**16, 1, lag)
-    return [optimizer.change(2**23 * GRADIENT, step).norm() / step.rate for _ in range(12)]
+    optimizer, step = BlockOptimizer(LAYOUT, job), server_step(job, 0, 2**16, 1)
+    return [optimizer.change(2**23 * GRADIENT, step).norm() for _ in range(12)][-1]
 
 
-def test_a_gradient_that_may_lag_is_damped_though_it_is_steady_and_warms_up_for_longer():
-    exact, may_lag, lagging = steady_steps(0, 0), steady_steps(1, 0), steady_steps(1, 1)
-    assert exact[-1] > 2 * may_lag[-1] > 4 * lagging[-1]
-    assert exact[0] > 3 * may_lag[0]
+def test_a_gradient_that_may_lag_is_damped_though_it_is_steady():
+    assert steady_step(max_lag=0) > 2 * steady_step(max_lag=1)
 
 
 @pytest.mark.parametrize("optimizer", ["sgd", "adam", "soap"])

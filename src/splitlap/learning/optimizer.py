@@ -162,8 +162,8 @@ def _rules(
     for (shape, phase, _), names in alike.items():
         most = max(1, STACKED_WEIGHTS // math.prod(shape))
         for stack in (tuple(names[at : at + most]) for at in range(0, len(names), most)):
-            boost, lags = train.steady_boost or 1, train.lag_bound > 0
-            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost, lags)
+            boost, max_lag = train.steady_boost or 1, train.lag_bound
+            rules[stack] = Soap((len(stack), *shape), momentum, phase, device, boost, max_lag)
     return rules
 
 
@@ -252,12 +252,13 @@ class BlockOptimizer:
             if self.rare and is_a(names[0]) and not of_a:
                 return
             stack = torch.stack([views[name] for name in names])
-            given = stack if isinstance(rule, Soap) else stack[0]
-            if of_a and is_a(names[0]):
-                stack = rule.direction(given, of_a.number, damping * of_a.damping)
+            if not isinstance(rule, Soap):
+                stack = rule.direction(stack[0], self.steps, damping)[None]
+            elif of_a and is_a(names[0]):
+                stack = rule.direction(stack, of_a.number, damping * of_a.damping)
                 stack = levelled(stack.mT).mT * of_a.rate
             else:
-                stack = rule.direction(given, self.steps, damping).reshape(stack.shape)
+                stack = rule.direction(stack, self.steps, damping, step.at_once)
             if self._levels and isinstance(rule, Soap) and not is_a(names[0]):
                 is_young = self.steps <= WHOLE_MERGES
                 stack = levelled(stack) if is_young else levelled_apart(stack, rule.right_gram())

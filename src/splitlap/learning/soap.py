@@ -9,6 +9,11 @@ overshoot, so `damping` times it is added to the divisor, which makes the step N
 gradient that keeps its sign shows no curvature, so its mean is taken out first. A late one, which
 lags or goes without momentum, keeps its sign while it overshoots.
 
+Lagging gradients also overshoot along directions that are spread over every tensor, which no
+variance shows. Only the part of a step that is taken before they can answer does that. So a part is
+taken at once, and the rest is spread over the next steps: a steep direction has settled by then,
+and a flat one gets the whole rate. See journal/deferred-steps.md.
+
 A steady gradient has few directions. Adam moves every weight along it by the rate, but SOAP moves
 only those directions, so at a rate that suits Adam it learns far less. With a `boost`, the variance
 is taken about the momentum, as in AdaBelief (arXiv 2010.07468). Noise keeps its step, and a steady
@@ -25,6 +30,7 @@ LONGEST_TILE = 2  # times its short side: longer ones cost twice the time, and g
 DECAY = 0.99
 FORGETFULNESS = 4  # without momentum, the moments cover about the last quarter of the steps
 TURN_EVERY = 5  # steps, and oftener while the bases are young
+SPREAD_FOR_EACH_LAG = 10  # steps over which the rest of a lagging one is taken
 SHRINKAGE = 1
 MEAN_STEPS = 2  # before which a mean cannot be told from noise
 EPSILON = 1e-8
@@ -42,11 +48,12 @@ class Soap:
         phase: int,
         device: str,
         boost: int = 1,
-        lags: bool = False,
+        max_lag: int = 0,
     ) -> None:
         widest = min(WIDEST_TILE, LONGEST_TILE * min(shape[-2:]))
         self._shape, self._beta, self._phase, self._boost = shape, momentum, phase, boost
-        self._is_fresh = bool(momentum) and not lags
+        self._is_fresh = bool(momentum) and not max_lag
+        self._spread = SPREAD_FOR_EACH_LAG * max_lag
         high, wide = (max(n for n in range(1, widest + 1) if side % n == 0) for side in shape[-2:])
         self._grid = math.prod(shape[:-1]) // high, high, shape[-1] // wide, wide
         tiles = self._grid[0] * self._grid[2]
@@ -57,7 +64,7 @@ class Soap:
             self.state[side] = torch.eye(size, device=device).repeat(tiles, 1, 1)
             self.state[f"{side}_gram"] = torch.zeros(tiles, size, size, device=device)
 
-    def direction(self, gradient: Tensor, steps: int, damping: float) -> Tensor:
+    def direction(self, gradient: Tensor, steps: int, damping: float, at_once: float = 1) -> Tensor:
         state = self.state
         tiles = gradient.view(self._grid).transpose(1, 2).flatten(0, 1)
         turned = state["left"].mT @ tiles @ state["right"]
@@ -66,9 +73,13 @@ class Soap:
         state["right_gram"].baddbmm_(turned.mT, turned, beta=1 - newest, alpha=newest)
         noise = self._noise(turned, steps)
         state["variance"].mul_(1 - newest).addcmul_(noise, noise, value=newest)
-        if self._beta:
+        if self._is_fresh:
             state["mean"].lerp_(turned, newest)
+        if self._beta:
             turned = state["momentum"].lerp_(turned, 1 - self._beta) / (1 - self._beta**steps)
+        if self._beta and self._spread:  # `mean` is then that of the deferred parts
+            deferred = state["mean"].lerp_(turned * (1 - at_once), 1 / self._spread)
+            turned = turned.mul_(at_once).add_(deferred)
         turned /= self._divisor(steps, damping)
         tiles = state["left"] @ turned @ state["right"].mT
         if (steps + self._phase) % min(TURN_EVERY, steps // 2 + 1) == 0:

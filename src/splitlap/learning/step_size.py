@@ -9,10 +9,12 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from splitlap.job import Job, Train
-from splitlap.planning.recipe import NOISE_POWER, calm, harmless_lag, noise, trip_tokens
+from splitlap.planning.pace import trip_tokens
+from splitlap.planning.recipe import NOISE_POWER, noise
 
 WARM_UP_STEPS, SOAP_WARM_UP_STEPS = 10, 3
-WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most
+ADAM_WARM_UP_FOR_EACH_LAG = 8  # more steps, since the first ones overshoot most
+DEFERRED_FOR_EACH_LAG = 2  # parts of a step, for one that is taken at once. See `soap.py`
 SHARED_SHARE = 2.5  # of the rate: B makes up for A, which stays as it is
 SPARSE_RANK = 1 / 8  # of the width. An A that sees more of its input leaves less to make up for
 UNDECAYED_SHARE = 0.2  # with no decay, the noise of a long step stays in the model
@@ -47,7 +49,6 @@ class Factors(NamedTuple):
     """A step is as long as their product."""
 
     rate: float = 1  # the job's, for this block
-    lag: float = 1  # gradients of older weights would overshoot
     schedule: float = 1
     shared: float = 1  # LoRA's B makes up for A in the shared block
     undecayed: float = 1  # the shared block, in a job with no decay
@@ -70,6 +71,7 @@ class Step:
     damping: float = 0
     tokens: float = 0  # in a merge
     means: float = 1  # mean gradients in the scaled sum
+    at_once: float = 1  # the share that SOAP does not defer
 
 
 def step_size(
@@ -92,12 +94,12 @@ def _of_server(job: Job, sums: Sums, factors: Factors) -> tuple[Step, Factors]:
     own, optimizer = job.train.server_learning_rate, job.train.optimizer
     rate = job.rate if own is None else own
     means = max(1, sums.batches) if optimizer == "adam" else 1
-    factors = factors._replace(
-        rate=rate, lag=share_for_lag(job, sums.age), batches=sums.batches / means
-    )
-    noisy = min(sums.tokens / sums.batches, NOISY_TOKENS * (1 + sums.age) ** 2)
+    factors = factors._replace(rate=rate, batches=sums.batches / means)
+    noisy = min(sums.tokens / sums.batches, NOISY_TOKENS)
     damping = STIFFNESS * rate * max(1, sums.batches) * noisy if optimizer == "soap" else 0
-    return Step(means / sums.tokens, _warm_rate(factors), damping, means=means), factors
+    at_once = 1 / (1 + DEFERRED_FOR_EACH_LAG * sums.age)
+    step = Step(means / sums.tokens, _warm_rate(factors), damping, means=means, at_once=at_once)
+    return step, factors
 
 
 def _of_merge(job: Job, sums: Sums, factors: Factors, width: int) -> tuple[Step, Factors]:
@@ -136,20 +138,9 @@ def warm_up(train: Train, number: float, shared: bool) -> float:
     """Returns the share of the rate for a block's step `number`. SGD stays a plain sum."""
     if train.optimizer == "sgd":
         return 1
-    if shared:
+    if shared or train.optimizer == "soap":
         return min(1.0, number / SOAP_WARM_UP_STEPS)
-    steps = SOAP_WARM_UP_STEPS if train.optimizer == "soap" else WARM_UP_STEPS
-    return min(1.0, number / (steps + WARM_UP_FOR_EACH_LAG * train.lag_bound))
-
-
-def share_for_lag(job: Job, lag: float) -> float:
-    """Shortens SOAP's step on gradients with this mean lag, so that it does not overshoot.
-
-    A large batch overshoots sooner, since less noise shortens its steps.
-    """
-    if job.train.optimizer != "soap":
-        return 1
-    return 1 / max(1, lag * calm(job) / harmless_lag(job))
+    return min(1.0, number / (WARM_UP_STEPS + ADAM_WARM_UP_FOR_EACH_LAG * train.lag_bound))
 
 
 def _share_for_few_tokens(job: Job, sums: Sums, pace: Pace) -> float:
