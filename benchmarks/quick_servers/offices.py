@@ -24,8 +24,8 @@ from splitlap.client.dialler import FROM_SERVER, Dialler, OfficeOptions
 from splitlap.client.learner import Learner
 from splitlap.client.preparation import prepare
 from splitlap.learning.threads import executor
+from splitlap.planning.pace import CODING_SECONDS
 from splitlap.planning.profiles import OfficeProfile, Speed
-from splitlap.planning.upload_bits import CODING_SECONDS
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.records.pseudonyms.options import Privacy

@@ -26,8 +26,9 @@ from splitlap.job import Job
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.threads import keep_freed_memory
+from splitlap.planning.pace import trip_tokens
 from splitlap.planning.profiles import OfficeProfile, Speed
-from splitlap.planning.recipe import resolve, trip_tokens
+from splitlap.planning.recipe import resolve
 from splitlap.server.gathering import gathered_facts
 
 SEEDS = (1,)

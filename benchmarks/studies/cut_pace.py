@@ -20,7 +20,8 @@ from benchmarks.slices import last_office_pace
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.network.links import draw_links
 from splitlap.lab.plan import model as plan
-from splitlap.planning.cuts import MERGING_SECONDS, choose_cut
+from splitlap.planning.cuts import choose_cut
+from splitlap.planning.pace import MERGING_SECONDS
 from splitlap.planning.profiles import Facts, Layer, OfficeProfile, Speed
 from splitlap.planning.recipe import resolve
 from splitlap.protocol.shard.admission import Costs

@@ -74,6 +74,18 @@ def test_absences_cost_busy_servers_their_anchors_and_a_slow_office_its_hours():
         assert absent.bottleneck == present.bottleneck
 
 
+def test_feedback_costs_servers_its_reference_pass_and_links_its_fine_tensors():
+    job = with_settings(Job(Model("any")), [*NEVER_SAVED_OR_MERGED, "train.batch=32"])
+    busy = Timing(replace(INSTANT, backward=PassTime(0, 0.4)), 0, 1000, 0)
+    links = {f"office-{n}": FAR for n in range(16)}
+    plain, half = (
+        forecast(job, busy, dict.fromkeys(links, Holding(50, 6400, 0, rated=rated)), links)
+        for rated in (0, 25)
+    )
+    assert half.seconds / plain.seconds == pytest.approx(1 + forecasts.REFERENCE_COST / 2, rel=0.03)
+    assert half.offices[0].bytes_down - plain.offices[0].bytes_down == 25 * 2000
+
+
 def test_in_lockstep_an_office_that_is_away_misses_versions():
     inputs = {"machines": replace(INSTANT, step=2), "work": (50,) * 4}
     present, absent = (expect("train.mode=sync", **inputs, away=x) for x in (0, 0.5))
@@ -325,6 +337,10 @@ def test_it_plans_an_assistants_chats_and_names_their_rounds(tmp_path, capsys, m
     (office := tmp_path / "offices/a").mkdir(parents=True)
     pairs = ({"prompt": f"Fee {n}?", "completion": f"It is {n}."} for n in range(40))
     (office / "pairs.jsonl").write_text("\n".join(map(json.dumps, pairs)))
+    rated = ({"prompt": f"Room {n}?", "chosen": f"No. {n}.", "rejected": "No."} for n in range(40))
+    (office / "rated.jsonl").write_text("\n".join(map(json.dumps, rated)))
+    planned = []
+    monkeypatch.setattr(forecasts, "forecast", lambda *x: planned.append(x[2]) or forecast(*x))
     monkeypatch.setattr(timing, "TIMING_SECONDS", 0)
     (tmp_path / "job.toml").write_text('model.name = "model"\nlocal.data = "offices"\n')
     words = ["plan", str(tmp_path / "job.toml"), "--set=local.server_cores=1", "--office-cores=1"]
@@ -332,3 +348,4 @@ def test_it_plans_an_assistants_chats_and_names_their_rounds(tmp_path, capsys, m
     plan = json.loads(capsys.readouterr().out)
     assert all(each["chosen"]["model.rehearsal"] for each in plan["forecasts"])
     assert plan["most_rounds"] and plan["round_micro_batches"] and plan["round_seconds"] > 0
+    assert 0 < planned[0]["a"].rated < planned[0]["a"].micro_batches

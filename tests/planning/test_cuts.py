@@ -279,7 +279,7 @@ def test_many_offices_do_not_get_a_block_that_the_servers_links_cannot_carry(mon
     choose = partial(chosen, "clients.memory_mib=16384", servers=2, speed=Speed(0.004, 0.01))
     assert choose().model.cut <= 6
     monkeypatch.setattr(
-        "splitlap.planning.cuts.MERGING_SECONDS", 0
+        "splitlap.planning.pace.MERGING_SECONDS", 0
     )  # or that alone keeps the cut shallow
     job = choose()
     trips_a_second = 1 / (0.01 + (24 - job.model.cut) * 0.004)  # at each server

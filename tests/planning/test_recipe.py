@@ -7,7 +7,7 @@ import pytest
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import DERIVED, Job, Model, continued, keeping_length, with_settings
-from splitlap.learning.step_size import share_for_lag, share_for_padding
+from splitlap.learning.step_size import share_for_padding
 from splitlap.planning.profiles import Facts, OfficeProfile, Speed
 from splitlap.planning.recipe import resolve
 
@@ -269,12 +269,6 @@ def test_a_higher_rate_bears_less_lag_unless_the_job_is_long(trips, lags):
     rates = (f"train.learning_rate={x}" for x in (4e-4, 1.2e-3, 3e-3))
     keys = "train.steady_boost=1", "model.lora_rank=16"
     assert [resolved(*keys, x, trips=trips).train.max_lag for x in rates] == lags
-
-
-def test_a_lag_cuts_a_derived_rate_by_as_much_at_any_rank():
-    jobs = (resolved(f"model.lora_rank={rank}") for rank in (32, 64, 128))
-    low, *higher = (share_for_lag(job, 1) for job in jobs)
-    assert low < 1 and higher == pytest.approx([low, low], rel=0.05)
 
 
 def test_only_a_large_models_gradients_may_lag():

@@ -17,8 +17,8 @@ from splitlap.learning.base import Base
 from splitlap.learning.memory import free_bytes
 from splitlap.learning.speed import measure_speed
 from splitlap.planning.cuts import has_choice
+from splitlap.planning.pace import trip_tokens
 from splitlap.planning.profiles import OfficeProfile, Speed
-from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol import messages as m
 from splitlap.records.reading import FIRST_PART, Size
 from splitlap.wire.channel import Channel, ChannelClosed

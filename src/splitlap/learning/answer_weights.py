@@ -11,7 +11,7 @@ from math import sqrt
 from torch import Tensor
 
 from splitlap.job import Job
-from splitlap.planning.recipe import trip_tokens
+from splitlap.planning.pace import trip_tokens
 
 AUDIBLE_BATCH = 8  # micro-batches, among which one of the mean length is learnt
 MOST_PROMINENCE = 4

@@ -14,7 +14,7 @@ from splitlap.job.selection import included
 from splitlap.operator.checkpoints import load_record
 from splitlap.operator.cluster import Cluster
 from splitlap.operator.opening import is_run, open_cluster, published, require_current
-from splitlap.planning.recipe import trip_tokens
+from splitlap.planning.pace import trip_tokens
 from splitlap.protocol.leader.at_rest import saved_figures
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.messages import Message

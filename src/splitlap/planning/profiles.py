@@ -42,6 +42,12 @@ class Speed(Struct, frozen=True):
     def layer(self) -> Layer:
         return Layer(self.layer_seconds, self.layer_bytes, self.graph_bytes)
 
+    def slower(self, layers: float, fixed: float) -> "Speed":
+        """Returns it with its two times multiplied."""
+        int8 = self.int8 and replace(self.int8, seconds=layers * self.int8.seconds)
+        seconds = layers * self.layer_seconds, fixed * self.fixed_seconds
+        return replace(self, layer_seconds=seconds[0], fixed_seconds=seconds[1], int8=int8)
+
 
 class OfficeProfile(Struct, frozen=True):
     per_epoch: Annotated[int, Meta(ge=1, le=2**36)]  # micro-batches

@@ -12,16 +12,15 @@ from math import inf
 from msgspec.structs import replace
 
 from splitlap.job import Job
-from splitlap.planning.profiles import Facts, Speed
+from splitlap.planning.pace import Pace
+from splitlap.planning.profiles import Facts
 
 NARROW_WIDTH = 512  # below this, a trip's time is in its links and its calls, not its arithmetic
 TOKENS_A_WEIGHT = 8  # at which half of a job's text is wasted
 RANKS = (16, 32, 64, 128)  # none higher has been scored, or fitted to a server
 PRICE, NARROW_PRICE = 4, 0.11  # times rank over width: the share that an adapter adds to a trip
 BYTES_A_WEIGHT = 160  # of a server's room: copies, checkpoints and sums, and the passes beside them
-LEAST_ROOM = (
-    2**28
-)  # bytes that any server is taken to have, since a small job never fills its budget
+LEAST_ROOM = 2**28  # that any server is taken to have, since a small job never fills its budget
 
 
 def ranks(job: Job, facts: Facts) -> list[int]:
@@ -43,13 +42,13 @@ def slowness(rank: int, job: Job, facts: Facts) -> float:
 def at_rank(rank: int, job: Job, facts: Facts) -> Facts:
     """Returns the facts as if the machines had been timed at that rank, and not at the job's."""
     times = slowness(rank, job, facts)
+    offices = tuple(replace(each, speed=each.speed.slower(times, 1)) for each in facts.offices)
+    return replace(facts, offices=offices, servers=tuple(x.slower(times, 1) for x in facts.servers))
 
-    def slower(speed: Speed) -> Speed:
-        int8 = speed.int8 and replace(speed.int8, seconds=times * speed.int8.seconds)
-        return replace(speed, layer_seconds=times * speed.layer_seconds, int8=int8)
 
-    offices = tuple(replace(each, speed=slower(each.speed)) for each in facts.offices)
-    return replace(facts, offices=offices, servers=tuple(map(slower, facts.servers)))
+def worth(pace: Pace, rank: int, trips_a_second: float) -> float:
+    """Returns how many trips a second the job would learn from, at that rank and pace."""
+    return trips_a_second * useful_share(pace.useful_tokens(trips_a_second), rank, pace.facts)
 
 
 def useful_share(tokens: float, rank: int, facts: Facts) -> float:

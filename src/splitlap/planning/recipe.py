@@ -16,52 +16,49 @@ They trade against each other, so each is derived from those before it:
 journal/recipe.md, long-jobs.md and own-rates.md have the runs behind the constants.
 """
 
-from functools import lru_cache
 from math import ceil, fsum, inf, sqrt
-from statistics import fmean
 
 from msgspec import UNSET
 
 from splitlap.job import MOST_BOOST, MOST_WINDOW, STALENESS, Job, filled
 from splitlap.planning.lengths import GRAPH_BYTES, with_lengths
+from splitlap.planning.pace import (
+    EFFICIENCY,
+    USUAL_BITS,
+    Pace,
+    bytes_a_second,
+    learnt_an_epoch,
+    rtt,
+    trip_tokens,
+    value_bytes,
+)
 from splitlap.planning.profiles import Facts, OfficeProfile
-from splitlap.planning.rank import NARROW_WIDTH, ranks, slowness, useful_share
-from splitlap.planning.upload_bits import CODING_SECONDS, FEWEST_VALUES, predicted_bits
+from splitlap.planning.rank import NARROW_WIDTH, ranks, slowness, useful_share, worth
 
-USUAL_BYTES_A_SECOND, USUAL_RTT_SECONDS = 35e6 / 8, 0.19  # of a link that was not measured
 SLOW_LINK_BITS = (4, 2, 4, 2)  # fewer on the way up would cost more than a twentieth of the gain
-USUAL_BITS = (4, 4, 4, 2)  # tensor 4 trains only the client block, whose gain falls under 1%
 # The fewest bits of tensor 1 in a narrow model, and in one that rounding upsets.
 NARROW_BITS, DELICATE_BITS = 5, 8
 FINE_BITS = 6  # of tensor 2, from which an office's own sweep of the head needs no refresh
 LONE_PASS_VALUES = 2**18  # in a trip that a processor runs alone, and whose graph it keeps
 DEEP_BITS = 4  # of tensor 4, where the offices' layers do much of the learning
-EFFICIENCY = 0.6  # what jobs reach of the pace that their links and servers allow
-SERVER_DUTY = 0.85  # of its time that a server is counted on to compute, when overlapped
-WAITING_SECONDS = 0.3  # of a trip, for its turn at the server
-LEAST_PACE = 0.1  # seconds between one office's trips: below this, links are not the limit
+FEWEST_PREDICTED = 2**17  # values. With fewer, planning the rows takes longer than sending them
 WINDOW_HEADROOM, LEAST_WINDOW, MOST_STALENESS = 1.5, 4, 32
 LOCKSTEP_SLACK = 0.4  # so that a share is rounded up, unless it is only just over a whole number
 FLIGHT_SHARE = 0.008  # of a job's trips that may be in flight, if only the offices' layers learn
 FEWEST_TURNS = 16  # windows in the largest office's text
 OVERTAKEN = 1.5  # results come back out of order, so an age can be this many windows
-RESENDING_BYTES = 2**18  # a tensor this long often loses a packet, and so takes a round trip more
-BURST_HEADROOM = 0.5  # more for such tensors, since all those behind that packet then come at once
+BURST_HEADROOM = 0.5  # more where tensors lose packets, since all those behind one come at once
 BATCH_TOKENS = 4  # times the root of the job's tokens
 LARGEST_BATCH_TOKENS = 65536  # the largest that has been scored
 FEWEST_VERSIONS = 128
-USEFUL_EPOCHS = 4  # a job with more may be at its best by then, so its rank and versions suit that
 QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
 SMALL_WEIGHTS = 0.04  # their root mean square. See journal/steps-of-few-tokens.md
 UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
-UNCORRECTED_AGE = (
-    2  # versions: gradients any older diverge at the whole rate, if nothing mends them
-)
-LAGGED_RATE = 1.25e-3  # the rate times the mean lag. See journal/recipe-on-phi.md and rank.md
-LAG_HEADROOM = 2  # the longest lag over that mean
+UNCORRECTED_AGE = 2  # versions: older gradients diverge at the whole rate, if nothing mends them
+LAGGED_RATE = 2.5e-3  # the rate times the longest lag that a short job gets
 LAGGED_VERSIONS = 64  # in the job, for each of lag, since the first steps suffer most
 AMPLE_LAG, AMPLE_VERSIONS = 3, 512  # the lag that keeps unequal servers busy; versions for each
 UNTIMED_VERSION_SECONDS = 10  # as with a 1.3B model and one layer. See journal/corner.md.
@@ -134,10 +131,10 @@ def _steady_boost(job: Job, facts: Facts) -> int:
 
 def _bits(job: Job, facts: Facts) -> tuple[int, ...] | None:
     """None is the usual bits with drafts of 2."""
-    largest = _largest(facts)
-    others = max(_rtt(largest) / 2, _computing_seconds(job, largest))
-    is_slow = _upload_seconds(job, facts, largest) > others
-    is_limit = is_slow and _offices_rate(job, facts) <= _tier_rate(job, facts)
+    pace = Pace(job, facts)
+    computing, uploading = pace.stages(pace.largest)
+    is_slow = uploading > max(rtt(pace.largest) / 2, computing)
+    is_limit = is_slow and pace.offices_rate <= pace.tier_rate()
     is_coarse = is_limit and job.train.refreshes
     first, second, third, fourth = SLOW_LINK_BITS if is_coarse else USUAL_BITS
     if job.wire.drafted is not UNSET:
@@ -155,12 +152,13 @@ def _drafted(job: Job, facts: Facts) -> tuple[str, ...] | None:
     """
     is_open = job.wire.bits is None and job.wire.codec == "compact" and job.train.refreshes
     keeps_graphs = trip_tokens(job) * facts.width >= LONE_PASS_VALUES
-    tier = _tier_rate(job, facts)
+    pace = Pace(job, facts)
+    tier = pace.tier_rate()
     if not (is_open and facts.upgraded and keeps_graphs and 0 < tier < inf):
         return None
     trips = [1 if job.train.has_limit else office.per_epoch for office in facts.offices]
     spare, both = EFFICIENCY * sum(trips) / tier, zip(facts.offices, trips, strict=True)
-    busy = [(office, count) for office, count in both if count * _pace(job, facts, office) > spare]
+    busy = [(office, count) for office, count in both if count * pace.least_gap(office) > spare]
     if 2 * sum(count for _, count in busy) > sum(trips):
         return None
     return tuple(office.name for office, _ in busy if office.name)
@@ -168,36 +166,35 @@ def _drafted(job: Job, facts: Facts) -> tuple[str, ...] | None:
 
 def _predicted(job: Job, facts: Facts) -> tuple[str, ...] | None:
     """Returns the offices whose links would hold the job up, and whose boxes have time to code."""
-    if job.wire.codec != "compact" or trip_tokens(job) * facts.width < FEWEST_VALUES:
+    if job.wire.codec != "compact" or trip_tokens(job) * facts.width < FEWEST_PREDICTED:
         return None
-    coding = 2 * CODING_SECONDS * trip_tokens(job) * facts.width
-    together = max if job.train.bound else fsum
+    pace, together = Pace(job, facts), max if job.train.bound else fsum
 
     def seconds(office: OfficeProfile, predicts: bool) -> float:
         """Returns those for its share of the job."""
-        uploading = _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
-        pace = together([uploading, _computing_seconds(job, office) + predicts * coding])
-        return float(pace * (1 if job.train.has_limit else office.per_epoch))
+        a_trip = together(pace.stages(office, predicts=predicts))
+        return float(a_trip * (1 if job.train.has_limit else office.per_epoch))
 
     trips = sum(1 if job.train.has_limit else office.per_epoch for office in facts.offices)
     times = [(office, seconds(office, False), seconds(office, True)) for office in facts.offices]
-    least = max(trips / _tier_rate(job, facts), *(min(each[1:]) for each in times))
+    least = max(trips / pace.tier_rate(), *(min(each[1:]) for each in times))
     chosen = (x for x, usual, smaller in times if usual > max(smaller, EFFICIENCY * least))
     return tuple(x.name for x in chosen if x.name and x.upload_bytes_a_second) or None
 
 
 def _window(job: Job, facts: Facts) -> int:
-    largest = _largest(facts)
+    pace = Pace(job, facts)
+    largest, active = pace.largest, pace.active_offices
     graph_bytes = _learning_layers(job, largest) * GRAPH_BYTES * trip_tokens(job) * facts.width
     fitting = int(job.clients.memory_mib * 2**20 / 2 / graph_bytes)
     if not job.train.bound:
-        share = (job.train.batch or _batch(job, facts)) / _active_offices(job, facts)
+        share = (job.train.batch or _batch(job, facts)) / active
         return max(1, min(round(share + LOCKSTEP_SLACK), fitting, largest_window(job)))
-    pace = _active_offices(job, facts) / min(_tier_rate(job, facts), _offices_rate(job, facts))
-    headroom = WINDOW_HEADROOM + BURST_HEADROOM * _resent(job, facts, largest)
-    needed = headroom * _trip_seconds(job, facts, largest) / pace
+    gap = active / min(pace.tier_rate(), pace.offices_rate)
+    headroom = WINDOW_HEADROOM + BURST_HEADROOM * pace.resent(largest)
+    needed = headroom * pace.trip_seconds(largest) / gap
     window = min(max(LEAST_WINDOW, ceil(needed)), fitting, largest_window(job))
-    trips = _tokens(job, facts) / trip_tokens(job) / _active_offices(job, facts)
+    trips = _trips(job, facts) / active
     # A window often arrives in one piece, and versions in a row then chase one office's answers.
     if len(facts.offices) > 1:
         batch = job.train.batch or _batch(job, facts)
@@ -227,26 +224,19 @@ def _batch(job: Job, facts: Facts) -> int:
 
 def _tokens_a_step(job: Job, facts: Facts) -> float:
     """Returns how many one step may cover before the job learns less."""
-    by_versions = _useful_tokens(job, facts) / FEWEST_VERSIONS
-    return min(BATCH_TOKENS * sqrt(_tokens(job, facts)), by_versions)
+    pace = Pace(job, facts)
+    by_versions = pace.useful_tokens(pace.trips_a_second) / FEWEST_VERSIONS
+    return min(BATCH_TOKENS * sqrt(_trips(job, facts) * trip_tokens(job)), by_versions)
 
 
 def _rank(job: Job, facts: Facts) -> int:
-    pace = _trips_a_second(job, facts) if job.train.max_seconds else 1
-    paces = {rank: pace / slowness(rank, job, facts) for rank in ranks(job, facts)}
-    return max(paces, key=lambda rank: worth(job, facts, rank, paces[rank]))
-
-
-def worth(job: Job, facts: Facts, rank: int, trips_a_second: float) -> float:
-    """Returns how many trips a second the job would learn from, at that rank and pace."""
-    trips = min(job_trips(job, facts, trips_a_second), _useful_trips(facts))
-    return trips_a_second * useful_share(trips * trip_tokens(job), rank, facts)
+    pace = Pace(job, facts)
+    rates = {rank: pace.trips_a_second / slowness(rank, job, facts) for rank in ranks(job, facts)}
+    return max(rates, key=lambda rank: worth(pace, rank, rates[rank]))
 
 
 def _learns_a(job: Job, facts: Facts) -> bool:
-    return job.model.learning_layers > 1 and suits_a(
-        job, facts, _tokens(job, facts) / trip_tokens(job)
-    )
+    return job.model.learning_layers > 1 and suits_a(job, facts, _trips(job, facts))
 
 
 def suits_a(job: Job, facts: Facts, trips: float) -> bool:
@@ -280,7 +270,7 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     batch_noise = noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE * calm(job) / longer ** (1 / 3) / _reach(job) / batch_noise)
+    return float(RATE * _calm(job) / longer ** (1 / 3) / _reach(job) / batch_noise)
 
 
 def _reach(job: Job) -> float:
@@ -288,7 +278,7 @@ def _reach(job: Job) -> float:
     return sqrt(max(1, job.model.rank / RATE_RANK))
 
 
-def calm(job: Job) -> float:
+def _calm(job: Job) -> float:
     """Returns how many times higher a rate the job's batch bears for its size."""
     tokens = min((job.train.batch or 1) * trip_tokens(job), LARGEST_BATCH_TOKENS)
     return float(max(1, tokens / CALM_TOKENS) ** CALM_POWER)
@@ -298,22 +288,17 @@ def _max_lag(job: Job, facts: Facts) -> int:
     """Returns the lag that gains more time than it costs in learning.
 
     A small model fills its waits with forward passes, and only SOAP has been scored with a lag.
-    A lone server waits for no other. A lag shortens every step, which costs the less, the longer
-    the job: so a long one gets an ample lag at any rate. Answers that it leaves half learnt get
-    rounds, which have no lag.
+    A lone server waits for no other. A lag delays part of every step, which costs the less, the
+    longer the job and the lower its rate. Answers that it leaves half learnt get rounds.
     """
     pays = trip_tokens(job) * facts.width > GRAPH_VALUES and job.train.optimizer == "soap"
     versions = _versions(job, facts)
-    if job.train.max_seconds and _tier_rate(job, facts) == inf:
+    if job.train.max_seconds and Pace(job, facts).tier_rate() == inf:
         versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
-    borne = max(LAG_HEADROOM * harmless_lag(job), min(AMPLE_LAG, versions / AMPLE_VERSIONS))
+    rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
+    borne = max(LAGGED_RATE / rate / _reach(job), min(AMPLE_LAG, versions / AMPLE_VERSIONS))
     lag = int(min(STALENESS, borne, versions / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
-
-
-def harmless_lag(job: Job) -> float:
-    rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
-    return LAGGED_RATE / rate / _reach(job)
 
 
 def noise(tokens: float) -> float:
@@ -322,16 +307,17 @@ def noise(tokens: float) -> float:
 
 
 def _merge_every(job: Job, facts: Facts) -> int:
-    largest, batch = _largest(facts), job.train.batch or 1
-    layer_bytes = _learnt_a_layer(job, facts) * _value_bytes(job, 4)
+    pace, batch = Pace(job, facts), job.train.batch or 1
+    largest = pace.largest
+    layer_bytes = _learnt_a_layer(job, facts) * value_bytes(job, 4)
     factors = 2 if job.model.learns_a else 1
-    seconds = _learning_layers(job, largest) * factors * layer_bytes / _bytes_a_second(largest)
+    seconds = _learning_layers(job, largest) * factors * layer_bytes / bytes_a_second(largest)
     if not job.train.bound:
-        seconds += _rtt(largest)
+        seconds += rtt(largest)
     share = MERGE_SHARE + min(1, 2 * _depth(job, facts)) * (DEEP_MERGE_SHARE - MERGE_SHARE)
     news_bytes = layer_bytes * sum(_learning_layers(job, office) for office in facts.offices)
     period = max(seconds / share, news_bytes / len(facts.servers) / NEWS_BYTES_A_SECOND)
-    every = ceil(period * _trips_a_second(job, facts) / batch)
+    every = ceil(period * pace.trips_a_second / batch)
     if job.model.learns_a and job.train.bound:  # merges are then most of every link's bytes
         batches = _tokens_a_step(job, facts) / trip_tokens(job) / batch
         every = max(every, min(RAREST_MERGES, round(batches)))
@@ -340,7 +326,8 @@ def _merge_every(job: Job, facts: Facts) -> int:
 
 
 def _held_out_batches(job: Job, facts: Facts) -> int:
-    tokens = min(MOST_SCORED, max(LEAST_SCORED, SCORED_SHARE * _tokens(job, facts)))
+    tokens = SCORED_SHARE * _trips(job, facts) * trip_tokens(job)
+    tokens = min(MOST_SCORED, max(LEAST_SCORED, tokens))
     return min(8, max(1, int(tokens / trip_tokens(job) / len(facts.offices))))
 
 
@@ -348,10 +335,6 @@ def _answer_tokens(job: Job, facts: Facts) -> int:
     """Returns the tokens to learn in the job's mean micro-batch. SGD stays a plain sum."""
     trips = sum(office.per_epoch for office in facts.offices)
     return 0 if job.train.optimizer == "sgd" else round(learnt_an_epoch(job, facts) / trips)
-
-
-def learnt_an_epoch(job: Job, facts: Facts) -> float:
-    return sum(min(x.tokens or inf, x.per_epoch * trip_tokens(job)) for x in facts.offices)
 
 
 def _depth(job: Job, facts: Facts) -> float:
@@ -365,121 +348,13 @@ def _learnt_a_layer(job: Job, facts: Facts) -> int:
 
 
 def _versions(job: Job, facts: Facts) -> float:
-    return _tokens(job, facts) / trip_tokens(job) / (job.train.batch or 1)
+    return _trips(job, facts) / (job.train.batch or 1)
 
 
-def _tokens(job: Job, facts: Facts) -> float:
-    pace = _trips_a_second(job, facts) if job.train.max_seconds else inf
-    return job_trips(job, facts, pace) * trip_tokens(job)
-
-
-def job_trips(job: Job, facts: Facts, trips_a_second: float) -> float:
-    """Returns how many the job is expected to make. `max_tokens` counts only tokens with a loss."""
-    train, per_epoch = job.train, sum(office.per_epoch for office in facts.offices)
-    trips = float(train.epochs * per_epoch)
-    if train.max_tokens:
-        trips = min(trips, train.max_tokens * per_epoch / learnt_an_epoch(job, facts))
-    if train.max_seconds:
-        trips = min(trips, train.max_seconds * trips_a_second)
-    return trips
-
-
-def _useful_tokens(job: Job, facts: Facts) -> float:
-    return min(_tokens(job, facts), _useful_trips(facts) * trip_tokens(job))
-
-
-def _useful_trips(facts: Facts) -> int:
-    return USEFUL_EPOCHS * sum(office.per_epoch for office in facts.offices)
-
-
-def _trips_a_second(job: Job, facts: Facts) -> float:
-    largest = _largest(facts)
-    by_window = job.train.most_in_flight / _trip_seconds(job, facts, largest)
-    by_offices = min(_offices_rate(job, facts), by_window * _active_offices(job, facts))
-    duty = SERVER_DUTY if job.train.bound else EFFICIENCY
-    return min(duty * _tier_rate(job, facts), EFFICIENCY * by_offices)
-
-
-def _offices_rate(job: Job, facts: Facts) -> float:
-    return _active_offices(job, facts) / _pace(job, facts, _largest(facts))
-
-
-def _tier_rate(job: Job, facts: Facts) -> float:
-    """Without measurements, the servers are taken to keep up."""
-    layers = facts.layers - _mean_cut(job, facts)
-    seconds = [each.fixed_seconds + layers * each.layer_seconds for each in facts.servers]
-    return sum(1 / each if each else inf for each in seconds)
-
-
-def _active_offices(job: Job, facts: Facts) -> float:
-    """In units of the largest. All end an epoch together, but run freely towards a limit."""
-    if job.train.has_limit:
-        return len(facts.offices)
-    return sum(office.per_epoch for office in facts.offices) / _largest(facts).per_epoch
-
-
-def _largest(facts: Facts) -> OfficeProfile:
-    return max(facts.offices, key=lambda office: office.per_epoch)
-
-
-def _pace(job: Job, facts: Facts, office: OfficeProfile) -> float:
-    """The least seconds between its trips."""
-    return max(_upload_seconds(job, facts, office), _computing_seconds(job, office), LEAST_PACE)
-
-
-def _trip_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
-    uploading = _upload_seconds(job, facts, office)
-    travelling = 2 * uploading + (2 + 4 * _resent(job, facts, office)) * _rtt(office)
-    serving = WAITING_SECONDS + sum(each.lanes for each in facts.servers) / _tier_rate(job, facts)
-    return travelling + serving + _computing_seconds(job, office)
-
-
-def _resent(job: Job, facts: Facts, office: OfficeProfile) -> float:
-    """The share of tensors that lose a packet."""
-    tensor_bytes = _upload_seconds(job, facts, office) * _bytes_a_second(office) / 2
-    return min(1, tensor_bytes / RESENDING_BYTES)
-
-
-def _computing_seconds(job: Job, office: OfficeProfile) -> float:
-    return office.speed.fixed_seconds + _layers(job, office) * office.speed.layer_seconds
-
-
-@lru_cache(maxsize=1)
-def _mean_cut(job: Job, facts: Facts) -> float:
-    sizes = [office.per_epoch for office in facts.offices]
-    return fmean([_layers(job, office) for office in facts.offices], sizes)
-
-
-def _layers(job: Job, office: OfficeProfile) -> int:
-    return job.cut_of(office.name).layers
+def _trips(job: Job, facts: Facts) -> float:
+    pace = Pace(job, facts)
+    return pace.trips(pace.trips_a_second)
 
 
 def _learning_layers(job: Job, office: OfficeProfile) -> int:
-    return _layers(job, office) - job.model.frozen_layers
-
-
-def _upload_seconds(job: Job, facts: Facts, office: OfficeProfile) -> float:
-    predicts = office.name in (job.wire.predicted or ())
-    return _upload_bytes(job, facts, predicts) / _bytes_a_second(office)
-
-
-def _upload_bytes(job: Job, facts: Facts, predicts: bool) -> float:
-    usual, shape = job.wire.bits or USUAL_BITS, (trip_tokens(job), facts.width)
-    bits = (predicted_bits(n, usual[n - 1], *shape) if predicts else usual[n - 1] for n in (1, 3))
-    return trip_tokens(job) * facts.width * sum(_value_bytes(job, each) for each in bits)
-
-
-def _value_bytes(job: Job, bits: float) -> float:
-    return {"compact": bits / 8, "bf16": 2, "fp32": 4}[job.wire.codec]
-
-
-def trip_tokens(job: Job) -> int:
-    return job.train.micro_batch * job.train.length
-
-
-def _bytes_a_second(office: OfficeProfile) -> float:
-    return office.upload_bytes_a_second or USUAL_BYTES_A_SECOND
-
-
-def _rtt(office: OfficeProfile) -> float:
-    return office.rtt_seconds or USUAL_RTT_SECONDS
+    return job.cut_of(office.name).layers - job.model.frozen_layers

@@ -12,8 +12,9 @@ from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from splitlap.job import Job, with_rank
+from splitlap.planning.pace import learnt_an_epoch
 from splitlap.planning.profiles import Facts, OfficeProfile
-from splitlap.planning.recipe import learnt_an_epoch, resolve
+from splitlap.planning.recipe import resolve
 
 PACE = ("batch", "learning_rate", "max_lag", "merge_every", "window")  # of `train`
 RANK = "lora_rank"  # of `model`

@@ -25,8 +25,9 @@ from splitlap.learning.threads import executor
 from splitlap.learning.tokenizer import is_assistant
 from splitlap.learning.weight_size import weight_size
 from splitlap.planning.cuts import choose_cut, has_choice
+from splitlap.planning.pace import trip_tokens
 from splitlap.planning.profiles import Facts, OfficeProfile, Speed
-from splitlap.planning.recipe import resolve, trip_tokens
+from splitlap.planning.recipe import resolve
 from splitlap.planning.sizing import as_expected, sizing_of
 from splitlap.protocol.leader.measures import COST_WITHOUT_GRAPHS
 from splitlap.protocol.lifecycle.commands import End

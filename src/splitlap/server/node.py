@@ -20,7 +20,7 @@ from splitlap.job import UNNAMED, Job, Local, job_number
 from splitlap.job.selection import NOT_INCLUDED, includes
 from splitlap.learning.model_files import require_unchanged
 from splitlap.learning.threads import executor, use_cores
-from splitlap.planning.recipe import trip_tokens
+from splitlap.planning.pace import trip_tokens
 from splitlap.protocol import messages as m
 from splitlap.protocol import removal
 from splitlap.protocol.generation import LEAVE_SECONDS

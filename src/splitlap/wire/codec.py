@@ -16,8 +16,7 @@ from splitlap.job import Job, Wire
 from splitlap.learning.layout import Layout
 from splitlap.learning.rounding import rounded
 from splitlap.planning.lengths import trip_lengths
-from splitlap.planning.recipe import USUAL_BITS
-from splitlap.planning.upload_bits import predicted_bits
+from splitlap.planning.pace import USUAL_BITS, predicted_bits
 from splitlap.wire import trellis
 from splitlap.wire.long_rows import LongRowQuantiser
 from splitlap.wire.predicted import PredictedQuantiser

@@ -31,8 +31,9 @@ from splitlap.learning.model_files import base_folder
 from splitlap.learning.start import with_start
 from splitlap.learning.start_text import taught_folder
 from splitlap.planning.cuts import choose_cut, has_choice
+from splitlap.planning.pace import trip_tokens
 from splitlap.planning.profiles import Facts, OfficeProfile, Speed
-from splitlap.planning.recipe import resolve, trip_tokens
+from splitlap.planning.recipe import resolve
 from splitlap.protocol.leader.anchoring import passes_a_version
 from splitlap.protocol.leader.checkpointing import interval
 from splitlap.protocol.leader.crew import MOST_ANCHORED
@@ -62,6 +63,7 @@ COMMIT_SECONDS = 0.05  # the syncs and the registry
 DEADLINES = (1 / 2, 1 / 4, 1 / 10)  # of the whole job's time
 NEARLY_ALL = 0.9  # of its text: a limit paces the small offices, which then just miss their end
 ANCHOR_COST = 1.3  # of a trip's passes
+REFERENCE_COST = 0.45  # likewise, for feedback's forward pass on the starting model
 BISECTIONS = 30
 NAMES_TOKENS_A_CORE_SECOND = 850  # with AVX2 on shared cores; see journal/detector-kernels.md
 
@@ -74,6 +76,7 @@ class Holding:
     tokens: float
     held_out: int  # micro-batches
     chats: int = 0  # the micro-batches that a round of answers teaches again
+    rated: int = 0  # those with feedback
 
 
 def plan_job(
@@ -340,7 +343,8 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             own = job.for_client(name)
             text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
             (per_epoch, tokens), chats = text.measure(), len(text.manifest.chats)
-            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, chats)
+            rated = text.has_feedback and sum(bool(text.feedback(0, x)) for x in range(per_epoch))
+            holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, chats, int(rated))
             is_new[name] = tokens and text.report.has_new_text
     if not any(among(job, is_new).values()):
         raise UserError(NO_NEW_TEXT)
@@ -380,7 +384,7 @@ def _run_model(
             name,
             max(1, round(train.epochs * each.micro_batches / scale)),
             links[name],
-            depths.get(name, Depth()),
+            _with_references(depths.get(name, Depth()), each, timing),
         )
         for name, each in holdings.items()
     ]
@@ -394,6 +398,13 @@ def _run_model(
     model = Model(replace(job, train=in_miniature), machines, offices)
     model.run()
     return model, goal / modelled
+
+
+def _with_references(depth: Depth, holding: Holding, timing: Timing) -> Depth:
+    """A trip of feedback also runs on the starting model, and both outputs return finely coded."""
+    share = holding.rated / holding.micro_batches
+    longer, fine = 1 + REFERENCE_COST * share, round(share * timing.evaluation_bytes)
+    return Depth(longer * depth.client, longer * depth.server, depth.block, (fine, 2 * fine, 0, 0))
 
 
 def _merge_bytes(model: Model, office: Office) -> tuple[float, float]:

@@ -88,11 +88,12 @@ class Machines:
 
 @dataclass(frozen=True)
 class Depth:
-    """What an office's own cut costs, in units of the cut that was timed."""
+    """What an office's own cut and text cost, in units of the trip that was timed."""
 
     client: float = 1
     server: float = 1
     block: float = 1
+    more_bytes: tuple[int, ...] = (0, 0, 0, 0)  # with tensors 1 to 4
 
 
 @dataclass(frozen=True)
@@ -373,7 +374,8 @@ class Office:
         train = model.job.for_client(share.name).train
         self.core = c.Client(share.name, train, Account("", share.trips), 0, "")
         machines, predicts = model.machines, share.name in (model.job.wire.predicted or ())
-        self.sizes = machines.predicted_sizes if predicts else machines.sizes
+        sizes = machines.predicted_sizes if predicts else machines.sizes
+        self.sizes = tuple(map(sum, zip(sizes, share.depth.more_bytes, strict=True)))
         stages = zip(machines.client, machines.coding, strict=True)
         self.seconds = [share.depth.client * own + predicts * coding for own, coding in stages]
         self.done = 0

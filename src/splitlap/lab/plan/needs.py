@@ -7,8 +7,8 @@ from splitlap.lab.plan.timing import Timing
 from splitlap.learning.base import Base
 from splitlap.learning.model_files import weight_files
 from splitlap.planning.cuts import COPIES_HELD, MEMORY_HEADROOM
+from splitlap.planning.pace import trip_tokens
 from splitlap.planning.profiles import Speed
-from splitlap.planning.recipe import trip_tokens
 from splitlap.protocol.shard.admission import Budget
 
 TOKEN_BYTES = 4  # in an office's snapshot

@@ -5,8 +5,6 @@ A machine's pace is taken to follow its cores, which is the best that it can do.
 
 from dataclasses import dataclass, replace
 
-import msgspec
-
 from splitlap.lab.plan.model import Machines, PassTime
 from splitlap.planning.profiles import Speed
 
@@ -20,13 +18,8 @@ class Cores:
     def gain(self) -> float:
         return self.wanted / self.timed
 
-
-def scaled_speed(speed: Speed, gain: float) -> Speed:
-    int8 = speed.int8 and msgspec.structs.replace(speed.int8, seconds=speed.int8.seconds / gain)
-    seconds = speed.layer_seconds / gain, speed.fixed_seconds / gain
-    return msgspec.structs.replace(
-        speed, layer_seconds=seconds[0], fixed_seconds=seconds[1], int8=int8
-    )
+    def scaled(self, speed: Speed) -> Speed:
+        return speed.slower(1 / self.gain, 1 / self.gain)
 
 
 def scaled_server(machines: Machines, gain: float, lanes: int) -> Machines:

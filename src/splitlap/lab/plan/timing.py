@@ -20,7 +20,7 @@ from torch import Tensor
 from splitlap.client.trial import try_block, usual_seconds
 from splitlap.job import Job
 from splitlap.lab.plan.model import CROWDED, Machines, PassTime
-from splitlap.lab.plan.scaling import Cores, scaled_server, scaled_speed
+from splitlap.lab.plan.scaling import Cores, scaled_server
 from splitlap.learning.base import Base
 from splitlap.learning.blocks import ClientBlock
 from splitlap.learning.layout import Layout, Learnt
@@ -28,9 +28,8 @@ from splitlap.learning.model import describe, initial_weights
 from splitlap.learning.optimizer import owners
 from splitlap.learning.speed import made_up_tokens, measure_speed
 from splitlap.learning.threads import trim_heap, use_cores
-from splitlap.planning.cuts import MERGING_SECONDS
+from splitlap.planning.pace import MERGING_SECONDS, trip_tokens
 from splitlap.planning.profiles import Speed
-from splitlap.planning.recipe import trip_tokens
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
 from splitlap.server.gathering import server_speed
@@ -89,7 +88,7 @@ class Bench:
         """As an office reports it before a job's first step."""
         use_cores(office_cores.timed)
         office = replace(measure_speed(model, job), box=None)  # each will have its own
-        return scaled_speed(office, office_cores.gain)
+        return office_cores.scaled(office)
 
     def server_speed(self, model: Path, job: Job) -> Speed:
         """Likewise."""
@@ -98,7 +97,7 @@ class Bench:
         with _pinned(self._cores):
             server = server_speed(base := Base(model, job), len(self._cores))
             lanes = count_lanes(model, trip_tokens(job) * base.width, self._server.wanted)
-            return replace(scaled_speed(server, self._server.gain), lanes=lanes, box=None)
+            return replace(self._server.scaled(server), lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: Cores) -> Timing:
         """`job` is resolved."""

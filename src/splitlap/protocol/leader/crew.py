@@ -19,7 +19,8 @@ from math import sqrt
 from typing import NamedTuple
 
 from splitlap.job import Job
-from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS, trip_tokens
+from splitlap.planning.pace import trip_tokens
+from splitlap.planning.recipe import BATCH_TOKENS, FEWEST_VERSIONS
 from splitlap.protocol.leader.attendance import NEARLY_DONE, Attendance
 from splitlap.protocol.leader.turn_book import TurnBook
 from splitlap.protocol.ledger import Record
