@@ -52,6 +52,7 @@ SIGTERM, pauses, cut and reset links, and old and empty disks, of servers, offic
 | 7 | wide lanes slow | 2 | 15 | 5 | 2, 0 | 346 | 106 | 0.011, 0.165 | Held |
 | 8 | sgd resume tight rereads | 4 | 20 | 7 | 1, 2 | 1,300 | 0 | 0.000, 0.001 | Held |
 | 9 | compact chats feedback away | 10 | 24 | 19 | 3, 1 | 1,850 | 1,260 | not checked | Held, and ended as diverged |
+| 10 | chats feedback | 4 | 29 | 14 | 5, 2 | 1,850 | 359 | 0.004, 0.018 | Held |
 
 Two things were seen that break no check:
 
