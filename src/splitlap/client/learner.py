@@ -18,12 +18,13 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor
 
+from splitlap.client.lessons import Lessons
 from splitlap.client.recital_check import RecitalCheck
 from splitlap.client.scoring import Scoring
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
 from splitlap.learning.layout import Learnt
-from splitlap.learning.marking import Marker
+from splitlap.learning.marking import SURELY_FIRST, Key, Marker, doubts_of
 from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.preference import RatedAnswers, Rewards, Weights
 from splitlap.learning.speed import made_up_tokens
@@ -32,10 +33,11 @@ from splitlap.planning.lengths import trip_length
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
-from splitlap.protocol.ledger import BlockId, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, BlockId, is_round, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.batches import Batch, Feedback
-from splitlap.records.fixed_text import FixedText
+from splitlap.records.chat_table import NOBODY, ChatTable, chats_of
+from splitlap.records.fixed_text import FixedText, Scored
 from splitlap.records.snapshot import Snapshot
 from splitlap.wire.codec import (
     Codec,
@@ -61,7 +63,7 @@ class Held:
     labels: Tensor
     mask: bytes
     tokens: int
-    has_chats: bool
+    note_losses: Callable[[Tensor], None] | None  # if it has chats
     rated: RatedAnswers | None = None
 
 
@@ -109,6 +111,7 @@ class Learner:
         self._overflowed = Ranges()  # since the last contribution
         self._held: dict[int, Held] = {}
         self._scoring: Scoring | None = None
+        self.lessons = Lessons()
 
     @property
     def weights(self) -> Tensor:
@@ -170,6 +173,8 @@ class Learner:
                 self.takes_feedback = work.takes_feedback
                 if start:
                     self.start = self.codec.decode_whole(start, self.block.layout)
+                if work.round:
+                    self._begin_round(work.round, work.account.server_set)
             case m.Evaluate(scored, payload):
                 whole = self.codec.decode_whole(payload, self.block.layout) if payload else None
                 whole = self._kept[scored] if whole is None else whole
@@ -178,6 +183,7 @@ class Learner:
                 self._scoring = Scoring(
                     work, whole, head, train, self.snapshot, self.test, self.texts, self.figures
                 )
+                self._scoring.lessons = self.lessons
                 self._scoring.rates = self.takes_feedback and work.with_answers
                 if work.passes and self.texts.checks_recital:
                     check = RecitalCheck(head, self.snapshot, self.spell, work.passes)
@@ -188,24 +194,43 @@ class Learner:
                 return self._score_next()
         return None
 
+    def _begin_round(self, numbers: Ranges, sent: Ranges) -> None:
+        round_ = place(0, numbers.edges[0])[0] - ROUND_EPOCHS
+        self.lessons.begin(chats_of(self.snapshot), round_, bool(numbers & sent))
+
+    def _text(self, seq: int) -> Scored:
+        """Its owners number the examples of `chats_of`."""
+        snapshot, at = self.snapshot, place(self.snapshot.per_epoch, seq)
+        if is_round(seq):
+            return self.lessons.batch(chats_of(snapshot), at[1])
+        opens = snapshot.opens(*at)
+        owners = chats_of(snapshot).owners(*at, opens.shape[1])
+        return Scored(snapshot.batch(*at), opens, owners, snapshot.feedback(*at))
+
     def _forward(self, seq: int) -> m.Activation:
-        at = place(self.snapshot.per_epoch, seq)
-        batch, feedback = self.snapshot.batch(*at), self.snapshot.feedback(*at)
+        batch, marks, examples, feedback = self._text(seq)
         if feedback and not self.takes_feedback:  # as release 0.4.0 taught it
             batch, feedback = (
                 (batch[0], np.where(feedback.signs > 0, feedback.labels, batch[1])),
                 None,
             )
-        input_ids, labels, opens = self._trimmed(_with(batch, feedback), self.snapshot.opens(*at))
+        input_ids, labels, opens, owners = self._trimmed(_with(batch, feedback), marks, examples)
         given, is_long = (self.weights, input_ids, opens), self._is_long(labels)
         activation, tape = (self.block.run(*given), None) if is_long else self.block.forward(*given)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
         retrace = partial(self.block.retrace, *given)
         rated = feedback and _rated(feedback, opens)
-        self._held[seq] = Held(tape, retrace, labels, mask, tokens, bool(opens.any()), rated)
+        note = partial(self._note_losses, chats_of(self.snapshot), labels, owners)
+        self._held[seq] = Held(tape, retrace, labels, mask, tokens, note if opens.any() else None, rated)
         reference = self._reference(input_ids, opens) if rated else b""
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0], reference)
+
+    def _note_losses(self, chats: ChatTable, labels: Tensor, owners: Tensor, losses: Tensor) -> None:
+        """A token that is not surely right counts as wrong, to spare the head another pass."""
+        key = Key(self.figures, chats.repeated)
+        answers = key.answers(labels, owners, losses, ~(losses < SURELY_FIRST))
+        self.lessons.note(chats, doubts_of(each for each in answers if each.owner != NOBODY))
 
     def _reference(self, input_ids: Tensor, opens: Tensor) -> bytes:
         assert self.start is not None
@@ -214,9 +239,12 @@ class Learner:
 
     def _recall(self, seq: int) -> m.Recalled:
         """Makes an anchor: the frozen layer's output, or with no such layer tensor 1."""
-        at = place(self.snapshot.per_epoch, seq)
-        batch = _with(self.snapshot.batch(*at), self.snapshot.feedback(*at))
-        input_ids, labels, opens = self._trimmed(batch, self.snapshot.opens(*at))
+        chats = chats_of(self.snapshot)
+        examples = chats.anchors.get(place(self.snapshot.per_epoch, seq)[1])
+        if examples == []:
+            return m.Recalled(seq)
+        text = chats.packed(examples) if examples else self._text(seq)
+        input_ids, labels, opens = self._trimmed(_with(text.batch, text.feedback), text.opens)
         output = self.block.run(self.shared, input_ids, opens, self.job.model.frozen_layers or None)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         return m.Recalled(seq, mask, self.codec.encode(1, output, opens)[0])
@@ -235,7 +263,8 @@ class Learner:
     def _loss(self, work: c.Loss) -> m.Gradient:
         held, weights = self._held[work.seq], Weights()
         output = _decoded(self.codec, output_kind(work.draft), work.payload, held.labels)
-        gradient = self.block.answer(output, held.labels, work.draft and not held.has_chats)
+        is_draft = work.draft and not held.note_losses
+        gradient = self.block.answer(output, held.labels, is_draft, held.note_losses)
         if held.rated:
             weights = self._rewards(held.rated, work.fine, work.reference).weights(
                 self.job.train.beta

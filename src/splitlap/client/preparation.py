@@ -15,6 +15,7 @@ from huggingface_hub.utils import validate_repo_id  # type: ignore[attr-defined]
 from splitlap.activity import doing
 from splitlap.client.dialler import OfficeOptions
 from splitlap.client.learner import Learner
+from splitlap.client.lessons import Lessons
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.pacing import pace
 from splitlap.client.requests import ask_folder
@@ -271,6 +272,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
         if not has_own_tensors(folder, job.model.cut):
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
+    learner.lessons = Lessons(snapshot.digest, options.job_folder)
     learner.test, learner.spell = test, speller_of(words)
     if (
         test.batches

@@ -11,17 +11,18 @@ from pathlib import Path
 from msgspec.structs import replace
 from torch import Tensor
 
+from splitlap.client.lessons import Lessons
 from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Marker, figure_tokens
+from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
-from splitlap.protocol.ledger import place
-from splitlap.protocol.marks import OfficeMarks, Preferences, TaughtScore
-from splitlap.records.chat_sample import answers_in, chat_sample, repeated_answers
+from splitlap.protocol.ledger import EARLIER, place
+from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
+from splitlap.records.chat_table import chats_of
 from splitlap.records.fixed_text import (
     FixedText,
     Scored,
@@ -51,7 +52,7 @@ def speller_of(model_folder: Path) -> Callable[[int], str | None]:
 
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     """A large folder's chats and feedback may come with any of its parts."""
-    chats = len(chat_sample(snapshot, CHECKED_BATCHES))
+    chats = len(chats_of(snapshot).sample(CHECKED_BATCHES))
     return replace(texts, chat_batches=chats, feedback_batches=snapshot.held_out_feedback)
 
 
@@ -75,6 +76,7 @@ class Scoring:
     rates = False  # whether feedback is scored too
     feedback = Preferences()
     recital: RecitalCheck | None = None
+    lessons: Lessons | None = None
 
     def __init__(
         self,
@@ -89,11 +91,13 @@ class Scoring:
     ) -> None:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
-        self._held_out, self._test = Marker(head, "", figures), Marker(head, test.digest, figures)
+        self._held_out = Marker(head, "", Key(figures))
+        self._test = Marker(head, test.digest, Key(figures))
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test) if is_due else None
-        self._repeated = repeated = repeated_answers(snapshot) if order.with_answers else set()
-        self._taught, self._answers = Marker(head), Marker(head, "", figures, repeated)
+        self._chats = chats_of(snapshot)
+        key = Key(figures, self._chats.repeated if order.with_answers else ())
+        self._taught, self._answers = Marker(head), Marker(head, "", key)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
 
@@ -110,9 +114,11 @@ class Scoring:
             yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
             yield self._test, test.batch(index)
-        for each in chat_sample(snapshot, CHECKED_BATCHES) if self.order.with_answers else ():
-            if self._repeated.intersection(answers_in(each)) or not self._answers.shows_free_form:
-                yield self._answers, each
+        chats = self._chats
+        for examples in chats.sample(CHECKED_BATCHES) if self.order.with_answers else ():
+            answers = (answer for each in examples for answer in chats.answers(each))
+            if not (self._answers.shows_free_form and chats.repeated.isdisjoint(answers)):
+                yield self._answers, chats.packed(examples)
         if self.recital:
             yield from self.recital.batches()
 
@@ -122,11 +128,16 @@ class Scoring:
             held_out.marks() if self._knows_kinds else None,
             self._test.marks(),
             TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
-            self._answers.marks(),
+            self._with_lesson(self._answers.marks()),
             self.feedback if self.feedback.kinds() else None,
             self.recital.counts if self.recital else None,
         )
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
+
+    def _with_lesson(self, marks: Marks | None) -> Marks | None:
+        if not (marks and self.lessons) or self.order.block == EARLIER:
+            return marks
+        return replace(marks, lesson=self.lessons.plan(self._chats, doubts_of(self._answers.answers)))
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

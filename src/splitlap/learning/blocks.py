@@ -41,11 +41,11 @@ def _load(base: Base, server: bool, device: torch.device) -> tuple[Stem, Stack, 
 
 
 @torch.no_grad()
-def _loss(head: Head, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
+def _loss(head: Head, output: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
     labels = torch.as_tensor(labels)
     labelled = labels != NO_LOSS
     losses, rows = head.loss(output[labelled], labels[labelled])
-    return float(losses.sum()), torch.zeros_like(output).index_put_((labelled,), rows)
+    return losses, torch.zeros_like(output).index_put_((labelled,), rows)
 
 
 class ClientBlock:
@@ -106,12 +106,24 @@ class ClientBlock:
         """The sum of the token losses, and its gradient g = m(h) - W[label]."""
         return _loss(self.head, output, labels)
 
-    def answer(self, output: Tensor, labels: Tensor, draft: bool) -> Tensor:
-        """Tensor 3. A refresh will take a draft's m(h) out again, so a cheap one does as well."""
+    def answer(
+        self,
+        output: Tensor,
+        labels: Tensor,
+        draft: bool,
+        seen: Callable[[Tensor], None] | None = None,
+    ) -> Tensor:
+        """Tensor 3. A refresh will take a draft's m(h) out again, so a cheap one does as well.
+
+        `seen` is given each label's loss.
+        """
         head = self._draft_head if draft else self.head
-        if labels.min() == NO_LOSS:
-            return _loss(head, output, labels)[1]
-        return head.gradient(output.flatten(0, 1), labels.flatten()).view_as(output)
+        if labels.min() != NO_LOSS and not seen:
+            return head.gradient(output.flatten(0, 1), labels.flatten()).view_as(output)
+        losses, gradient = _loss(head, output, labels)
+        if seen:
+            seen(losses)
+        return gradient
 
 
 class ServerBlock:

@@ -7,7 +7,9 @@ the right ones before it. So the pass that gives the loss can tell, and nothing 
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
+from typing import Literal, NamedTuple
 
 import torch
 from torch import Tensor
@@ -20,7 +22,9 @@ from splitlap.protocol.scores import ABSURD_NATS
 SURELY_FIRST = math.log(2)  # with a lower loss, a token has most of the odds
 NEAR_TOKENS = 6  # a fee or a label fits, and hardly a sentence; see journal/verdict-by-office.md
 PLAIN_MISSES = 8  # in a row: of answers of which half are fixed, one sample in 256 begins so
+LONG_TOKENS = 32  # of an answer. A few facts may lie among any number of shorter ones
 NEAR_SHARE = 1 / 3  # of its tokens: a free-form answer has about half wrong
+FREE_FORM = -1.0  # in place of the doubt of a chat that has no fixed answer
 
 
 def figure_tokens(vocabulary: Mapping[str, int]) -> frozenset[int]:
@@ -42,58 +46,81 @@ def is_near(wrong: Sequence[bool], is_figure: Sequence[bool]) -> bool:
     return places[-1] - places[0] < NEAR_TOKENS or len(places) <= NEAR_SHARE * len(words)
 
 
+class Answer(NamedTuple):
+    owner: int
+    tokens: int
+    state: Literal["right", "repeat missed", "near", "free-form"]
+    doubt: float  # the odds that the model fails to give it: 1 only if it is wrong
+
+
+class Key(NamedTuple):
+    """What tells an office's fixed answers from free-form ones."""
+
+    figures: Container[int] = ()  # the tokens of numbers
+    repeated: Container[tuple[int, ...]] = ()  # the answers that are known to be fixed
+
+    def answers(
+        self, labels: Tensor, owners: Tensor, losses: Tensor, wrong: Tensor
+    ) -> Iterator[Answer]:
+        """Judges a micro-batch's answers. The last two have an entry for each label."""
+        labelled = labels != NO_LOSS
+        begins = (labelled & ~torch.constant_pad_nd(labelled, (1, -1)))[labelled]
+        edges = [*begins.nonzero()[:, 0].tolist(), len(begins)]
+        columns = [x.tolist() for x in (labels[labelled], owners[labelled], losses, wrong)]
+        for start, end in pairwise(edges):
+            tokens, (owner, *_), nats, misses = (each[start:end] for each in columns)
+            if not any(misses):
+                yield Answer(owner, len(tokens), "right", min(0.99, 1 - math.exp(-max(0, sum(nats)))))
+            elif tuple(tokens) in self.repeated:
+                yield Answer(owner, len(tokens), "repeat missed", 1)
+            elif is_near(misses, [each in self.figures for each in tokens]):
+                yield Answer(owner, len(tokens), "near", 1)
+            else:
+                yield Answer(owner, len(tokens), "free-form", FREE_FORM)
+
+
+def doubts_of(answers: Iterable[Answer]) -> dict[int, float]:
+    """Gives each owner the doubt of its worst fixed answer."""
+    return {each.owner: each.doubt for each in sorted(answers, key=lambda each: each.doubt)}
+
+
 class Marker:
     of_base = False  # whether its micro-batches are to go through the base model
 
-    def __init__(
-        self,
-        head: Head,
-        digest: str = "",
-        figures: Container[int] = (),
-        repeated: Container[tuple[int, ...]] = (),
-    ) -> None:
-        """`figures` are the tokens of numbers. The `repeated` answers are known to be fixed."""
-        self._head, self._digest, self._figures, self._repeated = head, digest, figures, repeated
-        self._prose, self._chats, self._exact = _ByDocument(), _ByDocument(), _ByDocument()
-        self.loss, self.tokens, self._near_misses, self._repeats_missed = 0.0, 0, 0, 0
+    def __init__(self, head: Head, digest: str = "", key: Key | None = None) -> None:
+        self._head, self._digest, self._key = head, digest, key or Key()
+        self._prose, self._chats = _ByDocument(), _ByDocument()
+        self.loss, self.tokens, self.answers = 0.0, 0, list[Answer]()
 
     @torch.no_grad()
     def add(self, output: Tensor, labels: Tensor, opens: Tensor, owners: Tensor) -> None:
         """Takes one micro-batch. `owners` numbers the document of each label."""
-        labelled = labels != NO_LOSS
-        begins = (labelled & ~torch.constant_pad_nd(labelled, (1, -1)))[labelled]
-        hidden, labels, owners = output[labelled], labels[labelled], owners[labelled]
-        losses, chat = self._head.loss(hidden, labels)[0], (opens.cumsum(1) > 0)[labelled]
-        self.loss, self.tokens = self.loss + float(losses.sum()), self.tokens + len(labels)
-        self._prose.add(owners[~chat].tolist(), losses[~chat].tolist())
-        self._chats.add(owners[chat].tolist(), losses[chat].tolist())
-        if not chat.any():
-            return
+        labelled, in_chat = labels != NO_LOSS, opens.cumsum(1) > 0
+        hidden, tokens, own, chat = (each[labelled] for each in (output, labels, owners, in_chat))
+        losses = self._head.loss(hidden, tokens)[0]
+        self.loss, self.tokens = self.loss + float(losses.sum()), self.tokens + len(tokens)
+        self._prose.add(own[~chat].tolist(), losses[~chat].tolist())
+        self._chats.add(own[chat].tolist(), losses[chat].tolist())
         wrong = chat & (losses >= SURELY_FIRST)  # only these go through the head again
         if wrong.any():
-            wrong[wrong.clone()] = ~self._head.ranks_first(hidden[wrong], labels[wrong])
-        answers = chat.nonzero()[:, 0].tensor_split(begins[chat].nonzero()[1:, 0])
-        self._exact.add(owners[chat & begins].tolist(), [not wrong[x].any() for x in answers])
-        for places in (each for each in answers if wrong[each].any()):
-            tokens = tuple(labels[places].tolist())
-            if tokens in self._repeated:
-                self._repeats_missed += 1
-            elif is_near(wrong[places].tolist(), [each in self._figures for each in tokens]):
-                self._near_misses += 1
+            wrong[wrong.clone()] = ~self._head.ranks_first(hidden[wrong], tokens[wrong])
+        of_chats = labels.where(in_chat, NO_LOSS)
+        self.answers += self._key.answers(of_chats, owners, losses[chat], wrong[chat])
 
     @property
     def shows_free_form(self) -> bool:
-        """Tells whether so many answers are neither right nor near that more would add nothing."""
-        exact = self._exact.totals()
-        has_fixed = self._near_misses or self._repeats_missed
-        return bool(exact and exact.n >= PLAIN_MISSES and not (exact.x or has_fixed))
+        """Tells whether so many long answers are neither right nor near that longer ones will be."""
+        last = self.answers[-PLAIN_MISSES:]
+        return sum(x.state == "free-form" and x.tokens > LONG_TOKENS for x in last) == PLAIN_MISSES
 
     def marks(self) -> Marks | None:
         """None if nothing was scored, or the numbers overflowed."""
         if not self.loss < ABSURD_NATS * self.tokens:
             return None
-        totals = self._prose.totals(), self._chats.totals(), self._exact.totals()
-        return Marks(*totals, self._near_misses, self._digest, self._repeats_missed)
+        exact, states = _ByDocument(), Counter(each.state for each in self.answers)
+        exact.add([x.owner for x in self.answers], [x.state == "right" for x in self.answers])
+        totals = self._prose.totals(), self._chats.totals(), exact.totals()
+        return Marks(*totals, states["near"], self._digest, states["repeat missed"])
 
 
 class _ByDocument:

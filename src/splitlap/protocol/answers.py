@@ -16,7 +16,6 @@ from msgspec import Struct
 from splitlap.protocol.marks import Marks
 
 CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
-NEAR_BY_CHANCE = 1 / 3  # at most this share of free-form answers of seven words or more
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
 CLEAR_FALL = 0.98  # of a loss; that of numbers which are taught once falls slowly at first
@@ -35,24 +34,17 @@ class Count(Struct, frozen=True, array_like=True):
 
     answers: int = 0
     right: int = 0
-    near: int = 0
+    wrong: int = 0  # fixed ones
     loss: float = 0  # by token
-    repeats_missed: int = 0
+    lesson: int = 0  # as in `Marks`
 
     @classmethod
     def of(cls, marks: Marks | None) -> "Count":
         if not (marks and marks.exact and marks.chats):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
-        repeats = min(marks.exact.n - right, marks.repeats_missed)
-        near = min(marks.exact.n - right - repeats, marks.near_misses)
-        return cls(marks.exact.n, right, near, round(marks.chats.mean, 4), repeats)
-
-    @property
-    def wrong(self) -> int:
-        """Counts the fixed answers that are wrong. Some free-form ones are near by chance."""
-        is_chance = self.near < NEAR_BY_CHANCE * (self.answers - self.right - self.repeats_missed)
-        return self.repeats_missed + (0 if is_chance else self.near)
+        wrong = min(marks.exact.n - right, marks.repeats_missed + marks.near_misses)
+        return cls(marks.exact.n, right, wrong, round(marks.chats.mean, 4), marks.lesson)
 
     @property
     def is_mostly_wrong(self) -> bool:

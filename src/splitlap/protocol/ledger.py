@@ -22,6 +22,7 @@ EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores 
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
 ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37
 ROUND_EPOCHS = 1_000_000  # round n is the epoch n after this, which no job reaches
+SHORT_LESSON = 32  # micro-batches: an office's part of a round has no fewer, and then may repeat text
 MOST_REREADS = 500  # so that a Hello stays small
 LONGEST_DELAY_SECONDS = 30  # of a barrier, for a micro-batch that it would make too old
 Added = Annotated[int, Meta(ge=0, lt=MOST_ADDED)]  # micro-batches an epoch
@@ -228,7 +229,7 @@ def chat_epoch(per_epoch: int, chat_epochs: int, seq: int) -> int | None:
     """Numbers its pass over the chats, within which no text comes twice. None if it is unknown."""
     epoch, index = place(per_epoch, seq)
     if is_round(seq):
-        return -epoch
+        return -epoch if index >= SHORT_LESSON else None
     if index >= per_epoch:  # each added part has passes of its own
         return epoch if chat_epochs == 1 else None
     return epoch * chat_epochs + ((index + 1) * chat_epochs - 1) // per_epoch
@@ -244,10 +245,10 @@ def is_round(seq: int) -> bool:
     return seq >= ROUNDS_FROM
 
 
-def round_numbers(chats: Ranges, first: int, last: int) -> Ranges:
-    """Numbers the micro-batches with these indices in those rounds, which count from 1."""
-    starts = (ROUNDS_FROM + each * MOST_IN_ROUND for each in range(first, last + 1))
-    return Ranges(tuple(start + edge for start in starts for edge in chats.edges))
+def round_numbers(round_: int, size: int) -> Ranges:
+    """Numbers the micro-batches of a lesson in that round, which counts from 1."""
+    start = ROUNDS_FROM + round_ * MOST_IN_ROUND
+    return Ranges((start, start + size) if size else ())
 
 
 def is_new(applied: Ranges, offered: Ranges) -> bool:
@@ -267,11 +268,6 @@ def unsent_in(account: Account, round_: Ranges) -> Ranges:
 
 def count_unsent(account: Account, epochs: int) -> int:
     return account.due_but(account.saved | account.retired, epochs)
-
-
-def count_in_rounds(account: Account) -> int:
-    """Counts the micro-batches that it has done with, in all its rounds."""
-    return len((account.saved | account.retired) - Ranges.below(ROUNDS_FROM))
 
 
 def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:

@@ -42,6 +42,7 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in a few words
     digest: Digest = ""  # of a test text
     repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and taught more than once
+    lesson: Tally = 0  # the micro-batches that it would send in a round: `client/lessons.py`
 
     @property
     def is_mostly_chats(self) -> bool:

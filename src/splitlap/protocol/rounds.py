@@ -1,4 +1,4 @@
-"""What a job remembers of its rounds, in which offices teach their chats again.
+"""What a job remembers of its rounds, in which offices teach some of their chats again.
 
 `leader/rounds.py` decides who is called to one, and `ledger.round_numbers` numbers its trips.
 """
@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitlap.job import MOST_ROUNDS
+from splitlap.protocol.ledger import MOST_IN_ROUND, SHORT_LESSON, round_numbers
 from splitlap.protocol.ranges import Ranges
 
 MOST_EDGES = 2048  # two for each part of a snapshot, with room to spare
@@ -18,17 +19,13 @@ MOST_EDGES = 2048  # two for each part of a snapshot, with room to spare
 class Offer(Struct, frozen=True, array_like=True):
     """What an office can teach again, and how often its terms allow that."""
 
-    chats: Ranges = Ranges()  # the indices of a round's micro-batches
+    chats: Annotated[int, Meta(ge=0, lt=MOST_IN_ROUND // 2)] = 0  # the micro-batches that they fill
     most_rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] = 0
-
-    def __post_init__(self) -> None:
-        if len(self.chats.edges) > MOST_EDGES:
-            raise ValueError("an office's chats have too many ranges")
 
 
 class RoundBook(Struct, frozen=True, omit_defaults=True):
     offers: dict[str, Offer] = {}  # of each office with chats, when it last came
-    calls: dict[str, int] = {}  # the rounds to which each has been called, finished or not
+    lessons: dict[str, tuple[int, ...]] = {}  # the size of each one's, finished or not
     sizes: dict[str, int] = {}  # the micro-batches that each had to send, at its last call
     pupils: tuple[str, ...] = ()  # of the round that is open. With none, the main pass is
     ended_at: int = 0  # the checkpoint that first had the weights that the last round left
@@ -37,23 +34,29 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
     # merged micro-batches. Each round is a generation, and must not begin that wait again.
     suspects: dict[str, tuple[str, float, int]] = {}
 
-    def calling(self, pupils: Mapping[str, int]) -> "RoundBook":
+    def calling(self, lessons: Mapping[str, int], rests: Mapping[str, int]) -> "RoundBook":
         """Closes the open round, and opens one for these offices, if there are any.
 
-        Each comes with the micro-batches of its last round that it goes on with, or 0 for its next.
+        Some ask for a new lesson of so many micro-batches, and some go on with the rest of one.
         """
-        calls = self.calls | {x: self.calls.get(x, 0) + 1 for x, rest in pupils.items() if not rest}
-        sizes = self.sizes | {x: rest or len(self.chats_of(x)) for x, rest in pupils.items()}
-        return replace(self, calls=calls, sizes=sizes, pupils=tuple(sorted(pupils)))
+        longest = {x: max(SHORT_LESSON, 2 * self.offers[x].chats) for x in lessons}
+        new = {x: min(size or self.offers[x].chats, longest[x]) for x, size in lessons.items()}
+        every = self.lessons | {x: (*self.lessons.get(x, ()), size) for x, size in new.items()}
+        pupils = tuple(sorted({*new, *rests}))
+        return replace(self, lessons=every, sizes={**self.sizes, **new, **rests}, pupils=pupils)
 
     def with_offer(self, office: str, offer: Offer) -> "RoundBook":
         others = {name: each for name, each in self.offers.items() if name != office}
-        return replace(self, offers=others | {office: offer} if offer.chats.edges else others)
+        return replace(self, offers=others | {office: offer} if offer.chats else others)
 
-    def chats_of(self, office: str) -> Ranges:
-        return self.offers.get(office, Offer()).chats
+    def calls(self, office: str) -> int:
+        return len(self.lessons.get(office, ()))
+
+    def numbers(self, office: str) -> list[Ranges]:
+        """Numbers the micro-batches of each of its lessons."""
+        return [round_numbers(*each) for each in enumerate(self.lessons.get(office, ()), 1)]
 
     def rounds_left(self, office: str, most: int) -> int:
         """`most` is the job's own bound, which holds whatever an office offers."""
         allowed = min(most, self.offers.get(office, Offer()).most_rounds)
-        return max(0, allowed - self.calls.get(office, 0))
+        return max(0, allowed - self.calls(office))

@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from splitlap import host
 from splitlap.errors import UserError
 from splitlap.job import Taught
-from splitlap.protocol.ledger import ROUND_EPOCHS, Account, Parts, is_new
+from splitlap.protocol.ledger import Account, Parts, is_new
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import MOST_EDGES
 from splitlap.records.chats import FEEDBACK, is_taught
@@ -164,14 +164,10 @@ class Manifest(msgspec.Struct, frozen=True):
         return _order(part, self.recipe.seed, epoch, self.recipe.chat_epochs)
 
     @property
-    def chats(self) -> Ranges:
-        """The indices of a round's micro-batches: each part's first few, which hold its chats."""
-        chats, first = Ranges(), 0
-        for part in (self.training, *self.later):
-            if part.chats:
-                chats |= Ranges((first, first - -part.chats // self.recipe.micro_batch))
-            first += self.micro_batches(part)
-        return chats
+    def chats(self) -> int:
+        """The micro-batches that its chats would fill by themselves."""
+        parts = self.training, *self.later
+        return sum(-(-part.chats // self.recipe.micro_batch) for part in parts)
 
     @property
     def first_chats(self) -> Ranges:
@@ -218,10 +214,8 @@ class Manifest(msgspec.Struct, frozen=True):
 
 @lru_cache(maxsize=8)
 def _order(part: Part, seed: int, epoch: int, passes: int) -> Indices:
-    """Each of the passes has all the chats, mixed with its share of the prose. A round has none."""
+    """Each of the passes has all the chats, mixed with its share of the prose."""
     order = shuffled(0, len(firsts := part.firsts), seed, epoch)
-    if epoch > ROUND_EPOCHS:
-        return firsts[order[order >= len(order) - part.chats]]
     if passes == 1:
         return firsts[order]
     is_chat, mixed = order >= len(order) - part.chats, []

@@ -63,16 +63,16 @@ def main_unscreened(words: list[str]) -> int:
 
 
 def answer(
-    block: ClientBlock, output: Tensor, labels: Tensor, draft: bool, current: Current
+    block: ClientBlock, output: Tensor, labels: Tensor, draft: bool, *seen: Any, current: Current
 ) -> Tensor:
     if (fault := current()) is None:
-        return _honest_answer(block, output, labels, draft)
+        return _honest_answer(block, output, labels, draft, *seen)
     learnt = labels != NO_LOSS
     if fault.kind == "random_labels":
         labels = torch.where(learnt, torch.randint_like(labels, block.vocabulary), NO_LOSS)
     elif fault.kind == "shifted_labels":
         labels = labels.masked_scatter(learnt, labels[learnt].roll(1))
-    gradient = _honest_answer(block, output, labels, draft)
+    gradient = _honest_answer(block, output, labels, draft, *seen)
     stuck = _direction(block.width) * gradient.norm(dim=-1, keepdim=True) * fault.strength
     spoilt: dict[str, Tensor] = {"stuck": stuck, "bias": gradient + stuck, "negated": -gradient}
     return spoilt.get(fault.kind, gradient)

@@ -339,7 +339,7 @@ def _counted(job: Job, model: Path) -> dict[str, Holding]:
             # Pseudonyms take hours to find, and hardly change the count.
             own = job.for_client(name)
             text = open_snapshot(data, nodes / name, model, own, privacy=KEEP_NAMES, keep=False)
-            (per_epoch, tokens), chats = text.measure(), len(text.manifest.chats)
+            (per_epoch, tokens), chats = text.measure(), text.manifest.chats
             holdings[name] = Holding(per_epoch or 1, tokens, text.held_out, chats)
             is_new[name] = tokens and text.report.has_new_text
     if not any(among(job, is_new).values()):

@@ -1,0 +1,110 @@
+"""Chooses what an office teaches in a round: its *lesson*.
+
+1. Each trip and each check shows the *doubt* of its chats: the odds that the model fails to give
+   their fixed answers. A chat that has not been seen is in doubt.
+2. A chat's chance to be in the lesson is `COMPANY` times its doubt. So wherever labels are noisy,
+   the right ones still outnumber the wrong.
+3. Any doubt may be out of date. So none is below the share of its kind that the check found wrong.
+4. An answer is learnt by the steps that have it. So a lesson that is too small for `SHORT_LESSON`
+   micro-batches repeats its fixed answers until it fills them, within the office's terms.
+
+The record holds places in the snapshot, and no text. See journal/lessons.md.
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from splitlap.learning.marking import FREE_FORM
+from splitlap.protocol.ledger import SHORT_LESSON
+from splitlap.records.chat_table import ChatTable
+from splitlap.records.fixed_text import Scored
+from splitlap.storage.files import encode_sealed, read_sealed, write_file
+
+LESSONS = "lessons.json"  # in a job's folder
+COMPANY = 4
+LEAST_DOUBT = 1e-3
+FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
+
+Lesson = list[list[int]]  # the keys of each micro-batch's chats
+
+
+class Record(Struct):
+    snapshot: str = ""  # its digest
+    doubts: dict[int, float] = {}  # by key
+    planned: Lesson = []  # at the last check
+    round: int = 0  # the last that it began
+    lesson: Lesson = []  # of that round. A number must keep its meaning
+
+
+class Lessons:
+    most_passes: int | None = None  # over one chat in a lesson, if the office's terms count them
+
+    def __init__(self, digest: str = "", job_folder: Path | None = None) -> None:
+        self._path, self._record = job_folder and job_folder / LESSONS, Record(digest)
+        with suppress(OSError, ValueError):
+            if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
+                self._record = kept
+
+    def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
+        """Applies rule 1, for these examples."""
+        self._record.doubts.update((int(chats.keys[x]), round(own, 3)) for x, own in doubts.items())
+
+    def plan(self, chats: ChatTable, checked: Mapping[int, float]) -> int:
+        """Makes the next lesson after a check with these doubts, and counts its micro-batches."""
+        self.note(chats, checked)
+        self._record.planned = self._choose(chats, checked)
+        self._keep()
+        return len(self._record.planned)
+
+    def begin(self, chats: ChatTable, round_: int, has_sent_some: bool) -> None:
+        record = self._record
+        if record.round == round_:
+            return
+        if has_sent_some and self.most_passes:  # it has lost its record of which chats those were
+            record.lesson = []
+        else:
+            record.lesson = record.planned or self._choose(chats, {})
+        record.round, record.planned = round_, []
+        self._keep()
+
+    def batch(self, chats: ChatTable, index: int) -> Scored:
+        """One that the lesson lacks is empty."""
+        lesson = self._record.lesson
+        return chats.packed(chats.find(lesson[index]) if index < len(lesson) else [])
+
+    def _choose(self, chats: ChatTable, checked: Mapping[int, float]) -> Lesson:
+        doubts = np.array([self._record.doubts.get(key, np.inf) for key in chats.keys.tolist()])
+        least = np.maximum(_wrong_share_of_kinds(chats, checked), LEAST_DOUBT * (doubts >= 0))
+        chances = np.minimum(1, COMPANY * np.maximum(doubts, least))
+        is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
+        room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width - sizes[~is_fixed].sum()
+        repeats = max(1, room / max(1e-9, sizes[is_fixed].sum()))
+        chances[is_fixed] *= repeats
+        chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
+
+        draws = np.random.default_rng(self._record.round)
+        copies = (chances + draws.random(len(chats))).astype(int)
+        examples = np.repeat(np.arange(len(chats)), copies)
+        nth = np.arange(len(examples)) - (copies.cumsum() - copies)[examples]
+        times = (nth + draws.random(len(chats))[examples]) / copies[examples]
+        batches = chats.in_batches(examples[np.argsort(times)].tolist(), SHORT_LESSON)
+        # Servers count on it that a longer one has no text twice.
+        batches = batches[:SHORT_LESSON] if copies.max(initial=0) > 1 else batches
+        return [chats.keys[each].tolist() for each in batches]
+
+    def _keep(self) -> None:
+        with suppress(OSError):  # without it, the next lesson is only longer
+            if self._path:
+                write_file(self._path, encode_sealed(self._record), sync=bool(self.most_passes))
+
+
+def _wrong_share_of_kinds(chats: ChatTable, checked: Mapping[int, float]) -> NDArray[np.float64]:
+    """Returns rule 3's share, for each example."""
+    kinds, count = chats.kinds[list(checked)], chats.kinds.max(initial=0) + 1
+    wrong = np.bincount(kinds, [each == 1 for each in checked.values()], count)
+    return np.divide(wrong, np.maximum(1, np.bincount(kinds, minlength=count)))[chats.kinds]
