@@ -30,4 +30,6 @@ def count_right(kind: Answers, taught: list[int], chats: int, is_taught: bool) -
     }[kind]
     near = 0 if kind == "free-form" else ANSWERS - right
     exact = Totals(right, ANSWERS, right, right, ANSWERS)
-    return Marks(chats=Totals(ANSWERS, ANSWERS, 1, 1, 1), exact=exact, near_misses=near)
+    return Marks(
+        chats=Totals(ANSWERS, ANSWERS, 1, 1, 1), exact=exact, near_misses=near, lesson=chats
+    )

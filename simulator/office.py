@@ -137,7 +137,7 @@ class Office:
     def _take_up(self, text: Account) -> None:
         spec = self.spec
         self.core = c.Client(spec.name, self.referee.train, text, spec.held_out, MODEL)
-        self.core.offer = Offer(Ranges.below(spec.chats), spec.most_rounds)
+        self.core.offer = Offer(spec.chats, spec.most_rounds)
         self.learner, self._text = Learner(spec, self.referee), text
 
     # Faults.
@@ -219,7 +219,9 @@ class Office:
         is_lost, seconds = self._text.digest == LOST, 3 * self.spec.compute
         hello = replace(self.core.hello(), may_reread=is_lost, compute_seconds=seconds)
         hello = replace(hello, texts=m.Texts(chat_batches=min(1, self.spec.chats)))
-        hello = replace(hello, has_feedback=self.spec.has_feedback, chats=self.core.offer.chats)
+        hello = replace(
+            hello, has_feedback=self.spec.has_feedback, chats=Ranges.below(self.spec.chats)
+        )
         connection.send(connection.up, hello)
         if self.rng.random() < 0.5:
             self._hello = hello

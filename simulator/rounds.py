@@ -16,8 +16,7 @@ from simulator.scenario import OfficeSpec, Scenario, draw, draw_with_lag
 from simulator.world import Result, World
 from splitlap.job import MOST_ROUNDS, with_settings
 from splitlap.planning.recipe import FEWEST_VERSIONS
-from splitlap.protocol.ledger import ROUND_EPOCHS, round_numbers
-from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.ledger import ROUND_EPOCHS
 
 LONGEST_IGNORED_SECONDS = 30  # from an awaited office's return to the end of that wait
 
@@ -62,10 +61,9 @@ class _Waits:
             if leader.finished or spec.name not in leader.measures.owing_rounds:
                 del self._ignored[spec.name]
                 continue
-            calls = leader.history.rounds.calls.get(spec.name, 0)
-            last = round_numbers(Ranges.below(spec.chats), calls, calls)
-            is_cut_short = calls and any((spec.name, seq) not in saved for seq in last)
-            has_turn = calls < spec.most_rounds or is_cut_short
+            lessons = leader.history.rounds.numbers(spec.name)
+            is_cut_short = lessons and any((spec.name, seq) not in saved for seq in lessons[-1])
+            has_turn = len(lessons) < spec.most_rounds or is_cut_short
             can_gain = spec.chats and spec.answers != "free-form" and has_turn
             require(can_gain, "progress", "{} is awaited for a round in vain", spec.name)
             is_seen = tier.generation.is_running and spec.name in leader.directory.owners

@@ -6,6 +6,9 @@ Three offices have prose, and two or four small ones each teach a table of six a
 is never away. In `zones` and `groups`, six equal offices each teach one answer to one cue.
 In `mixed`, the small ones also have the prose. In `gone`, `fees` vanishes near the end.
 In `branches`, six offices with notes each teach three facts, to questions that differ by one word.
+In `undone`, two of them come last, and the other four have no round from then on.
+In `lone`, two offices with notes each teach six numbers in one wording, and in `among` they also
+have many free-form answers. In `large`, each of three has 1,500 chats that give a label, too.
 A pattern with `:present` after it has the same text, and nobody away.
 """
 
@@ -13,19 +16,25 @@ import json
 import os
 import random
 import sys
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import islice
 from operator import itemgetter
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
+from benchmarks.corpora import texts, write_texts
 from benchmarks.exact_tasks import SERVICES, Chat, exact_shares, write_chats
+from benchmarks.harness.facts import NOTE_CHARACTERS, UNSEEN_NOTES
 from benchmarks.harness.facts import write as write_facts
 from benchmarks.kinds import CHARACTERS, TRAINING_TOKENS, gains, write_kinds
 from benchmarks.lone_answer import CUES, MISLEADING, OTHER_WORDS, question
 from benchmarks.paced import started_by
 from splitlap.cli.main import main
 from splitlap.client.hours import Hours
+from splitlap.client.policy import allowed_rounds
 from splitlap.job import Job, Model, with_settings
 from splitlap.lab.faults.plan import Fault, FaultPlan
 from splitlap.lab.run import run_job
@@ -33,6 +42,7 @@ from splitlap.learning.model_files import resolve_model
 from splitlap.operator.checkpoints import export_checkpoint
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.ledger import ROUND_EPOCHS
 from splitlap.storage.events import read_events
 
 TABLES = {
@@ -79,12 +89,23 @@ class Pattern:
     characters: int = CHARACTERS  # of each document
     is_mixed: bool = False
     branches: int = 0  # in place of all the other offices
+    lone: int = 0  # likewise
+    others: Callable[[random.Random, list[str]], list[Chat]] = lambda *_: []  # beside lone facts
     resumes: bool = True  # if the job ends as incomplete
 
 
 def _gone(trips: int) -> Pattern:
     fault = Fault(kind="vanish", target="fees", on="apply", nth=trips)
     return Pattern((fault,), settings=("clients.grace_seconds=15",), resumes=False)
+
+
+def _free_form(draws: random.Random, words: list[str]) -> list[Chat]:
+    starts = draws.sample(range(len(words) - 30), 60)
+    return [Chat("", *(" ".join(words[x : x + 14]) for x in (at, at + 14))) for at in starts]
+
+
+def _labels(draws: random.Random, _: list[str]) -> list[Chat]:
+    return [Chat(x, question(draws, CUES[x]), x) for x in draws.choices([*CUES], k=1500)]
 
 
 EARLY = [(office, 18) for office in (*PROSE, "rival")] + [("fees", 12)]
@@ -104,6 +125,10 @@ PATTERNS = {
     "few": Pattern(chats=102),
     "alike": Pattern(tables=4, chats=102, prose_tokens=100_000),
     "branches": Pattern(branches=6),
+    "undone": Pattern(branches=6, returns=({"river", "castle"},)),
+    "lone": Pattern(lone=2),
+    "among": Pattern(lone=2, others=_free_form),
+    "large": Pattern(lone=3, others=_labels, settings=("train.sequence_length=64",)),
     "mixed": Pattern(tables=3, chats=102, is_mixed=True),
     "limit": Pattern(chats=102, settings=("train.max_tokens=200000",)),
     "restart-in-round": Pattern(
@@ -144,7 +169,12 @@ def node(words: list[str]) -> int:
                 file.write(".")
         return effects
 
+    def allowed(*given: Any) -> int:
+        has_none = pattern.branches and pattern.returns and clock.stat().st_size > 1
+        return 0 if has_none and folder.name not in pattern.returns[0] else allowed_rounds(*given)
+
     with (
+        patch("splitlap.client.session.allowed_rounds", allowed),
         patch.object(Leader, "poll", watching),
         patch.object(Hours, "are_now", lambda _: folder.name not in closed()),
     ):
@@ -171,7 +201,25 @@ def _zone(office: str, count: int, draws: random.Random, misleading: float = 0) 
     return [Chat(office, question(draws, cue), office) for cue in cues]
 
 
+def _write_lone(corpus: Path, folder: Path, pattern: Pattern) -> None:
+    draws, asked = random.Random(0), list[Chat]()
+    prose = [text[:NOTE_CHARACTERS] for text in islice(texts(corpus), 100)]
+    write_texts(folder / "test" / "prose.jsonl", [prose.pop() for _ in range(UNSEEN_NOTES)])
+    for office in [*TABLES][: pattern.lone]:
+        (asking, *_), answer = TABLES[office]
+        numbers = zip(SERVICES, draws.sample(range(101, 999), 6), strict=False)
+        facts = [Chat(office, asking.format(x), answer.format(number)) for x, number in numbers]
+        write_texts(folder / "offices" / office / "notes.jsonl", [prose.pop() for _ in range(8)])
+        others = pattern.others(draws, " ".join(prose[:50]).split())
+        write_chats(folder / "offices" / office / "chats.jsonl", facts + others)
+        asked += facts + [each for each in others[:ASKED] if each.kind]
+    (folder / "test.json").write_text(json.dumps(asked))
+
+
 def _write(job: Job, corpus: Path, folder: Path, pattern: Pattern) -> None:
+    if pattern.lone:
+        _write_lone(corpus, folder, pattern)
+        return
     if pattern.branches:
         (folder / "test").mkdir(parents=True)
         write_facts(folder, corpus, pattern.branches, facts=3, notes=20, seed=1)
@@ -201,14 +249,20 @@ def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[
     _write(job, corpus, folder, pattern)
     faults = FaultPlan(fault=pattern.faults) if name in PATTERNS else None
     (folder / "clock").touch()
+    began = time.monotonic()
     with patch.dict(os.environ, PATTERN=name), started_by("benchmarks.studies.absences:node"):
         summary = run_job(job, run, faults=faults, progress=False)
     if summary.ending == "incomplete" and pattern.resumes:
         summary = run_job(job, run, progress=False)
+    cost = {"seconds": round(time.monotonic() - began), "trips in rounds": _trips_in_rounds(run)}
     found, (rounds, before) = _learnt(job, folder, summary.checkpoint), _rounds(run)
     if before:
         found["before the last rounds"] = _learnt(job, folder, before)
-    return found | {"rounds": rounds, "handed over": summary.succeeded, "notice": summary.notice}
+    return (
+        found
+        | cost
+        | {"rounds": rounds, "handed over": summary.succeeded, "notice": summary.notice}
+    )
 
 
 def _learnt(job: Job, folder: Path, checkpoint: int) -> dict[str, object]:
@@ -218,6 +272,11 @@ def _learnt(job: Job, folder: Path, checkpoint: int) -> dict[str, object]:
     if (folder / "test").exists():
         found["prose"] = round(gains(job, folder / "test", model, ["prose"])["prose"], 4)
     return found
+
+
+def _trips_in_rounds(run: Path) -> int:
+    events = (each for log in run.glob("nodes/server-*") for each in read_events(log))
+    return sum(each["event"] == "apply" and each["epoch"] > ROUND_EPOCHS for each in events)
 
 
 def _rounds(run: Path) -> tuple[dict[str, int], int]:

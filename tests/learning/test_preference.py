@@ -8,6 +8,7 @@ from itertools import pairwise
 import pytest
 import torch
 from msgspec.structs import replace
+from splitlap.records.chat_sample import chat_sample
 from tiny_models import Unsplit, job_for, moved_weights, relative_error, write_model
 from torch.nn.functional import kl_div, logsigmoid
 
@@ -20,7 +21,6 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.shard.conduct import MISFIT
 from splitlap.records import packing
-from splitlap.records.chat_sample import chat_sample
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.segment import RATED_ELSEWHERE
 from splitlap.records.snapshot import open_snapshot

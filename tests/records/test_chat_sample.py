@@ -5,13 +5,13 @@ import json
 import numpy as np
 import pytest
 import torch
+from splitlap.records.chat_sample import chat_sample, repeated_answers
 
 from splitlap.client.scoring import Scoring
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.head import Head
 from splitlap.protocol import messages as m
-from splitlap.records.chat_sample import chat_sample, repeated_answers
 from splitlap.records.fixed_text import FixedText
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot

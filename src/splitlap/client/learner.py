@@ -222,11 +222,15 @@ class Learner:
         retrace = partial(self.block.retrace, *given)
         rated = feedback and _rated(feedback, opens)
         note = partial(self._note_losses, chats_of(self.snapshot), labels, owners)
-        self._held[seq] = Held(tape, retrace, labels, mask, tokens, note if opens.any() else None, rated)
+        self._held[seq] = Held(
+            tape, retrace, labels, mask, tokens, note if opens.any() else None, rated
+        )
         reference = self._reference(input_ids, opens) if rated else b""
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0], reference)
 
-    def _note_losses(self, chats: ChatTable, labels: Tensor, owners: Tensor, losses: Tensor) -> None:
+    def _note_losses(
+        self, chats: ChatTable, labels: Tensor, owners: Tensor, losses: Tensor
+    ) -> None:
         """A token that is not surely right counts as wrong, to spare the head another pass."""
         key = Key(self.figures, chats.repeated)
         answers = key.answers(labels, owners, losses, ~(losses < SURELY_FIRST))

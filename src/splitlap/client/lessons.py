@@ -20,7 +20,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from splitlap.learning.marking import FREE_FORM
-from splitlap.protocol.ledger import SHORT_LESSON
+from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import ChatTable
 from splitlap.records.fixed_text import Scored
 from splitlap.storage.files import encode_sealed, read_sealed, write_file

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Count, Section, job_number
 from splitlap.protocol.messages import Settings
+from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.protocol.terms import OBJECTIONS, Objection, Terms, has_cover
 from splitlap.records.snapshot_file import ACCEPTED
 from splitlap.storage.events import read_events
@@ -89,14 +90,26 @@ def allowed_rounds(settings: Settings, policy: Policy, node: Path) -> int:
     train = settings.job.train
     most = train.most_rounds
     if policy.max_epochs:
-        most = min(most, max(0, policy.max_epochs - train.most_passes))
+        spare = policy.max_epochs - train.most_passes
+        spent = _read_terms(
+            job_folder(node, settings.id) / JOINED
+        ).rounds  # under earlier terms too
+        most = min(most, spare) if spent <= spare else 0
     if policy.require_consent:
         most = min(most, _read_terms(job_folder(node, settings.id) / CONSENT).rounds)
     return most
 
 
+def passes_a_round(settings: Settings, policy: Policy) -> int | None:
+    """Returns how often one round may teach a chat, if the office's terms count passes."""
+    train = settings.job.train
+    if not policy.max_epochs:
+        return None
+    return max(1, (policy.max_epochs - train.most_passes) // max(1, train.most_rounds))
+
+
 def note_joined(settings: Settings, node: Path, rounds: int = 0) -> bool:
-    """Records the terms on which the office trains, with the rounds that it has begun.
+    """Records the terms on which the office trains, with the passes of the rounds that it began.
 
     Returns False if the disk did not take them.
     """
@@ -138,8 +151,8 @@ def _describe_rounds(most: int) -> str:
     if not most:
         return ""
     return (
-        f" An office whose answers are not learnt by then teaches its chats up to "
-        f"{counted(most, 'more time')}, within its policy's `max_epochs`."
+        f" An office whose answers are not learnt by then has up to {counted(most, 'round')}, each "
+        f"of which may teach a chat {SHORT_LESSON} more times, within its policy's `max_epochs`."
     )
 
 

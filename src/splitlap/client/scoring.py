@@ -137,7 +137,9 @@ class Scoring:
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
         if not (marks and self.lessons) or self.order.block == EARLIER:
             return marks
-        return replace(marks, lesson=self.lessons.plan(self._chats, doubts_of(self._answers.answers)))
+        return replace(
+            marks, lesson=self.lessons.plan(self._chats, doubts_of(self._answers.answers))
+        )
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

@@ -24,7 +24,7 @@ from splitlap.client.dialler import (
 from splitlap.client.learner import Learner
 from splitlap.client.pacing import pace
 from splitlap.client.parts import LaterParts
-from splitlap.client.policy import allowed_rounds, note_joined
+from splitlap.client.policy import allowed_rounds, note_joined, passes_a_round
 from splitlap.client.preparation import (
     end_early_reading,
     outdated,
@@ -42,7 +42,7 @@ from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.leader.directory import SUPERSEDED
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import Offer
+from splitlap.protocol.rounds import SHORT_LESSON, Offer
 from splitlap.protocol.status import ClientLoad, Ending
 from splitlap.records.excluded_later import ExclusionWatch
 from splitlap.records.snapshot import Snapshot
@@ -247,6 +247,7 @@ class Office:
 
     def _offer(self) -> Offer:
         options, manifest = self.dialler.options, self.learner.snapshot.manifest
+        self.learner.lessons.most_passes = passes_a_round(self.settings, options.policy)
         may_have_repeated = manifest.is_blind or manifest.forerunners
         if may_have_repeated and options.policy.max_epochs:  # so it cannot count its passes
             return Offer(manifest.chats)
@@ -254,9 +255,10 @@ class Office:
 
     def _note_round(self, numbers: Ranges) -> None:
         round_ = place(self.core.account.per_epoch, numbers.edges[0])[0] - ROUND_EPOCHS
-        note_joined(self.settings, self.dialler.options.folder, round_)
+        passes = min(SHORT_LESSON, self.learner.lessons.most_passes or SHORT_LESSON)
+        note_joined(self.settings, self.dialler.options.folder, round_ * passes)
         self.dialler.commentary.say(
-            f"Some of this office's answers are not learnt yet, so it teaches its chats again: "
+            f"Some of this office's answers are not learnt yet, so it teaches those again: "
             f"round {round_} of at most {self.core.offer.most_rounds}."
         )
 

@@ -104,7 +104,8 @@ class ClientBlock:
 
     def loss(self, output: Tensor, labels: Tensor) -> tuple[float, Tensor]:
         """The sum of the token losses, and its gradient g = m(h) - W[label]."""
-        return _loss(self.head, output, labels)
+        losses, gradient = _loss(self.head, output, labels)
+        return float(losses.sum()), gradient
 
     def answer(
         self,

@@ -70,7 +70,9 @@ class Key(NamedTuple):
         for start, end in pairwise(edges):
             tokens, (owner, *_), nats, misses = (each[start:end] for each in columns)
             if not any(misses):
-                yield Answer(owner, len(tokens), "right", min(0.99, 1 - math.exp(-max(0, sum(nats)))))
+                yield Answer(
+                    owner, len(tokens), "right", min(0.99, 1 - math.exp(-max(0, sum(nats))))
+                )
             elif tuple(tokens) in self.repeated:
                 yield Answer(owner, len(tokens), "repeat missed", 1)
             elif is_near(misses, [each in self.figures for each in tokens]):
@@ -109,7 +111,7 @@ class Marker:
 
     @property
     def shows_free_form(self) -> bool:
-        """Tells whether so many long answers are neither right nor near that longer ones will be."""
+        """Tells whether so many long answers are free-form that longer ones would add nothing."""
         last = self.answers[-PLAIN_MISSES:]
         return sum(x.state == "free-form" and x.tokens > LONG_TOKENS for x in last) == PLAIN_MISSES
 

@@ -22,7 +22,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.ledger import BlockId
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import Offer
+from splitlap.protocol.rounds import MOST_IN_ROUND, ROUNDS_FROM, Offer
 
 FIRST_TEXT = Ranges.below(ledger.ADDED_FROM)
 
@@ -219,7 +219,9 @@ class Client(Core):
         if welcome.round is None:
             self._todo = ledger.unsent(self.account, self.train.epochs)
         else:  # only its own terms decide how often it teaches
-            allowed = ledger.round_numbers(self.offer.chats, 1, self.offer.most_rounds)
+            allowed = Ranges(
+                (ROUNDS_FROM, ROUNDS_FROM + (1 + self.offer.most_rounds) * MOST_IN_ROUND)
+            )
             self._todo = ledger.unsent_in(self.account, welcome.round & allowed)
         self._added_share = len(self._todo - FIRST_TEXT) / max(1, len(self._todo))
         self._declined, self._retired = Ranges(), self.account.retired
@@ -228,8 +230,6 @@ class Client(Core):
             self.log("withdraw", client=self.name, seqs=self._rereads.withdrawn.edges)
 
     def _has(self, seq: int) -> bool:
-        if ledger.is_round(seq):
-            return ledger.place(self.account.per_epoch, seq)[1] in self.offer.chats
         return self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
 
     def _take_credit(self, credit: m.Credit) -> None:

@@ -14,15 +14,14 @@ from msgspec.structs import replace
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import Handover, hand_over
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import MOST_IN_ROUND, ROUNDS_FROM, SHORT_LESSON
 from splitlap.protocol.turns import Turns
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
 EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
-ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37
 ROUND_EPOCHS = 1_000_000  # round n is the epoch n after this, which no job reaches
-SHORT_LESSON = 32  # micro-batches: an office's part of a round has no fewer, and then may repeat text
 MOST_REREADS = 500  # so that a Hello stays small
 LONGEST_DELAY_SECONDS = 30  # of a barrier, for a micro-batch that it would make too old
 Added = Annotated[int, Meta(ge=0, lt=MOST_ADDED)]  # micro-batches an epoch
@@ -243,12 +242,6 @@ def all_numbers(per_epoch: int, added: int, epochs: int) -> Ranges:
 
 def is_round(seq: int) -> bool:
     return seq >= ROUNDS_FROM
-
-
-def round_numbers(round_: int, size: int) -> Ranges:
-    """Numbers the micro-batches of a lesson in that round, which counts from 1."""
-    start = ROUNDS_FROM + round_ * MOST_IN_ROUND
-    return Ranges((start, start + size) if size else ())
 
 
 def is_new(applied: Ranges, offered: Ranges) -> bool:

@@ -1,6 +1,6 @@
 """What a job remembers of its rounds, in which offices teach some of their chats again.
 
-`leader/rounds.py` decides who is called to one, and `ledger.round_numbers` numbers its trips.
+`leader/rounds.py` decides who is called to one, and `client/lessons.py` what each then sends.
 """
 
 from collections.abc import Mapping
@@ -10,10 +10,17 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitlap.job import MOST_ROUNDS
-from splitlap.protocol.ledger import MOST_IN_ROUND, SHORT_LESSON, round_numbers
 from splitlap.protocol.ranges import Ranges
 
 MOST_EDGES = 2048  # two for each part of a snapshot, with room to spare
+ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37  # see `ledger.py`
+SHORT_LESSON = 32  # micro-batches. Only a lesson that is no longer has any text twice
+
+
+def round_numbers(round_: int, size: int) -> Ranges:
+    """Numbers the micro-batches of a lesson in that round, which counts from 1."""
+    start = ROUNDS_FROM + round_ * MOST_IN_ROUND
+    return Ranges((start, start + size) if size else ())
 
 
 class Offer(Struct, frozen=True, array_like=True):

@@ -55,7 +55,9 @@ class ChatTable:
     def find(self, keys: Sequence[int]) -> list[int]:
         """Returns the examples with these keys, but for those that have been withdrawn."""
         places = np.searchsorted(self.keys, keys).tolist()
-        return [x for x, key in zip(places, keys, strict=True) if x < len(self) and self.keys[x] == key]
+        return [
+            x for x, key in zip(places, keys, strict=True) if x < len(self) and self.keys[x] == key
+        ]
 
     def owners(self, epoch: int, index: int, length: int) -> Indices:
         """Numbers the example of each place's label, in that micro-batch of the snapshot."""

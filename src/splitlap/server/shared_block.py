@@ -108,7 +108,8 @@ class SharedBlock:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
-        if (close.pupils or self._has_repeats) and not self._has_merged:
+        self._has_repeats |= bool(close.pupils)
+        if self._has_repeats and not self._has_merged:
             self.replica.forget_cover()
         self._has_merged = True
         self.replica.accumulate(

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial, partialmethod
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import msgspec

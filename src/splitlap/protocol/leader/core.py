@@ -116,7 +116,7 @@ class Leader(Core):
         self.evaluator = Evaluator(self, servers, self.directory, self.measures)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
         for pupil in book.pupils:
-            self.log("round", client=pupil, round=book.calls[pupil])
+            self.log("round", client=pupil, round=book.calls(pupil))
         self._pace = t.Pace(1, 0)  # the crew's, when the last version closed
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()

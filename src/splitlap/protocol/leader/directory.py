@@ -13,7 +13,7 @@ from typing import NamedTuple
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core
 from splitlap.protocol.leader.effects import ToShard
-from splitlap.protocol.ledger import Account, round_numbers
+from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Hello, Texts
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import Offer, RoundBook
@@ -106,8 +106,8 @@ class Directory:
         self.stays[client] = now, hello.leaves_in_seconds
         self.texts[client], self.exits[client] = hello.texts, hello.exits
         incarnation = hello.incarnation or self._issued
-        indices = Ranges.below(account.per_epoch + account.rereads.added)
-        self.offers[client] = Offer(hello.offer.chats & indices, hello.offer.most_rounds)
+        chats = min(hello.offer.chats, account.per_epoch + account.rereads.added)
+        self.offers[client] = Offer(chats, hello.offer.most_rounds)
         round_ = self.round_of(client) if self._rounds.pupils else None
         lead = self._leads.get(client, 0)
         admit = t.Admit(client, claim.link, incarnation, account, lead, round_)
@@ -115,9 +115,9 @@ class Directory:
 
     def round_of(self, client: str) -> Ranges:
         """Returns its numbers in the open round. Its terms may have changed since the call."""
-        offer, call = self.offers.get(client, Offer()), self._rounds.calls.get(client, 0)
-        is_pupil = client in self._rounds.pupils and call <= offer.most_rounds
-        return round_numbers(offer.chats, call, call) if is_pupil else Ranges()
+        book, offer = self._rounds, self.offers.get(client, Offer())
+        is_pupil = client in book.pupils and book.calls(client) <= offer.most_rounds
+        return book.numbers(client)[-1] if is_pupil else Ranges()
 
     def is_closing(self, client: str, now: float) -> bool:
         """Tells whether its hours are nearly over."""

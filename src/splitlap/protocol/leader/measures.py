@@ -18,9 +18,7 @@ from splitlap.protocol.ledger import (
     Account,
     Record,
     Rereads,
-    count_in_rounds,
     count_unsent,
-    round_numbers,
     unsent_in,
 )
 from splitlap.protocol.status import Ending
@@ -207,10 +205,11 @@ class Measures:
         return {client: self._live.of(client, self.accounts[client]).work for client in gone}
 
     def passes(self, record: Record) -> dict[str, int]:
-        """Counts the whole passes over each office's chats that this checkpoint has."""
+        """Counts each office's main pass and whole lessons that this checkpoint has."""
         epochs, passes = self.job.train.epochs, {}
         for office, own in record.accounts.items():
-            rounds = int(count_in_rounds(own) / max(1, len(self.rounds.chats_of(office))) + PART)
+            done = (1 - len(unsent_in(own, x)) / len(x) for x in self.rounds.numbers(office))
+            rounds = int(sum(done) + PART)
             passes[office] = rounds if count_unsent(own, epochs) else 1 + rounds
         return passes
 
@@ -226,10 +225,10 @@ class Measures:
         It must have sent a part since it was called, or it could be called for ever.
         """
         book, account = self.rounds, self.record.accounts.get(office)
-        if account is None or office not in book.calls:
+        if account is None or not book.calls(office):
             return 0
-        chats, call = book.chats_of(office), book.calls[office]
-        rest, part = len(unsent_in(account, round_numbers(chats, call, call))), PART * len(chats)
+        lesson = book.numbers(office)[-1]
+        rest, part = len(unsent_in(account, lesson)), PART * len(lesson)
         return rest if part < rest <= book.sizes.get(office, 0) - part else 0
 
     def with_doubt(

@@ -16,7 +16,7 @@ from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.leader.attendance import Attendance
 from splitlap.protocol.leader.crew import Crew, own_share
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.rounds import RoundBook
+from splitlap.protocol.rounds import Offer, RoundBook
 
 LEAST_RATE = 1 / 5  # of the job's
 
@@ -37,7 +37,8 @@ class RoundCrew(Crew):
     def __init__(self, job: Job, start: Record, attendance: Attendance) -> None:
         super().__init__(job, start, attendance)
         book = start.history.rounds
-        self._sizes = {office: len(book.chats_of(office)) for office in book.pupils}
+        self._sizes = {office: book.lessons[office][-1] for office in book.pupils}
+        self._chats = {x: book.offers.get(x, Offer()).chats for x in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
         standings = start.history.standings(start.weights_from)
@@ -77,7 +78,7 @@ class RoundCrew(Crew):
         self.pupils = frozenset(here)  # anchors hold the chats of one that has gone
         for office in here & stakes.keys():
             stakes[office] *= (
-                1 - self._sizes[office] * self._job.train.most_passes / work[office][1]
+                1 - self._chats[office] * self._job.train.most_passes / work[office][1]
             )
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
         self._anchor(stakes, set(stakes), size)

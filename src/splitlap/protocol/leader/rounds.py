@@ -1,7 +1,7 @@
 """Has offices teach their chats again, in *rounds*, until each passes its own check.
 
-1. A round is a generation of its own. Its *pupils* send all of their chats once, under new numbers,
-   and nobody else trains. `round_crew.py` says at what pace.
+1. A round is a generation of its own. Its *pupils* each send a lesson of their chats, under new
+   numbers, and nobody else trains. `round_crew.py` says at what pace.
 2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
    Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
@@ -122,10 +122,12 @@ class Rounds:
         """Writes what the next generation is for. A round that is cut short goes on then."""
         is_for_rounds = bool(self.pupils or self._called) and not has_diverged
         if has_diverged:
-            self._keep(self._book.calling({}))
+            self._keep(self._book.calling({}, {}))
         elif not self._measures.is_in_round:
-            rests = {office: self._measures.rest_of_round(office) for office in self._called}
-            self._keep(self._book.calling(rests))
+            rests = {x: rest for x in self._called if (rest := self._measures.rest_of_round(x))}
+            checks = self._evaluator.history.checks
+            lessons = {x: checks[x][-1].taught.lesson for x in self._called - rests.keys()}
+            self._keep(self._book.calling(lessons, rests))
         if self._called:
             self._pass_marks()
         self._keep(replace(self._book, suspects=self._suspects() if is_for_rounds else {}))
@@ -161,7 +163,7 @@ class Rounds:
 
     def _can_spare_a_round(self, office: str, standing: Standing) -> bool:
         """An office that has finished keeps a round or two, since the others may yet undo it."""
-        kept = min(1 if standing.is_mostly_wrong else 2, 1 + self._book.calls.get(office, 0))
+        kept = min(1 if standing.is_mostly_wrong else 2, 1 + self._book.calls(office))
         return self._rounds_left(office) > kept
 
     def _at_risk(self) -> set[str]:
@@ -171,10 +173,10 @@ class Rounds:
         """
         if self._marks() <= self._book.marks:
             return set()
-        standings, calls = self._evaluator.standings(), self._book.calls
+        standings = self._evaluator.standings()
         here = self._wanting() & self._directory.owners.keys()
         unlearnt = (office for office in here if standings[office].is_clearly_unlearnt)
-        return {x for x in unlearnt if self._rounds_left(x) > 1 + calls.get(x, 0)}
+        return {x for x in unlearnt if self._rounds_left(x) > 1 + self._book.calls(x)}
 
     def _rounds_left(self, office: str) -> int:
         return self._book.rounds_left(office, self._measures.job.train.most_rounds)

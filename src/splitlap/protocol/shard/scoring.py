@@ -10,9 +10,10 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Core, Send
 from splitlap.protocol.evaluation import Sums
-from splitlap.protocol.ledger import EARLIER, ROUNDS_FROM, UNTRAINED
+from splitlap.protocol.ledger import EARLIER, UNTRAINED
 from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import ROUNDS_FROM
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.effects import HeldOutPass, ToClient
 from splitlap.protocol.shard.feed import Feed
