@@ -13,6 +13,7 @@ from splitlap.client.policy import (
     load_policy,
     note_joined,
     objection_to,
+    passes_a_round,
 )
 from splitlap.errors import RunError
 from splitlap.job import Job, Model, with_settings
@@ -83,6 +84,8 @@ def test_rounds_stay_within_the_passes_and_the_consent_that_an_office_gives(tmp_
 
     assert (allowed(), allowed("train.rounds=2"), allowed("train.optimizer=sgd")) == (7, 2, 0)
     assert [allowed("train.chat_epochs=2", max_epochs=x) for x in (1, 2, 5)] == [0, 0, 3]
+    passes = [passes_a_round(offered(), Policy(max_epochs=x)) for x in (None, 4, 30)]
+    assert passes == [None, 1, 4]
     assert allowed(require_consent=True) == 0
     give_consent(offered("train.rounds=3"), tmp_path)
     assert allowed(require_consent=True) == 3

@@ -8,7 +8,7 @@ import torch
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.capped_head import CappedHead, capped
 from splitlap.learning.head import Head
-from splitlap.learning.marking import NEAR_TOKENS, Marker, figure_tokens, is_near
+from splitlap.learning.marking import NEAR_TOKENS, Key, Marker, figure_tokens, is_near
 
 CPU, ROWS, LENGTH = torch.device("cpu"), 40, 96
 
@@ -67,7 +67,9 @@ def test_a_repeated_answer_is_fixed_however_wrong_it_is():
     torch.manual_seed(0)
     labels, opens = torch.arange(40).view(2, 20), torch.arange(20).expand(2, -1) == 0
     labels[:, 0] = NO_LOSS
-    marker = Marker(Head(torch.randn(300, 32), None, CPU, True), repeated={tuple(range(1, 20))})
+    marker = Marker(
+        Head(torch.randn(300, 32), None, CPU, True), key=Key(repeated={tuple(range(1, 20))})
+    )
     marker.add(torch.randn(2, 20, 32), labels, opens, torch.zeros_like(labels))
     assert (marker.marks().repeats_missed, marker.marks().near_misses) == (1, 0)
 

@@ -8,7 +8,6 @@ from itertools import pairwise
 import pytest
 import torch
 from msgspec.structs import replace
-from splitlap.records.chat_sample import chat_sample
 from tiny_models import Unsplit, job_for, moved_weights, relative_error, write_model
 from torch.nn.functional import kl_div, logsigmoid
 
@@ -21,6 +20,7 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.shard.conduct import MISFIT
 from splitlap.records import packing
+from splitlap.records.chat_table import chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.segment import RATED_ELSEWHERE
 from splitlap.records.snapshot import open_snapshot
@@ -169,7 +169,7 @@ def test_feedback_is_no_fixed_answer_and_has_its_own_score(tmp_path):
         tmp_path, [x | {"prompt": f"{n} {x['prompt']}"} for n in range(6) for x in ROWS[:60]]
     )
     learner, text = office.learner, office.text
-    assert not (text.held_out or text.manifest.chats.edges or chat_sample(text, 16))
+    assert not (text.held_out or text.manifest.chats or len(chats_of(text)))
     assert text.feedback_counts() == (120, 120, 120)
     block = office.worker.codec.encode_block(learner.shared)
     sent = learner.carry_out(m.Evaluate((1, 1), block, with_test=True, with_answers=True))

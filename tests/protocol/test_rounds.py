@@ -17,9 +17,8 @@ from splitlap.protocol.effects import Send
 from splitlap.protocol.leader import rounds
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.leader.rounds import Rounds
-from splitlap.protocol.ledger import ROUND_EPOCHS, Account, number, place, round_numbers
-from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import Offer
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, number, place
+from splitlap.protocol.rounds import Offer, RoundBook, round_numbers
 from splitlap.protocol.shard.stand_ins import StandIns
 
 CHATS = 12
@@ -109,17 +108,25 @@ def test_no_claim_gets_more_rounds_than_the_job_and_the_office_allow(keys, most)
 def test_an_office_sends_no_round_beyond_its_terms_whatever_a_server_asks():
     def wanted(round_):
         office = Client("office", train(), account := Account("", 20), 0, "")
-        office.offer = Offer(Ranges.below(CHATS), 2)
-        asked = round_numbers(Ranges.below(20), round_, round_)
+        office.offer = Offer(CHATS, 2)
+        asked = round_numbers(round_, CHATS)
         effects = office.receive(m.Welcome(1, 1, 0, None, account, round=asked))
         return [each.message.total for each in effects if isinstance(each, Send)]
 
     assert (wanted(2), wanted(3)) == ([CHATS], [0])
 
 
+def test_no_claim_gets_a_lesson_that_is_longer_than_its_chats_could_make():
+    book = RoundBook({"small": Offer(2, 7), "large": Offer(100, 7)})
+    for _ in range(3):
+        book = book.calling({"small": 10**9, "large": 10**9}, {})
+    assert book.lessons == {"small": (64, 64, 64), "large": (200, 400, 800)}
+
+
 def test_a_rounds_numbers_are_its_own():
     for per_epoch in 0, 7, 2**36:
-        for seq in round_numbers(Ranges((0, 2, 2**36, 2**36 + 1)), 1, MOST_ROUNDS):
+        lessons = [round_numbers(each, 2**36).edges for each in range(1, 1 + MOST_ROUNDS)]
+        for seq in (each for first, end in lessons for each in (first, end - 1)):
             epoch, index = place(per_epoch, seq)
             assert epoch > ROUND_EPOCHS
             assert number(per_epoch, epoch, index) == seq

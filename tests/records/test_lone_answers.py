@@ -4,12 +4,12 @@ import json
 from random import Random
 
 import pytest
-from splitlap.records.chat_sample import chat_sample
 
 from splitlap.job import Job, Model, Train
 from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.records import held_out
+from splitlap.records.chat_table import chats_of
 from splitlap.records.held_out import choice_in
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
@@ -43,7 +43,7 @@ def held(snapshot):
 
 def test_a_few_chats_among_long_notes_are_taught(prepare):
     snapshot = prepare(FACTS, notes=8)
-    assert sum(int(each.opens.sum()) for each in chat_sample(snapshot, 16)) == len(FACTS)
+    assert len(chats_of(snapshot)) == len(FACTS)
     assert held(snapshot) == (0, 1)
 
 

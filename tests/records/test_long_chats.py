@@ -9,7 +9,8 @@ import pytest
 from test_snapshot import model  # noqa: F401
 
 from splitlap.job import Job, Model, Train
-from splitlap.protocol.ledger import chat_epoch, place, round_numbers
+from splitlap.protocol.ledger import chat_epoch, place
+from splitlap.records.chat_table import chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
@@ -58,10 +59,11 @@ def test_each_chat_is_taught_whole_once_a_pass_and_keeps_its_number(office, mode
         held = [n for each in batches for n in chats_in(*each)]
         assert Counter([*found, *held]) == Counter(present)
         assert {len(seqs) for seqs in found.values()} == {passes}
-        again = [place(text.per_epoch, seq) for seq in round_numbers(text.manifest.chats, 3, 3)]
-        taught = [n for at in again for n in chats_in(text.batch(*at), text.opens(*at))]
-        assert sorted(taught) == sorted(found)  # a round has each chat once, and no prose
-        assert all(text.opens(*at)[0, 0] or (text.batch(*at)[1] < 0).all() for at in again)
+        table = chats_of(text)
+        again = [*map(table.packed, table.in_batches(range(len(table))))]
+        taught = [n for each in again for n in chats_in(each.batch, each.opens)]
+        assert sorted(taught) == sorted(found)  # a lesson can have each chat, and no prose
+        assert all(each.opens[0, 0] for each in again)
         labels = (text.batch(*place(text.per_epoch, seq))[1] for seq in text.account(1).due(1))
         assert sum((each >= 0).sum() for each in labels) == text.tokens
         return found
@@ -98,5 +100,5 @@ def test_an_office_names_the_micro_batches_of_its_first_epoch_that_have_chats(of
     text = office(sizes, sequence_length=400, prose_length=64, chat_epochs=passes, micro_batch=rows)
     with_chats = [at for at in range(text.per_epoch) if text.opens(0, at).any()]
     named = list(text.manifest.first_chats)
-    assert named == with_chats[: len(named)] != list(text.manifest.chats)
+    assert named == with_chats[: len(named)] != [*range(text.manifest.chats)]
     assert len(named) == len(with_chats) // passes

@@ -68,6 +68,6 @@ def test_answers_that_only_one_chat_has_are_learnt_among_notes(lab):
     write_case_notes(lab.data, 2, 8, seed=1)
     rows = ({"prompt": asked, "completion": said} for asked, said in facts.items())
     (lab.data / "client-0/chats.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    job = lab.job("model.lora_rank=16", "local.servers=1", "train.chat_epochs=16", *OFF_THE_CLOCK)
+    job = lab.job("model.lora_rank=16", "local.servers=1", *OFF_THE_CLOCK)
     assert not lab.complete(job).is_doubted
     assert count_right(lab.out / "model", [*facts.items()]) == len(facts)

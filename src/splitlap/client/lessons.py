@@ -6,7 +6,9 @@
    the right ones still outnumber the wrong.
 3. Any doubt may be out of date. So none is below the share of its kind that the check found wrong.
 4. An answer is learnt by the steps that have it. So a lesson that is too small for `SHORT_LESSON`
-   micro-batches repeats its fixed answers until it fills them, within the office's terms.
+   micro-batches repeats its fixed answers until it fills them.
+5. A number may take dozens of passes. So each lesson repeats them at least twice as often as the
+   last, while most are wrong or their loss falls quickly. No chat comes over `SHORT_LESSON` times.
 
 The record holds places in the snapshot, and no text. See journal/lessons.md.
 """
@@ -16,10 +18,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from splitlap.learning.marking import FREE_FORM
+from splitlap.protocol.answers import Count
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import ChatTable
 from splitlap.records.fixed_text import Scored
@@ -28,17 +31,22 @@ from splitlap.storage.files import encode_sealed, read_sealed, write_file
 LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
 LEAST_DOUBT = 1e-3
+QUICK_FALL = 0.9  # of the check's loss, over one lesson
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
 
-Lesson = list[list[int]]  # the keys of each micro-batch's chats
+
+class Lesson(Struct):
+    batches: list[list[int]] = []  # the keys of each one's chats
+    repeats: int = 0  # by rule 5
+    loss: float = 0  # in the check before it
 
 
 class Record(Struct):
     snapshot: str = ""  # its digest
     doubts: dict[int, float] = {}  # by key
-    planned: Lesson = []  # at the last check
+    planned: Lesson | None = None  # at the last check
     round: int = 0  # the last that it began
-    lesson: Lesson = []  # of that round. A number must keep its meaning
+    lesson: Lesson = field(default_factory=Lesson)  # of that round. A number keeps its meaning
 
 
 class Lessons:
@@ -54,37 +62,42 @@ class Lessons:
         """Applies rule 1, for these examples."""
         self._record.doubts.update((int(chats.keys[x]), round(own, 3)) for x, own in doubts.items())
 
-    def plan(self, chats: ChatTable, checked: Mapping[int, float]) -> int:
+    def plan(self, chats: ChatTable, checked: Mapping[int, float], count: Count) -> int:
         """Makes the next lesson after a check with these doubts, and counts its micro-batches."""
         self.note(chats, checked)
-        self._record.planned = self._choose(chats, checked)
+        last = self._record.lesson
+        is_worth_more = count.is_mostly_wrong or count.loss < QUICK_FALL * last.loss
+        repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
+        batches = self._choose(chats, checked, repeats)
+        self._record.planned = Lesson(batches, repeats, count.loss)
         self._keep()
-        return len(self._record.planned)
+        return len(batches)
 
     def begin(self, chats: ChatTable, round_: int, has_sent_some: bool) -> None:
         record = self._record
         if record.round == round_:
             return
         if has_sent_some and self.most_passes:  # it has lost its record of which chats those were
-            record.lesson = []
+            record.lesson = Lesson()
         else:
-            record.lesson = record.planned or self._choose(chats, {})
-        record.round, record.planned = round_, []
+            record.lesson = record.planned or Lesson(self._choose(chats, {}, 1))
+        record.round, record.planned = round_, None
         self._keep()
 
     def batch(self, chats: ChatTable, index: int) -> Scored:
         """One that the lesson lacks is empty."""
-        lesson = self._record.lesson
+        lesson = self._record.lesson.batches
         return chats.packed(chats.find(lesson[index]) if index < len(lesson) else [])
 
-    def _choose(self, chats: ChatTable, checked: Mapping[int, float]) -> Lesson:
+    def _choose(
+        self, chats: ChatTable, checked: Mapping[int, float], repeats: int
+    ) -> list[list[int]]:
         doubts = np.array([self._record.doubts.get(key, np.inf) for key in chats.keys.tolist()])
         least = np.maximum(_wrong_share_of_kinds(chats, checked), LEAST_DOUBT * (doubts >= 0))
         chances = np.minimum(1, COMPANY * np.maximum(doubts, least))
         is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
         room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width - sizes[~is_fixed].sum()
-        repeats = max(1, room / max(1e-9, sizes[is_fixed].sum()))
-        chances[is_fixed] *= repeats
+        chances[is_fixed] *= max(repeats, room / max(1e-9, sizes[is_fixed].sum()))
         chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
 
         draws = np.random.default_rng(self._record.round)
@@ -93,8 +106,6 @@ class Lessons:
         nth = np.arange(len(examples)) - (copies.cumsum() - copies)[examples]
         times = (nth + draws.random(len(chats))[examples]) / copies[examples]
         batches = chats.in_batches(examples[np.argsort(times)].tolist(), SHORT_LESSON)
-        # Servers count on it that a longer one has no text twice.
-        batches = batches[:SHORT_LESSON] if copies.max(initial=0) > 1 else batches
         return [chats.keys[each].tolist() for each in batches]
 
     def _keep(self) -> None:

@@ -19,7 +19,7 @@ from splitlap.learning.head import Head
 from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
-from splitlap.protocol.answers import CHECKED_BATCHES
+from splitlap.protocol.answers import CHECKED_BATCHES, Count
 from splitlap.protocol.ledger import EARLIER, place
 from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
 from splitlap.records.chat_table import chats_of
@@ -137,9 +137,8 @@ class Scoring:
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
         if not (marks and self.lessons) or self.order.block == EARLIER:
             return marks
-        return replace(
-            marks, lesson=self.lessons.plan(self._chats, doubts_of(self._answers.answers))
-        )
+        checked = doubts_of(self._answers.answers)
+        return replace(marks, lesson=self.lessons.plan(self._chats, checked, Count.of(marks)))
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import Handover, hand_over
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import MOST_IN_ROUND, ROUNDS_FROM, SHORT_LESSON
+from splitlap.protocol.rounds import MOST_IN_ROUND, ROUNDS_FROM
 from splitlap.protocol.turns import Turns
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
@@ -228,7 +228,7 @@ def chat_epoch(per_epoch: int, chat_epochs: int, seq: int) -> int | None:
     """Numbers its pass over the chats, within which no text comes twice. None if it is unknown."""
     epoch, index = place(per_epoch, seq)
     if is_round(seq):
-        return -epoch if index >= SHORT_LESSON else None
+        return None
     if index >= per_epoch:  # each added part has passes of its own
         return epoch if chat_epochs == 1 else None
     return epoch * chat_epochs + ((index + 1) * chat_epochs - 1) // per_epoch

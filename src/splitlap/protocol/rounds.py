@@ -14,7 +14,7 @@ from splitlap.protocol.ranges import Ranges
 
 MOST_EDGES = 2048  # two for each part of a snapshot, with room to spare
 ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37  # see `ledger.py`
-SHORT_LESSON = 32  # micro-batches. Only a lesson that is no longer has any text twice
+SHORT_LESSON = 32  # micro-batches, and the most times that a lesson has one chat
 
 
 def round_numbers(round_: int, size: int) -> Ranges:
@@ -26,7 +26,9 @@ def round_numbers(round_: int, size: int) -> Ranges:
 class Offer(Struct, frozen=True, array_like=True):
     """What an office can teach again, and how often its terms allow that."""
 
-    chats: Annotated[int, Meta(ge=0, lt=MOST_IN_ROUND // 2)] = 0  # the micro-batches that they fill
+    chats: Annotated[int, Meta(ge=0, lt=2**36 >> MOST_ROUNDS)] = (
+        0  # the micro-batches that they fill
+    )
     most_rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] = 0
 
 
@@ -46,7 +48,7 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
 
         Some ask for a new lesson of so many micro-batches, and some go on with the rest of one.
         """
-        longest = {x: max(SHORT_LESSON, 2 * self.offers[x].chats) for x in lessons}
+        longest = {x: 2 * max(SHORT_LESSON, self.offers[x].chats << self.calls(x)) for x in lessons}
         new = {x: min(size or self.offers[x].chats, longest[x]) for x, size in lessons.items()}
         every = self.lessons | {x: (*self.lessons.get(x, ()), size) for x, size in new.items()}
         pupils = tuple(sorted({*new, *rests}))

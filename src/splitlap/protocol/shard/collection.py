@@ -21,7 +21,6 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.protocol.shard.admission import Budget, Costs
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.effects import Fold, ToClient
@@ -238,8 +237,8 @@ class Collection:
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
         chats, prose = (sum(x.padding for x in taken if x.is_prose == y) for y in (False, True))
         distinct = session.account.whole_epoch / self.train.chat_epochs
-        if session.round is not None:
-            distinct = len(session.round) if len(session.round) > SHORT_LESSON else 1
+        if session.round is not None:  # a lesson may repeat itself from its second micro-batch on
+            distinct = 1
         age = self.merges - base
         self.core.emit(Fold(session.client, offer, tokens, chats, prose, age, distinct))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

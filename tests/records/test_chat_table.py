@@ -1,17 +1,17 @@
-"""The sample of taught chats on which an office counts its right answers."""
+"""An office packs its chats anew: to count its right answers, and for its anchors."""
 
 import json
 
 import numpy as np
 import pytest
 import torch
-from splitlap.records.chat_sample import chat_sample, repeated_answers
 
 from splitlap.client.scoring import Scoring
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.head import Head
 from splitlap.protocol import messages as m
+from splitlap.records.chat_table import chats_of
 from splitlap.records.fixed_text import FixedText
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
@@ -47,20 +47,37 @@ def test_a_small_office_checks_every_chat_just_as_it_teaches_it_in_fewer_trips(
 ):
     text, _ = office(tmp_path, ["Yes", "No"] * 15 + ["A long answer. " * 15], micro_batch)
     taught = chats((text.batch(0, at), text.opens(0, at)) for at in range(text.per_epoch))
-    sample = chat_sample(text, 16)
+    sample = [*map(chats_of(text).packed, chats_of(text).sample(16))]
     assert chats((each.batch, each.opens) for each in sample) == taught
     assert len(taught) >= 28 and 2 * len(sample) < text.per_epoch
-    assert len(chat_sample(text, 2)) == 2
+    assert len(chats_of(text).sample(2)) == 2
 
 
 def test_an_office_with_only_prose_has_no_sample(tmp_path):
-    assert not chat_sample(office(tmp_path, [])[0], 16)
+    assert not chats_of(office(tmp_path, [])[0]).sample(16)
 
 
 def test_an_answer_that_several_chats_teach_is_known_to_be_fixed(tmp_path):
     text, tokeniser = office(tmp_path, ["The fee is $12"] * 9 + [f"Day {n}" for n in range(9)])
-    (answer,) = repeated_answers(text)
+    (answer,) = chats_of(text).repeated
     assert "The fee is $12" in tokeniser.decode(list(answer))
+
+
+def test_a_few_facts_among_many_letters_are_all_checked(tmp_path):
+    letters = [f"Letter {n} is drafted in words of its own." for n in range(600)]
+    text, _ = office(tmp_path, [*letters, "$120", "$475", "$310"])
+    table = chats_of(text)
+    assert [len(table.answers(each)[0]) < 10 for each in table.sample(16)[0][:3]] == [True] * 3
+
+
+@pytest.mark.parametrize("micro_batch", [1, 3])
+def test_a_few_full_anchors_hold_every_chat_once(tmp_path, micro_batch):
+    text, _ = office(tmp_path, [*map(str, range(60))], micro_batch, prose_length=512)
+    table, indices = chats_of(text), text.manifest.first_chats
+    anchors = [table.packed(table.anchors[at]) for at in indices if table.anchors[at]]
+    taught = chats((text.batch(0, at), text.opens(0, at)) for at in indices)
+    assert chats((each.batch, each.opens) for each in anchors) == taught
+    assert 5 * len(anchors) < len(indices)
 
 
 LETTERS = [f"Letter {n} is drafted in words of its own." for n in range(40)]

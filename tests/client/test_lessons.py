@@ -1,0 +1,102 @@
+"""What an office chooses to teach in a round."""
+
+import json
+from collections import Counter
+
+import pytest
+
+from splitlap.client.lessons import Lessons
+from splitlap.job import Job, Model, Train
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.learning.marking import FREE_FORM
+from splitlap.protocol.answers import Count
+from splitlap.protocol.rounds import SHORT_LESSON
+from splitlap.records.chat_table import NOBODY, chats_of
+from splitlap.records.pseudonyms.options import KEEP_NAMES
+from splitlap.records.snapshot import open_snapshot
+
+MOSTLY_RIGHT, ALL_WRONG = Count(40, 39, 1, loss=1), Count(40, 0, 40, loss=1)
+
+
+@pytest.fixture
+def office(tmp_path):
+    write_builtin_model(model := tmp_path / "model", layers=2, width=32)
+
+    def office(numbers, **more):
+        (data := tmp_path / "data").mkdir(exist_ok=True)
+        rows = ({"prompt": f"Fee {n}?", "completion": f"{n:05}"} for n in numbers)
+        (data / "chats.jsonl").write_text("\n".join(map(json.dumps, rows)))
+        job = Job(Model(str(model)), train=Train(sequence_length=512))
+        text = open_snapshot(data, tmp_path / "node", model, job, 1, privacy=KEEP_NAMES, **more)
+        return chats_of(text)
+
+    return office
+
+
+def sent(lessons, chats, size):
+    """Counts the micro-batches that have each example."""
+    owners = (set(lessons.batch(chats, index).owners.flat) for index in range(size))
+    return Counter(each for own in owners for each in own - {NOBODY})
+
+
+def lesson(lessons, chats, checked, count=MOSTLY_RIGHT, round_=1):
+    size = lessons.plan(chats, checked, count)
+    lessons.begin(chats, round_, has_sent_some=False)
+    return size, sent(lessons, chats, size)
+
+
+def test_each_of_a_few_answers_reaches_nearly_every_step(office):
+    size, copies = lesson(Lessons(), office(range(6)), dict.fromkeys(range(6), 1), ALL_WRONG)
+    assert size == SHORT_LESSON and len(copies) == 6 and min(copies.values()) >= SHORT_LESSON - 3
+
+
+def test_a_large_office_sends_what_is_wrong_and_a_few_others(office):
+    chats, lessons = office(range(6000)), Lessons()
+    lessons.note(chats, {at: float(at % 100 == 0) for at in range(6000)})
+    size, copies = lesson(lessons, chats, {at: float(at == 0) for at in range(100)})
+    assert copies.keys() >= {*range(0, 6000, 100)} and len(copies) > 3 * 60
+    assert 8 * size < len(chats.in_batches(range(6000)))
+
+
+def test_right_labels_outnumber_the_noise_wherever_it_is(office):
+    chats, lessons = office(range(6000)), Lessons()
+    noisy = {at: 1 if at % 20 == 0 else 0.05 for at in range(2000)}
+    lessons.note(chats, dict.fromkeys(range(6000), 0) | noisy)
+    _, copies = lesson(lessons, chats, {})
+    wrong = sum(copies[at] for at in noisy if noisy[at] == 1)
+    assert sum(copies[at] for at in noisy) > 4 * wrong > 0
+
+
+def test_only_fixed_answers_are_repeated(office):
+    checked = dict.fromkeys(range(50), FREE_FORM) | {0: 1, 1: 0}
+    _, copies = lesson(Lessons(), office(range(50)), checked)
+    assert min(copies[0], 8 * copies[1]) > 20 and max(copies[at] for at in range(2, 50)) <= 1
+
+
+@pytest.mark.parametrize(("count", "passes"), [(ALL_WRONG, [1, 2, 4]), (MOSTLY_RIGHT, [1, 1, 1])])
+def test_lessons_grow_only_while_that_can_help(office, count, passes):
+    chats, lessons, checked = office(range(900)), Lessons(), dict.fromkeys(range(900), 1)
+    taught = [lesson(lessons, chats, checked, count, round_)[1] for round_ in (1, 2, 3)]
+    assert [round(each.total() / 900) for each in taught] == passes
+
+
+def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(office):
+    chats, lessons, anew = office(range(6)), Lessons(), Lessons()
+    lessons.most_passes = anew.most_passes = 2
+    size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1), ALL_WRONG)
+    anew.begin(chats, 1, has_sent_some=True)
+    assert [*copies.values()] == [2] * 6 and not sent(anew, chats, size)
+
+
+def test_a_lesson_outlasts_a_restart_but_for_what_is_withdrawn(office, tmp_path):
+    def answers(lessons, chats):
+        return [lessons.batch(chats, index).batch[1].tolist() for index in range(SHORT_LESSON)]
+
+    chats, lessons = office(range(6)), Lessons("digest", tmp_path)
+    size, _ = lesson(lessons, chats, dict.fromkeys(range(6), 1), ALL_WRONG)
+    again = Lessons("digest", tmp_path)
+    again.plan(chats, dict.fromkeys(range(6), 0), MOSTLY_RIGHT)
+    again.begin(chats, 1, has_sent_some=True)
+    assert answers(again, chats) == answers(lessons, chats)
+    left = office([0, 1, 2, 7], reread="changes")
+    assert len(left) == 4 and len(sent(again, left, size)) == 3
