@@ -22,7 +22,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from splitlap.learning.marking import FREE_FORM
-from splitlap.protocol.answers import Count
+from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import ChatTable
 from splitlap.records.fixed_text import Scored
@@ -31,7 +31,6 @@ from splitlap.storage.files import encode_sealed, read_sealed, write_file
 LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
 LEAST_DOUBT = 1e-3
-QUICK_FALL = 0.9  # of the check's loss, over one lesson
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
 
 

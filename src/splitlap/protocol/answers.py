@@ -2,12 +2,13 @@
 
 Loss cannot tell: an office that never learnt its facts can have the lowest. And no share of right
 answers suits all, since free-form answers are never exact and noisy labels have a ceiling. So an
-office is compared with its own best, over its passes: the main one, and then each round.
+office is compared with itself, over its passes: the main one, and then each round.
 See journal/verdict-by-office.md.
 """
 
 from collections.abc import Container, Sequence
 from functools import lru_cache
+from itertools import groupby
 from math import sqrt
 from typing import Literal
 
@@ -18,7 +19,7 @@ from splitlap.protocol.marks import Marks
 CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
-CLEAR_FALL = 0.98  # of a loss; that of numbers which are taught once falls slowly at first
+SLOW_FALL, QUICK_FALL = 0.98, 0.9  # of a loss in one pass. That of numbers falls slowly at first
 
 AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
@@ -113,23 +114,21 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
 def _can_gain(checks: Sequence[Check]) -> bool:
     if checks[-1].passes >= MOST_PASSES or _keeps_slipping(checks):
         return False
-    gains = [each.passes for at, each in enumerate(checks) if _is_gain(each, checks[:at])]
+    passes = (own for _, own in groupby(checks, lambda each: each.passes))
+    bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
+    gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
     return checks[-1].passes < max(1, *gains) + PATIENCE or _has_slipped(checks)
 
 
-def _is_gain(check: Check, earlier: Sequence[Check]) -> bool:
-    """Tells whether it beats the office's best, or has clearly won back some of a loss."""
-    if not (earlier and check.has_wrong):
+def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
+    """Compares the best checks of its passes. To win back what others have undone is no gain."""
+    if not (earlier and now.has_wrong):
         return True
-    if check.right > max(each.right for each in earlier):
-        return True
-    before = earlier[-1].taught
-    if check.taught.right - before.right > sqrt(check.taught.right):
+    if 2 * (now.right - earlier[-1].right) >= sqrt(max(1, now.taught.wrong)):
         return True
     # The loss falls before any answer comes right.
-    lately = [each.taught.loss for each in earlier if each.passes >= check.passes - PATIENCE]
-    lowest = min([before.loss, *lately])
-    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * lowest
+    fall = SLOW_FALL if now.taught.is_mostly_wrong else QUICK_FALL
+    return now.taught.loss < fall * min(each.taught.loss for each in earlier[-PATIENCE:])
 
 
 def _has_slipped(checks: Sequence[Check]) -> bool:

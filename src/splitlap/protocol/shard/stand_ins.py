@@ -30,7 +30,6 @@ from splitlap.protocol.shard.pipeline import Pipeline
 from splitlap.protocol.shard.session import Session
 
 MOST_TEACHERS = 2  # each is a copy of the weights
-OF_CHATS, OF_CHATS_IN_ROUND = 1 / 2, 6 / 7  # of an office's passes. A round threatens like answers
 
 
 class Draw(NamedTuple):
@@ -179,8 +178,8 @@ class StandIns:
         ]
 
     def _pick(self, anchors: list[Anchor]) -> Anchor:
-        """An office's chats and its prose get fixed odds, however many it has of each."""
-        is_chat = self._random.random() < (OF_CHATS_IN_ROUND if self._pupils else OF_CHATS)
+        """An office's chats and its prose get equal odds, however many it has of each."""
+        is_chat = self._random.random() < 1 / 2
         return self._random.choice([each for each in anchors if each.is_chat == is_chat] or anchors)
 
     def _next_drawn(self) -> AnchorPass | TargetPass | None:
