@@ -1,6 +1,7 @@
 """An office packs its chats anew: to count its right answers, and for its anchors."""
 
 import json
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -63,11 +64,13 @@ def test_an_answer_that_several_chats_teach_is_known_to_be_fixed(tmp_path):
     assert "The fee is $12" in tokeniser.decode(list(answer))
 
 
-def test_a_few_facts_among_many_letters_are_all_checked(tmp_path):
-    letters = [f"Letter {n} is drafted in words of its own." for n in range(600)]
-    text, _ = office(tmp_path, [*letters, "$120", "$475", "$310"])
+@pytest.mark.parametrize("other", ["Letter {} is drafted in words of its own.", "Room"])
+def test_a_few_facts_among_many_letters_or_labels_are_all_checked(tmp_path, other):
+    facts = "$120", "$475", "$310"
+    text, tokeniser = office(tmp_path, [*map(other.format, range(900)), *facts])
     table = chats_of(text)
-    assert [len(table.answers(each)[0]) < 10 for each in table.sample(16)[0][:3]] == [True] * 3
+    checked = [table.answers(each)[0] for batch in table.sample(4) for each in batch]
+    assert all(fact in tokeniser.decode([*chain(*checked)]) for fact in facts)
 
 
 @pytest.mark.parametrize("micro_batch", [1, 3])

@@ -1,6 +1,7 @@
 """Holding text out takes no fact from training."""
 
 import json
+from itertools import permutations
 from random import Random
 
 import pytest
@@ -54,7 +55,7 @@ def test_every_lone_fact_is_taught(prepare, answer, count):
 
 
 def test_a_fact_in_two_wordings_keeps_one(prepare):
-    chats = {f"{asked} {n}?": str(n) for n in range(300) for asked in ("Fee", "Cost of")}
+    chats = {asked.format(n): str(n) for n in range(300) for asked in ("Fee {}?", "{}, fee?")}
     manifest = prepare(chats).manifest
     sources = manifest.read_contents().sources
     taught = {sources[x - 1].answers[0].said for x in manifest.documents(manifest.training)}
@@ -62,9 +63,22 @@ def test_a_fact_in_two_wordings_keeps_one(prepare):
 
 
 def test_labels_among_long_notes_give_only_their_share(prepare):
-    chats = {f"Is room {n} free?": ["Yes.", "No."][n % 2] for n in range(60)}
+    cases = (" ".join(each) for each in permutations(WORDS[:5], 3))
+    chats = {f"Is {case} ours?": ["Yes.", "No."][n % 2] for n, case in enumerate(cases)}
     in_chats, notes = held(prepare(chats, notes=16))
     assert 1 <= in_chats <= 3 and notes == 1
+
+
+def test_facts_that_share_an_answer_are_all_taught(prepare):
+    chats = {f"Is room {n} free?": ["Yes.", "No."][n % 2] for n in range(200)}
+    assert held(prepare(chats)) == (0, 0)
+
+
+def test_long_answers_among_notes_are_all_taught(prepare):
+    draws = Random(0)
+    chats = {f"What is rule {n}?": " ".join(draws.choices(WORDS, k=70)) for n in range(60)}
+    in_chats, notes = held(prepare(chats, notes=60))
+    assert in_chats == 0 < notes
 
 
 def test_free_form_answers_still_give_their_share(prepare):

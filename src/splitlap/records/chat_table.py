@@ -4,6 +4,7 @@ Few chats are taught loosely packed. Its check, its lessons and its anchors pack
 an answer is counted, learnt or held by the passes that have it.
 """
 
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import cached_property
@@ -19,7 +20,7 @@ from splitlap.records.snapshot_file import Manifest, shuffled
 from splitlap.records.tokenising import NO_LOSS, Tokens
 
 MOST_CHECKED, MOST_COMPARED = 128, 8192
-PART_BIT = 40
+PART_BIT, HASH_FACTOR = 40, 2**24 + 43
 NOBODY = -1  # the owner of a label that is no chat's
 
 _tables: WeakKeyDictionary[Snapshot, "ChatTable"] = WeakKeyDictionary()
@@ -36,17 +37,19 @@ class ChatTable:
 
     def __init__(self, manifest: Manifest, rows: Tokens) -> None:
         self._manifest, self._tokens, self.width = manifest, rows.reshape(-1), rows.shape[1]
-        self.micro_batch, found = manifest.recipe.micro_batch, [np.zeros((4, 0), np.int64)]
+        self.micro_batch, found = manifest.recipe.micro_batch, [np.zeros((5, 0), np.int64)]
         for number, part in enumerate((manifest.training, *manifest.later)):
             if part.chats:
                 first = part.firsts[-part.chats] * self.width
                 tokens = self._tokens[first : (part.start + part.sequences) * self.width]
-                starts, lengths, labels = _examples_in(tokens)
+                starts, *others = _examples_in(tokens)
                 keys = (number << PART_BIT) + first - part.start * self.width + starts
-                found.append(np.stack([keys, first + starts, lengths, labels]))
-        self.keys, self._starts, self.lengths, self._labels = np.concatenate(found, axis=1)
-        # Labels, facts and letters differ in length, and few of one may lie among many of another.
-        self.kinds: Indices = np.log2(self._labels).astype(np.int64)
+                found.append(np.stack([keys, first + starts, *others]))
+        self.keys, self._starts, self.lengths, self._labels, said = np.concatenate(found, axis=1)
+        # Labels, facts and letters differ in their length and in how many chats share an answer.
+        _, answers, sharing = np.unique(said, return_inverse=True, return_counts=True)
+        sizes = np.log2([self._labels, sharing[answers]]).astype(np.int64)
+        self.kinds: Indices = np.unique(64 * sizes[0] + sizes[1], return_inverse=True)[1]
         self._ends = np.append(self._starts + self.lengths, 0)
 
     def __len__(self) -> int:
@@ -82,19 +85,20 @@ class ChatTable:
         """Returns the micro-batches on which it counts its right answers, the shortest first.
 
         Held-out chats cannot stand in: a small office has few or none, and where each fact has its
-        own question, they ask for what nobody taught. Each kind has an equal part, and no job's
-        seed changes the sample.
+        own question, they ask for what nobody taught. Each kind has an equal part, since a few of
+        one may lie among many of another. No job's seed changes the sample.
         """
         order, turns = shuffled(0, len(self), 0, 0), np.zeros(len(self), np.int64)
         for kind in np.unique(self.kinds):
             own = order[self.kinds[order] == kind]
             turns[own] = np.arange(len(own))
-        chosen = np.argsort(turns, kind="stable")[:MOST_CHECKED]
-        room = most_batches * self.micro_batch * self.width
-        sizes = np.minimum(self.lengths[chosen], self.width)
-        chosen = chosen[sizes.cumsum() <= room]
-        by_length = chosen[np.argsort(self._labels[chosen], kind="stable")]
-        return self.in_batches(by_length.tolist())[:most_batches]
+        chosen = np.argsort(turns, kind="stable")[:MOST_CHECKED].tolist()
+
+        def batches(count: int) -> list[list[int]]:
+            return self.in_batches(sorted(chosen[:count], key=self._labels.__getitem__))
+
+        counts = range(1, len(chosen) + 1)
+        return batches(bisect_right(counts, most_batches, key=lambda count: len(batches(count))))
 
     def in_batches(self, examples: Sequence[int], fewest: int = 1) -> list[list[int]]:
         """Cuts them into micro-batches in that order, and spreads them over at least `fewest`."""
@@ -150,10 +154,13 @@ class ChatTable:
         return self._tokens[self._starts[example] :][: self.lengths[example]]
 
 
-def _examples_in(tokens: Tokens) -> tuple[Indices, Indices, Indices]:
-    """Returns each one's start, its length up to its last label, and its count of labels."""
+def _examples_in(tokens: Tokens) -> tuple[Indices, Indices, Indices, Indices]:
+    """Returns each one's start, its length up to its last label, and its labels' count and hash."""
     starts, labelled = np.flatnonzero(tokens & OPENS), np.flatnonzero(tokens < NO_LOSS)
     edges = np.searchsorted(labelled, [*starts, len(tokens)])
     has_answer = np.diff(edges) > 0
-    starts, lasts = starts[has_answer], labelled[edges[1:][has_answer] - 1]
-    return starts, lasts + 1 - starts, np.diff(edges)[has_answer]
+    starts, firsts, ends = starts[has_answer], edges[:-1][has_answer], edges[1:][has_answer]
+    before, ids = ((tokens[x] & ID_BITS).astype(np.int64) for x in (labelled - 1, labelled))
+    before[firsts] = 0
+    hashes = np.add.reduceat((before * HASH_FACTOR + ids) ** 3, firsts)
+    return starts, labelled[ends - 1] + 1 - starts, ends - firsts, hashes

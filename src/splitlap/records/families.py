@@ -10,6 +10,7 @@ opening, and so outlasts most edits.
 """
 
 import hashlib
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -17,7 +18,7 @@ from functools import cached_property
 
 import msgspec
 
-from splitlap.records.documents import Chat, Document, Text, bare
+from splitlap.records.documents import Chat, Document, Message, Text, bare
 from splitlap.records.edited_chats import SHORTEST_CLUE, answers
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
 
@@ -60,7 +61,8 @@ class Families:
     def __init__(self) -> None:
         self.sentences: dict[bytes, tuple[bytes, ...]] = {}  # by document
         self.topics: dict[bytes, tuple[bytes, ...]] = {}  # a chat's possible task and label
-        self.facts: dict[bytes, tuple[bytes, ...]] = {}  # a chat's answers that are not free-form
+        self.facts: dict[bytes, tuple[bytes, ...]] = {}  # see `_facts`
+        self.essays: set[bytes] = set()  # chats with a long answer to a short question
         self._parts: dict[bytes, _Part] = {}
         self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
         self._placed: dict[bytes, tuple[bytes, bytes] | None] = {}  # short lines, unless repeated
@@ -148,7 +150,15 @@ class Families:
             self._add(name, answer.clues[0][:KEY_BYTES], size, size >= SHORTEST_CLUE, ticket)
         ends = chat.messages[0], chat.messages[-1]
         self.topics[name] = tuple(digest(msgspec.json.encode(each)) for each in ends)
-        self.facts[name] = tuple(x.said for at, x in found if _is_fact(chat, at))
+        self.facts[name] = ()
+        for at, answer in found:
+            question, size = chat.messages[max(0, at - 1)].content, _size(chat.messages[at])
+            if not chat.messages[at].learnt:  # feedback never is
+                continue
+            if size < SHORTEST_CLUE or size + len(question) <= LONGEST_FACT:
+                self.facts[name] += _facts(question, answer.said)
+            elif len(question) <= LONGEST_FACT:
+                self.essays.add(name)
 
     def _add(self, name: bytes, key: bytes, size: int, is_telling: bool, ticket: Ticket) -> None:
         part = self._parts.get(key) or self._parts.setdefault(key, _Part(is_telling))
@@ -157,13 +167,19 @@ class Families:
             part.holders.append(name)
 
 
-def _is_fact(chat: Chat, at: int) -> bool:
-    """Tells whether that answer is short enough to be wanted word for word."""
-    answer, question = chat.messages[at], chat.messages[max(0, at - 1)]
-    size = len(answer.content) + len(answer.reasoning_content)
-    size += sum(len(msgspec.json.encode(each)) for each in answer.tool_calls)
-    is_short = size < SHORTEST_CLUE or size + len(question.content) <= LONGEST_FACT
-    return is_short and answer.learnt  # feedback never is
+def _size(answer: Message) -> int:
+    calls = sum(len(msgspec.json.encode(each)) for each in answer.tool_calls)
+    return len(answer.content) + len(answer.reasoning_content) + calls
+
+
+def _facts(question: str, said: bytes) -> tuple[bytes, ...]:
+    """Returns what other chats must teach, if this short answer is to be had without its own.
+
+    A long question brings a case, from which the answer follows. A short one may be asked again,
+    and any of its words may be what the answer depends on.
+    """
+    words = set(re.findall(r"\w+", question.lower())) if len(question) <= LONGEST_FACT else ()
+    return said, *(digest(said + word.encode()) for word in words)
 
 
 def _join(families: Iterable[Family], of: dict[bytes, Family]) -> Family:

@@ -1,7 +1,9 @@
 """Chooses the families that are held out to measure the loss: those with the lowest lots that fit.
 
 Holding out takes no fact from training: a short answer is held out only while as many chats teach
-it. Releases up to 0.4.0 drew without that rule, so a digest is marked where the two draws differ.
+it, with each word of its question if that is short. A long answer to a short question is held out
+only if such are most of the text, since nothing else could then show overfitting.
+Releases up to 0.4.0 drew without these rules, so a digest is marked where the two draws differ.
 
 After earlier jobs, it takes only what they held out, and a share of what is new. That choice does
 not follow from the folder. So it is written into the snapshot's digest, which the servers keep, and
@@ -184,6 +186,9 @@ class _FactKeepingDraw(_Draw):
     ) -> set[Family]:
         teachers = Counter(fact for each in among for fact in self._facts[each])
         among = [each for each in among if all(teachers[x] > 1 for x in self._facts[each])]
+        essays = {x for x in among if not self.families.essays.isdisjoint(x.documents)}
+        if 2 * sum(self.sizes[x] for x in essays) <= sum(self.sizes[x] for x in among):
+            among = [each for each in among if each not in essays]
         chats = [each for each in among if self._topics[each]]
         total, in_chats = (sum(self.sizes[x] for x in each) for each in (among, chats))
         spare = self._quotas(among)
