@@ -30,6 +30,5 @@ def count_right(kind: Answers, taught: list[int], chats: int, is_taught: bool) -
     }[kind]
     near = 0 if kind == "free-form" else ANSWERS - right
     exact = Totals(right, ANSWERS, right, right, ANSWERS)
-    return Marks(
-        chats=Totals(ANSWERS, ANSWERS, 1, 1, 1), exact=exact, near_misses=near, lesson=chats
-    )
+    nats = ANSWERS * (0.9**rounds if kind == "claimed" else 1)
+    return Marks(chats=Totals(nats, ANSWERS, 1, 1, 1), exact=exact, near_misses=near, lesson=chats)

@@ -125,7 +125,9 @@ class Desk:
             received = codec.decode(output_kind(output.draft), [output.payload])
             fault = kind and Fault(kind=kind)
             draft = output.draft and not codec.opens([item.activation]).any()
-            answer = nonsense.answer(self.client, received, labels, draft, lambda f=fault: f)
+            answer = nonsense.answer(
+                self.client, received, labels, draft, current=lambda f=fault: f
+            )
             item.output, item.graph = output.payload, output.graph
             (item.gradient,) = codec.encode(3, answer, outputs=received)
             item.mask = np.packbits((labels != NO_LOSS).numpy()).tobytes()

@@ -45,6 +45,18 @@ def test_an_office_is_compared_with_its_own_best(rights, state):
     assert (own.state, own.wants_round) == (state, state in ("learning", "slipping"))
 
 
+@pytest.mark.parametrize(("lesson", "wants_round"), [(32, True), (300, False)])
+def test_one_long_lesson_in_vain_is_enough_where_most_are_right(lesson, wants_round):
+    checks = (Check(at, at, Count(128, 84 + at, 44 - at, 1, lesson)) for at in (1, 2))
+    assert standing(tuple(checks), 2).wants_round == wants_round
+
+
+def test_to_win_back_what_others_undid_earns_no_further_round():
+    counts = [(1, 84), (2, 84), (2, 10), (3, 84)]
+    checks = [Check(at, x, Count(128, n, 128 - n)) for at, (x, n) in enumerate(counts, 1)]
+    assert [standing(tuple(checks), at).state for at in (3, 4)] == ["slipping", "learnt"]
+
+
 @pytest.mark.parametrize(("passes", "state"), [(4, "slipping"), (MOST_PASSES, "stuck")])
 def test_an_office_that_had_stopped_gaining_teaches_again_if_others_undo_its_answers(passes, state):
     checks = tuple(Check(at, at, Count(40, 30, 10)) for at in range(1, passes + 1))

@@ -36,7 +36,7 @@ from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import ROUND_EPOCHS, BlockId, is_round, place
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.batches import Batch, Feedback
-from splitlap.records.chat_table import NOBODY, ChatTable, chats_of
+from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.fixed_text import FixedText, Scored
 from splitlap.records.snapshot import Snapshot
 from splitlap.wire.codec import (
@@ -204,7 +204,9 @@ class Learner:
         if is_round(seq):
             return self.lessons.batch(chats_of(snapshot), at[1])
         opens = snapshot.opens(*at)
-        owners = chats_of(snapshot).owners(*at, opens.shape[1])
+        owners = np.full(opens.shape, NOBODY)
+        if opens.any():
+            owners = chats_of(snapshot).owners(*at, opens.shape[1])
         return Scored(snapshot.batch(*at), opens, owners, snapshot.feedback(*at))
 
     def _forward(self, seq: int) -> m.Activation:
@@ -221,17 +223,14 @@ class Learner:
         tokens = int.from_bytes(mask).bit_count()
         retrace = partial(self.block.retrace, *given)
         rated = feedback and _rated(feedback, opens)
-        note = partial(self._note_losses, chats_of(self.snapshot), labels, owners)
-        self._held[seq] = Held(
-            tape, retrace, labels, mask, tokens, note if opens.any() else None, rated
-        )
+        note = partial(self._note_losses, self.snapshot, labels, owners) if opens.any() else None
+        self._held[seq] = Held(tape, retrace, labels, mask, tokens, note, rated)
         reference = self._reference(input_ids, opens) if rated else b""
         return m.Activation(seq, self.codec.encode(1, activation, opens)[0], reference)
 
-    def _note_losses(
-        self, chats: ChatTable, labels: Tensor, owners: Tensor, losses: Tensor
-    ) -> None:
+    def _note_losses(self, text: Snapshot, labels: Tensor, owners: Tensor, losses: Tensor) -> None:
         """A token that is not surely right counts as wrong, to spare the head another pass."""
+        chats = chats_of(text)
         key = Key(self.figures, chats.repeated)
         answers = key.answers(labels, owners, losses, ~(losses < SURELY_FIRST))
         self.lessons.note(chats, doubts_of(each for each in answers if each.owner != NOBODY))

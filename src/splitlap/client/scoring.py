@@ -22,7 +22,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES, Count
 from splitlap.protocol.ledger import EARLIER, place
 from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
-from splitlap.records.chat_table import chats_of
+from splitlap.records.chat_table import ChatTable, chats_of
 from splitlap.records.fixed_text import (
     FixedText,
     Scored,
@@ -95,8 +95,8 @@ class Scoring:
         self._test = Marker(head, test.digest, Key(figures))
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test) if is_due else None
-        self._chats = chats_of(snapshot)
-        key = Key(figures, self._chats.repeated if order.with_answers else ())
+        self._snapshot = snapshot
+        key = Key(figures, chats_of(snapshot).repeated if order.with_answers else ())
         self._taught, self._answers = Marker(head), Marker(head, "", key)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
@@ -114,13 +114,16 @@ class Scoring:
             yield self._taught, self._sample
         for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
             yield self._test, test.batch(index)
-        chats = self._chats
-        for examples in chats.sample(CHECKED_BATCHES) if self.order.with_answers else ():
+        if self.order.with_answers:
+            yield from self._checked(chats_of(snapshot))
+        if self.recital:
+            yield from self.recital.batches()
+
+    def _checked(self, chats: ChatTable) -> Iterator[tuple[Marker, Scored]]:
+        for examples in chats.sample(CHECKED_BATCHES):
             answers = (answer for each in examples for answer in chats.answers(each))
             if not (self._answers.shows_free_form and chats.repeated.isdisjoint(answers)):
                 yield self._answers, chats.packed(examples)
-        if self.recital:
-            yield from self.recital.batches()
 
     def score(self) -> m.Score:
         held_out, tokens = self._held_out, self._taught.tokens
@@ -137,8 +140,8 @@ class Scoring:
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
         if not (marks and self.lessons) or self.order.block == EARLIER:
             return marks
-        checked = doubts_of(self._answers.answers)
-        return replace(marks, lesson=self.lessons.plan(self._chats, checked, Count.of(marks)))
+        chats, checked = chats_of(self._snapshot), doubts_of(self._answers.answers)
+        return replace(marks, lesson=self.lessons.plan(chats, checked, Count.of(marks)))
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

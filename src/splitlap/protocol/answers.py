@@ -15,6 +15,7 @@ from typing import Literal
 from msgspec import Struct
 
 from splitlap.protocol.marks import Marks
+from splitlap.protocol.rounds import SHORT_LESSON
 
 CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
 MOST_PASSES = 8  # whatever an office claims
@@ -117,7 +118,9 @@ def _can_gain(checks: Sequence[Check]) -> bool:
     passes = (own for _, own in groupby(checks, lambda each: each.passes))
     bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
     gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
-    return checks[-1].passes < max(1, *gains) + PATIENCE or _has_slipped(checks)
+    now = checks[-1].taught
+    is_dear = now.lesson > 2 * SHORT_LESSON and not now.is_mostly_wrong  # and would be as the last
+    return checks[-1].passes < max(1, *gains) + (1 if is_dear else PATIENCE) or _has_slipped(checks)
 
 
 def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:

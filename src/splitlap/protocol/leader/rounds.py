@@ -17,6 +17,7 @@ See journal/rounds.md.
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from enum import Enum, auto
 
 from msgspec.structs import replace
@@ -47,7 +48,7 @@ class Rounds:
         self._directory, self._measures, self._evaluator = directory, measures, evaluator
         self.pupils = self._book.pupils
         self.wants_rest = False  # so that this round can end, or one can begin
-        self._away_seconds = dict.fromkeys(self.pupils, 0.0)
+        self._away_seconds = defaultdict[str, float](float)  # in this round
         self._idle_seconds, self._began_from = 0.0, measures.record.weights_from
         self._occasion = self._book.marks, False  # of the last check in the main pass
         self._called: set[str] = set()
@@ -72,9 +73,12 @@ class Rounds:
     def _review_round(self, elapsed: float) -> None:
         """Applies rule 4."""
         measures, here = self._measures, self._directory.owners
-        for office in self._away_seconds.keys() - here.keys():
+        for office in measures.roster - here.keys():
             self._away_seconds[office] += elapsed
-        awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < RETURN_SECONDS)
+        # Those who have gone may be back at once, unless others have come in their place.
+        has_new_shift = any(self._away_seconds[x] > IDLE_SECONDS for x in here.keys() - self.pupils)
+        patience = IDLE_SECONDS if has_new_shift else RETURN_SECONDS
+        awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < patience)
         if not any(map(self._has_work, measures.roster.intersection(awaited))):
             measures.end_round()
             self.wants_rest = True
