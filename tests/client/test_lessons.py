@@ -9,22 +9,23 @@ from splitlap.client.lessons import Lessons
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.marking import FREE_FORM
-from splitlap.protocol.answers import Count
+from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.snapshot import open_snapshot
 
-MOSTLY_RIGHT, ALL_WRONG = Count(40, 39, 1, loss=1), Count(40, 0, 40, loss=1)
+MARKS = Marks(None, Totals(40, 40, 0, 0, 1), Totals(0, 40, 0, 0, 1))
 
 
 @pytest.fixture
 def office(tmp_path):
     write_builtin_model(model := tmp_path / "model", layers=2, width=32)
 
-    def office(numbers, **more):
+    def office(numbers, labels=0, **more):
         (data := tmp_path / "data").mkdir(exist_ok=True)
-        rows = ({"prompt": f"Fee {n}?", "completion": f"{n:05}"} for n in numbers)
+        rows = [{"prompt": f"Fee {n}?", "completion": f"{n:05}"} for n in numbers]
+        rows += ({"prompt": f"Case {n}?", "completion": "Yes"} for n in range(labels))
         (data / "chats.jsonl").write_text("\n".join(map(json.dumps, rows)))
         job = Job(Model(str(model)), train=Train(sequence_length=512))
         text = open_snapshot(data, tmp_path / "node", model, job, 1, privacy=KEEP_NAMES, **more)
@@ -39,14 +40,14 @@ def sent(lessons, chats, size):
     return Counter(each for own in owners for each in own - {NOBODY})
 
 
-def lesson(lessons, chats, checked, count=MOSTLY_RIGHT, round_=1):
-    size = lessons.plan(chats, checked, count)
+def lesson(lessons, chats, checked, round_=1):
+    size = lessons.plan(chats, checked, MARKS).lesson
     lessons.begin(chats, round_, has_sent_some=False)
     return size, sent(lessons, chats, size)
 
 
 def test_each_of_a_few_answers_reaches_nearly_every_step(office):
-    size, copies = lesson(Lessons(), office(range(6)), dict.fromkeys(range(6), 1), ALL_WRONG)
+    size, copies = lesson(Lessons(), office(range(6)), dict.fromkeys(range(6), 1))
     assert size == SHORT_LESSON and len(copies) == 6 and min(copies.values()) >= SHORT_LESSON - 3
 
 
@@ -67,23 +68,35 @@ def test_right_labels_outnumber_the_noise_wherever_it_is(office):
     assert sum(copies[at] for at in noisy) > 4 * wrong > 0
 
 
+def test_a_few_wrong_facts_are_repeated_however_many_labels_are_in_doubt(office):
+    chats = office(range(3), labels=2000)
+    facts = [at for at in range(len(chats)) if len(chats.answers(at)[0]) > 5]
+    checked = {at: float(at in facts or at % 4 == 0) for at in range(len(chats))}
+    _, copies = lesson(Lessons(), chats, checked)
+    assert [copies.pop(at) for at in facts] == [SHORT_LESSON] * 3 and max(copies.values()) == 1
+
+
 def test_only_fixed_answers_are_repeated(office):
     checked = dict.fromkeys(range(50), FREE_FORM) | {0: 1, 1: 0}
     _, copies = lesson(Lessons(), office(range(50)), checked)
     assert min(copies[0], 8 * copies[1]) > 20 and max(copies[at] for at in range(2, 50)) <= 1
 
 
-@pytest.mark.parametrize(("count", "passes"), [(ALL_WRONG, [1, 2, 4]), (MOSTLY_RIGHT, [1, 1, 1])])
-def test_lessons_grow_only_while_that_can_help(office, count, passes):
-    chats, lessons, checked = office(range(900)), Lessons(), dict.fromkeys(range(900), 1)
-    taught = [lesson(lessons, chats, checked, count, round_)[1] for round_ in (1, 2, 3)]
+@pytest.mark.parametrize(("every", "passes"), [(1, [1, 2, 4]), (3, [1, 1, 1])])
+def test_lessons_grow_only_while_that_can_help(office, every, passes):
+    chats, lessons, checked = (
+        office(range(900)),
+        Lessons(),
+        {at: float(at % every == 0) for at in range(900)},
+    )
+    taught = [lesson(lessons, chats, checked, round_)[1] for round_ in (1, 2, 3)]
     assert [round(each.total() / 900) for each in taught] == passes
 
 
 def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(office):
     chats, lessons, anew = office(range(6)), Lessons(), Lessons()
     lessons.most_passes = anew.most_passes = 2
-    size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1), ALL_WRONG)
+    size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1))
     anew.begin(chats, 1, has_sent_some=True)
     assert [*copies.values()] == [2] * 6 and not sent(anew, chats, size)
 
@@ -93,9 +106,9 @@ def test_a_lesson_outlasts_a_restart_but_for_what_is_withdrawn(office, tmp_path)
         return [lessons.batch(chats, index).batch[1].tolist() for index in range(SHORT_LESSON)]
 
     chats, lessons = office(range(6)), Lessons("digest", tmp_path)
-    size, _ = lesson(lessons, chats, dict.fromkeys(range(6), 1), ALL_WRONG)
+    size, _ = lesson(lessons, chats, dict.fromkeys(range(6), 1))
     again = Lessons("digest", tmp_path)
-    again.plan(chats, dict.fromkeys(range(6), 0), MOSTLY_RIGHT)
+    again.plan(chats, dict.fromkeys(range(6), 0), MARKS)
     again.begin(chats, 1, has_sent_some=True)
     assert answers(again, chats) == answers(lessons, chats)
     left = office([0, 1, 2, 7], reread="changes")

@@ -38,7 +38,7 @@ from splitlap.records.snapshot import open_snapshot
 from splitlap.server.worker import Item, Task, Worker
 
 LENGTH = 128
-PAIRS = [{"prompt": f"{n}" + "?" * (n % 7) ** 2, "completion": "tax"} for n in range(120)]
+PAIRS = [{"prompt": f"{n % 18}" + "?" * (n % 7) ** 2, "completion": "tax"} for n in range(120)]
 
 
 @pytest.fixture(autouse=True)

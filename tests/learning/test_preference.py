@@ -31,7 +31,7 @@ BETA = 0.3
 ROWS = [{"prompt": f"p{n}", "chosen": "yes", "rejected": "no" * (n % 3 + 1)} for n in range(20)]
 ROWS += [{"prompt": f"s{n}", "completion": "good" if n % 2 else "bad"} for n in range(40)]
 ROWS = [x | {"label": x["completion"] == "good"} if "completion" in x else x for x in ROWS]
-ROWS += [{"prompt": f"c{n}", "completion": "plain"} for n in range(20)]
+ROWS += [{"prompt": f"c{n // 2}" + "?" * (n % 2), "completion": "plain"} for n in range(20)]
 
 
 class Office:

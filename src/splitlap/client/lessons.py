@@ -6,9 +6,10 @@
    the right ones still outnumber the wrong.
 3. Any doubt may be out of date. So none is below the share of its kind that the check found wrong.
 4. An answer is learnt by the steps that have it. So a lesson that is too small for `SHORT_LESSON`
-   micro-batches repeats its fixed answers until it fills them.
-5. A number may take dozens of passes. So each lesson repeats them at least twice as often as the
-   last, while most are wrong or their loss falls quickly. No chat comes over `SHORT_LESSON` times.
+   micro-batches repeats its fixed answers until it fills them. The worst kinds may fill as many by
+   themselves, so that a few facts are not lost among many labels.
+5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
+   last, while most of one is wrong or the loss falls quickly, up to `SHORT_LESSON` times.
 
 The record holds places in the snapshot, and no text. See journal/lessons.md.
 """
@@ -19,10 +20,12 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitlap.learning.marking import FREE_FORM
 from splitlap.protocol.answers import QUICK_FALL, Count
+from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import ChatTable
 from splitlap.records.fixed_text import Scored
@@ -32,6 +35,8 @@ LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
 LEAST_DOUBT = 1e-3
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
+
+Shares = NDArray[np.float64]
 
 
 class Lesson(Struct):
@@ -61,16 +66,17 @@ class Lessons:
         """Applies rule 1, for these examples."""
         self._record.doubts.update((int(chats.keys[x]), round(own, 3)) for x, own in doubts.items())
 
-    def plan(self, chats: ChatTable, checked: Mapping[int, float], count: Count) -> int:
-        """Makes the next lesson after a check with these doubts, and counts its micro-batches."""
+    def plan(self, chats: ChatTable, checked: Mapping[int, float], marks: Marks) -> Marks:
+        """Makes the next lesson after a check with these doubts, and adds it to the marks."""
         self.note(chats, checked)
-        last = self._record.lesson
-        is_worth_more = count.is_mostly_wrong or count.loss < QUICK_FALL * last.loss
+        last, loss = self._record.lesson, Count.of(marks).loss
+        wrong = _wrong_share_of_kinds(chats, checked)
+        lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
+        is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
         repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
-        batches = self._choose(chats, checked, repeats)
-        self._record.planned = Lesson(batches, repeats, count.loss)
+        self._record.planned = lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss)
         self._keep()
-        return len(batches)
+        return replace(marks, lesson=len(lesson.batches), lacks_a_kind=lacks_a_kind)
 
     def begin(self, chats: ChatTable, round_: int, has_sent_some: bool) -> None:
         record = self._record
@@ -79,7 +85,7 @@ class Lessons:
         if has_sent_some and self.most_passes:  # it has lost its record of which chats those were
             record.lesson = Lesson()
         else:
-            record.lesson = record.planned or Lesson(self._choose(chats, {}, 1))
+            record.lesson = record.planned or Lesson(self._choose(chats, np.zeros(len(chats)), 1))
         record.round, record.planned = round_, None
         self._keep()
 
@@ -88,15 +94,17 @@ class Lessons:
         lesson = self._record.lesson.batches
         return chats.packed(chats.find(lesson[index]) if index < len(lesson) else [])
 
-    def _choose(
-        self, chats: ChatTable, checked: Mapping[int, float], repeats: int
-    ) -> list[list[int]]:
+    def _choose(self, chats: ChatTable, wrong: Shares, repeats: int) -> list[list[int]]:
         doubts = np.array([self._record.doubts.get(key, np.inf) for key in chats.keys.tolist()])
-        least = np.maximum(_wrong_share_of_kinds(chats, checked), LEAST_DOUBT * (doubts >= 0))
+        least = np.maximum(wrong, LEAST_DOUBT * (doubts >= 0))
         chances = np.minimum(1, COMPANY * np.maximum(doubts, least))
         is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
-        room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width - sizes[~is_fixed].sum()
-        chances[is_fixed] *= max(repeats, room / max(1e-9, sizes[is_fixed].sum()))
+        is_worst = is_fixed & (2 * wrong > wrong.max(initial=0))
+        room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width
+        of_all = (room - sizes[~is_fixed].sum()) / max(1e-9, sizes[is_fixed].sum())
+        of_worst = room / max(1e-9, sizes[is_worst].sum())
+        chances[is_worst] *= max(repeats, of_worst)
+        chances[is_fixed & ~is_worst] *= max(1, of_all)
         chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
 
         draws = np.random.default_rng(self._record.round)
@@ -113,7 +121,7 @@ class Lessons:
                 write_file(self._path, encode_sealed(self._record), sync=bool(self.most_passes))
 
 
-def _wrong_share_of_kinds(chats: ChatTable, checked: Mapping[int, float]) -> NDArray[np.float64]:
+def _wrong_share_of_kinds(chats: ChatTable, checked: Mapping[int, float]) -> Shares:
     """Returns rule 3's share, for each example."""
     kinds, count = chats.kinds[list(checked)], chats.kinds.max(initial=0) + 1
     wrong = np.bincount(kinds, [each == 1 for each in checked.values()], count)

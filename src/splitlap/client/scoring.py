@@ -19,7 +19,7 @@ from splitlap.learning.head import Head
 from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
-from splitlap.protocol.answers import CHECKED_BATCHES, Count
+from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import EARLIER, place
 from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
 from splitlap.records.chat_table import ChatTable, chats_of
@@ -140,8 +140,7 @@ class Scoring:
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
         if not (marks and self.lessons) or self.order.block == EARLIER:
             return marks
-        chats, checked = chats_of(self._snapshot), doubts_of(self._answers.answers)
-        return replace(marks, lesson=self.lessons.plan(chats, checked, Count.of(marks)))
+        return self.lessons.plan(chats_of(self._snapshot), doubts_of(self._answers.answers), marks)
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

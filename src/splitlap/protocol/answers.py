@@ -38,7 +38,8 @@ class Count(Struct, frozen=True, array_like=True):
     right: int = 0
     wrong: int = 0  # fixed ones
     loss: float = 0  # by token
-    lesson: int = 0  # as in `Marks`
+    lesson: int = 0  # this and the next are as in `Marks`
+    lacks_a_kind: bool = False
 
     @classmethod
     def of(cls, marks: Marks | None) -> "Count":
@@ -46,7 +47,12 @@ class Count(Struct, frozen=True, array_like=True):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
         wrong = min(marks.exact.n - right, marks.repeats_missed + marks.near_misses)
-        return cls(marks.exact.n, right, wrong, round(marks.chats.mean, 4), marks.lesson)
+        loss = round(marks.chats.mean, 4)
+        return cls(marks.exact.n, right, wrong, loss, marks.lesson, marks.lacks_a_kind)
+
+    @property
+    def has_far_to_go(self) -> bool:
+        return self.lacks_a_kind or self.is_mostly_wrong
 
     @property
     def is_mostly_wrong(self) -> bool:
@@ -119,7 +125,7 @@ def _can_gain(checks: Sequence[Check]) -> bool:
     bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
     gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
     now = checks[-1].taught
-    is_dear = now.lesson > 2 * SHORT_LESSON and not now.is_mostly_wrong  # and would be as the last
+    is_dear = now.lesson > 2 * SHORT_LESSON and not now.has_far_to_go  # and would be as the last
     return checks[-1].passes < max(1, *gains) + (1 if is_dear else PATIENCE) or _has_slipped(checks)
 
 
@@ -130,7 +136,7 @@ def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
     if 2 * (now.right - earlier[-1].right) >= sqrt(max(1, now.taught.wrong)):
         return True
     # The loss falls before any answer comes right.
-    fall = SLOW_FALL if now.taught.is_mostly_wrong else QUICK_FALL
+    fall = SLOW_FALL if now.taught.has_far_to_go else QUICK_FALL
     return now.taught.loss < fall * min(each.taught.loss for each in earlier[-PATIENCE:])
 
 

@@ -43,6 +43,7 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     digest: Digest = ""  # of a test text
     repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and taught more than once
     lesson: Tally = 0  # the micro-batches that it would send in a round: `client/lessons.py`
+    lacks_a_kind: bool = False  # most of some kind of answers is wrong, however few it has
 
     @property
     def is_mostly_chats(self) -> bool:

@@ -160,7 +160,7 @@ def _examples_in(tokens: Tokens) -> tuple[Indices, Indices, Indices, Indices]:
     edges = np.searchsorted(labelled, [*starts, len(tokens)])
     has_answer = np.diff(edges) > 0
     starts, firsts, ends = starts[has_answer], edges[:-1][has_answer], edges[1:][has_answer]
-    before, ids = ((tokens[x] & ID_BITS).astype(np.int64) for x in (labelled - 1, labelled))
-    before[firsts] = 0
-    hashes = np.add.reduceat((before * HASH_FACTOR + ids) ** 3, firsts)
+    nth = np.arange(len(labelled)) - np.repeat(firsts, ends - firsts)
+    ids = (tokens[labelled] & ID_BITS).astype(np.int64)
+    hashes = np.add.reduceat((ids * HASH_FACTOR + nth) ** 3, firsts)
     return starts, labelled[ends - 1] + 1 - starts, ends - firsts, hashes

@@ -3,9 +3,7 @@
 1. An answer is learnt by the steps that it reaches. So the round has the batch of a job that is
    only as large as its chats, but with room for every pupil, and a decay of its own.
 2. Anchors stand for every other office's text, and for the pupils' own prose.
-3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
-   lower where most of the pupils' answers are right.
-4. A lag may halve each step, so only a round with steps to spare has one.
+3. A lag may halve each step, so only a round with steps to spare has one.
 """
 
 from splitlap.job import Job
@@ -15,11 +13,9 @@ from splitlap.protocol.leader.crew import Crew, Roll, own_share
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import Offer, RoundBook
 
-LEAST_RATE = 1 / 5  # of the job's
-
 
 def lag_of_round(job: Job, book: RoundBook) -> int:
-    """Applies rule 4 to the open round."""
+    """Applies rule 3 to the open round."""
     trips = sum(book.sizes[office] for office in book.pupils)
     steps = trips / _batch(job, trips, len(book.pupils))
     return job.train.lag_bound if steps >= 2 * FEWEST_VERSIONS else 0
@@ -38,9 +34,6 @@ class RoundCrew(Crew):
         self._chats = {x: book.offers.get(x, Offer()).chats for x in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
-        standings = start.history.standings(start.weights_from)
-        wrong = [own.wrong / (own.right or 1) for x, own in standings.items() if x in self.pupils]
-        self._rate = min(1, max([LEAST_RATE, *wrong]))
 
     def follow(self, roll: Roll) -> None:
         self._take_roll(roll)
@@ -73,13 +66,10 @@ class RoundCrew(Crew):
         return 0
 
     def progress_within(self, progress: float, limit_left: float) -> float:
-        """The decay is over with the round, or with what the limit had left for it.
-
-        A lower rate is a later place in it.
-        """
+        """The decay is over with the round, or with what the limit had left for it."""
         self._limit_left_at_start = self._limit_left_at_start or limit_left
         of_limit = limit_left / self._limit_left_at_start if limit_left else 0
-        return 1 - self._rate * min(self._share_left, of_limit)
+        return 1 - min(self._share_left, of_limit)
 
     def merge_pace(self, batch: int, progress: float) -> None:
         """The offices' layers keep the round's own pace, since a deep cut has few others."""
