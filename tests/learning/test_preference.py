@@ -21,7 +21,7 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.shard.conduct import MISFIT
 from splitlap.records import packing
-from splitlap.records.chat_sample import chat_sample
+from splitlap.records.chat_table import chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
 from splitlap.records.segment import RATED_ELSEWHERE
 from splitlap.server.reference import Reference
@@ -31,7 +31,7 @@ BETA = 0.3
 ROWS = [{"prompt": f"p{n}", "chosen": "yes", "rejected": "no" * (n % 3 + 1)} for n in range(20)]
 ROWS += [{"prompt": f"s{n}", "completion": "good" if n % 2 else "bad"} for n in range(40)]
 ROWS = [x | {"label": x["completion"] == "good"} if "completion" in x else x for x in ROWS]
-ROWS += [{"prompt": f"c{n}", "completion": "plain"} for n in range(20)]
+ROWS += [{"prompt": f"c{n // 2}" + "?" * (n % 2), "completion": "plain"} for n in range(20)]
 
 
 class Office:
@@ -169,7 +169,7 @@ def test_feedback_is_no_fixed_answer_and_has_its_own_score(tmp_path):
         tmp_path, [x | {"prompt": f"{n} {x['prompt']}"} for n in range(6) for x in ROWS[:60]]
     )
     learner, text = office.learner, office.text
-    assert not (text.held_out or text.manifest.chats.edges or chat_sample(text, 16))
+    assert not (text.held_out or text.manifest.chats or len(chats_of(text)))
     assert text.feedback_counts() == (120, 120, 120)
     block = office.worker.codec.encode_block(learner.shared)
     sent = learner.carry_out(m.Evaluate((1, 1), block, with_test=True, with_answers=True))

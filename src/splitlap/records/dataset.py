@@ -5,7 +5,7 @@ text that is excluded while a job runs, and for a corpus that a local run deals.
 """
 
 from splitlap.records.batches import IGNORED_LABEL, Batch, Decoded, Feedback, Snapshot
-from splitlap.records.chat_sample import answers_in, chat_sample, repeated_answers
+from splitlap.records.chat_table import NOBODY, ChatTable, chats_of
 from splitlap.records.chats import NO_LOSS
 from splitlap.records.dealing import (
     DEFAULT_CLIENTS,
