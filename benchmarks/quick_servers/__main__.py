@@ -5,7 +5,8 @@ Its passes and steps make a GPU's calls to torch, with next to no arithmetic.
 
 `tier` has four servers whose passes sleep 6 ms a trip, and 400 offices at skew 0.7 on shaped links,
 with the keys derived for a billion tokens. It is run again in lockstep. It needs 24 cores, or
-four with `--narrow`.
+four with `--narrow`. It says where the time goes, in one of three parts of that job: its `middle`,
+its `start`, when small offices run ahead and overload the tier, or the `whole` of it in miniature.
 
 Offices are the real client, but replay one trip. The model has phi-1_5's width and three layers, so
 the server block is a twenty-third of the real one, in exchanges and in checkpoints.
@@ -13,10 +14,14 @@ the server block is a twenty-third of the real one, in exchanges and in checkpoi
 
 import argparse
 import tempfile
+from collections.abc import Iterable
 from contextlib import ExitStack
+from math import ceil
 from pathlib import Path
+from statistics import fmean
 
 from benchmarks.quick_servers.rig import Figures, Plan, measure, write_models
+from benchmarks.quick_servers.stages import STAGES
 
 ALWAYS = ("train.sequence_length=512", "train.held_out_batches=0", "clients.gather_seconds=300")
 ONE = (
@@ -33,9 +38,10 @@ NARROW = (
     *("local.mbps=[5,12.5]", "wire.predicted=[]"),  # as at the whole width
     "local.link=[{client=0, mbps=8.75, rtt_ms=190, loss_percent=0.5}]",
 )
-# Small offices may run ahead by a share of their text, and fill the tier until they have. That is
-# the first minutes of a billion tokens, and with this much of them it is over before the timing.
-SENT_SHARE = 0.01
+# The seconds before the timing, its own at most, and the share of the text that is sent. Offices
+# run ahead by a share of that, so with a hundredth of it the overload is over before the timing.
+PARTS = {"start": (10, 60, 1), "middle": (40, 60, 0.01), "whole": (0, 600, 0.003)}
+STEP_SECONDS = 0.05  # a guess: no GPU has timed one
 OFFICE_SECONDS = 0.17  # for a trip with one layer that learns, on four cores
 
 
@@ -52,19 +58,42 @@ def describe(figures: Figures) -> str:
     )
 
 
+def tails(values: Iterable[float], *shares: float) -> str:
+    ordered = sorted(values)
+    return ", ".join(f"{ordered[ceil(share * len(ordered)) - 1]:.1f}" for share in shares)
+
+
+def where_the_time_goes(figures: Figures) -> str:
+    groups = {
+        "all trips": [each for own in figures.stages.values() for each in own],
+        "the largest office's": figures.stages[min(figures.stages)],
+    }
+    lines = [f"lanes wait for {figures.waits}"]
+    for name, trips in groups.items():
+        means = (
+            f"{x} {fmean(y):.2f}" for x, y in zip(STAGES, zip(*trips, strict=True), strict=True)
+        )
+        lines.append(f"{name}, half and 99%: {tails(map(sum, trips), 0.5, 0.99)} s")
+        lines.append(f"  of which {', '.join(means)}")
+    last = sorted(figures.ends, key=figures.ends.__getitem__)[-3:]
+    lines.append(f"offices end, half, 90% and all: {tails(figures.ends.values(), 0.5, 0.9, 1)} s")
+    return "\n".join([*lines, f"  the last are {', '.join(last)}"])
+
+
 def one(folder: Path, settings: list[str], seconds: float) -> None:
     figures = measure(folder, "one", Plan([*ALWAYS, *ONE, *settings], "calls", 0, 12, seconds))
     print(describe(figures))
     print(f"{figures.trips_a_second:.1f} trips/s")
 
 
-def tier(folder: Path, settings: list[str], seconds: float, modes: list[str]) -> None:
-    hours = {}
-    for mode in modes:
+def tier(folder: Path, settings: list[str], given: argparse.Namespace) -> None:
+    hours, (warm, seconds, share) = {}, PARTS[given.part]
+    timing = warm, given.seconds or seconds, share, given.step
+    for mode in [given.only] if given.only else ["async", "sync"]:
         own = [*ALWAYS, *TIER, f"train.mode={mode}", *settings]
-        figures = measure(folder, mode, Plan(own, "paced", OFFICE_SECONDS, 40, seconds, SENT_SHARE))
+        figures = measure(folder, mode, Plan(own, "paced", OFFICE_SECONDS, *timing))
         hours[mode] = figures.hours
-        print(f"{mode}: {describe(figures)}")
+        print(f"{mode}: {describe(figures)}\n{where_the_time_goes(figures)}")
         print(
             f"{mode}: {figures.trips_a_second:.1f} trips/s, and the largest office "
             f"{figures.largest_trips_a_second:.2f}, with its uplink {figures.uplink_busy:.0%} "
@@ -86,6 +115,8 @@ def main() -> None:
     add("--out", type=Path, metavar="DIR", help="keep the models and the logs here")
     add("--seconds", type=float, help="over which a rate is taken. Default: 30, or 60 for a tier")
     add("--only", choices=["async", "sync"], help="of a tier's two runs")
+    add("--part", choices=PARTS, default="middle", help="of a tier's job. Default: middle")
+    add("--step", type=float, default=STEP_SECONDS, metavar="SECONDS", help="of a tier's step")
     add("--narrow", action="store_true", help="a quarter of the width and of the links' rates")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="change a key of the job")
     given = parser.parse_args()
@@ -97,8 +128,7 @@ def main() -> None:
         if given.what == "one":
             one(folder, settings, given.seconds or 30)
         else:
-            modes = [given.only] if given.only else ["async", "sync"]
-            tier(folder, settings, given.seconds or 60, modes)
+            tier(folder, settings, given)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,16 @@
 """Starts quick servers and their offices as processes, and measures a stretch of their job."""
 
+import json
 import os
 import socket
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import fmean
 
 import msgspec
 import psutil
@@ -37,8 +39,9 @@ class Plan:
     arithmetic: str  # see server.py
     computing_seconds: float  # of an office, for a trip
     warm_seconds: float
-    seconds: float
+    seconds: float  # at most, since the job may end
     sent_share: float = 1  # of the billion tokens
+    step_seconds: float = 0  # that a paced step sleeps
 
 
 @dataclass(frozen=True)
@@ -55,6 +58,9 @@ class Figures:
     rss_mib: float
     mishaps: dict[str, int]
     job: Job  # as it was derived
+    stages: dict[str, list[list[float]]]  # of each office's trips, see stages.py
+    ends: dict[str, float]  # seconds until each office's last trip
+    waits: dict[str, float]  # shares of the lanes' time
 
     @property
     def hours(self) -> float:
@@ -105,7 +111,7 @@ class _Rig:
         self._servers = []
         for at, name in enumerate(self._names):
             options = f"--dir={home / name}", f"--model={model}", f"--device={local.device}"
-            words = plan.arithmetic, "server", home / "invites" / name, *options
+            words = plan.arithmetic, plan.step_seconds, "server", home / "invites" / name, *options
             on = cores[at * own : (at + 1) * own] if is_roomy else cores
             self._servers.append(self._start(name, "server", on, *words))
         shares = [(1 + at) ** -local.skew for at in range(len(links))]
@@ -145,6 +151,9 @@ class _Rig:
         path = self._home / "passes.txt"
         return [x.split() for x in path.read_text().split("\n")[:-1]] if path.exists() else []
 
+    def _trips(self) -> list[str]:
+        return (self._home / "trips.txt").read_text().split("\n")[:-1]
+
     def _require_running(self) -> None:
         if any(each.poll() is not None for each in self._servers + self._feeders):
             raise RuntimeError(f"a process has ended. See the logs in {self._home}")
@@ -166,11 +175,14 @@ class _Rig:
 
     def measure(self, seconds: float) -> Figures:
         began, before = time.time(), self._used()
-        time.sleep(seconds)
+        trips_in_all = sum(each.sent_trips for each in self._offices)
+        while time.time() < began + seconds and len(self._trips()) < trips_in_all:
+            self._require_running()
+            time.sleep(0.5)
         loop, process = (now - then for now, then in zip(self._used(), before, strict=True))
         seconds = time.time() - began
+        memory = [sum(x.memory_info().rss for x in (s, *s.children())) for s in self._servers]
         time.sleep(1)  # for the logs
-        self._require_running()
         logged = [x for name in self._names for x in read_events(self._home / name)]
         timed = [x for x in logged if began <= x["time"] < began + seconds]
         trips = Counter(x["client"] for x in timed if x["event"] == "apply")
@@ -178,7 +190,12 @@ class _Rig:
         sizes = {kind: [int(x[2]) for x in passes if x[1] == kind] for _, kind, *_ in passes}
         held = max((x["peak_held_bytes"] for x in logged if x["event"] == "load"), default=0)
         budget = min(x["budget_bytes"] for x in logged if x["event"] == "resume")
-        memory = [sum(x.memory_info().rss for x in (s, *s.children())) for s in self._servers]
+        stages, ends = defaultdict(list), {}
+        for at, office, own in map(json.loads, self._trips()):
+            if began <= at < began + seconds:
+                stages[office].append(own)
+                ends[office] = at - began
+        loads = [x for x in timed if x["event"] == "load"]
         bad = "drop", "expel", "decline", "reject", "resume"
         return Figures(
             trips.total() / seconds,
@@ -193,6 +210,9 @@ class _Rig:
             max(memory) / 2**20,
             dict(Counter(x["event"] for x in timed if x["event"] in bad)),
             read_job(self._cluster.registry),
+            stages,
+            ends,
+            _means(loads, "waits_"),
         )
 
     def _uplink_busy(self, began: float, ended: float) -> float:
@@ -202,6 +222,11 @@ class _Rig:
         (then, before), *_, (now, after) = (x for x in samples if began <= x[0] <= ended)
         bits = 8 * (after - before) * (1 + HEADER_BYTES / SEGMENT_BYTES)
         return bits / (now - then) / (largest.mbps * 1e6)
+
+
+def _means(events: list[dict], prefix: str) -> dict[str, float]:
+    keys = sorted({key for each in events for key in each if key.startswith(prefix)})
+    return {x.removeprefix(prefix): round(fmean(e.get(x, 0) for e in events), 2) for x in keys}
 
 
 def _end(process: psutil.Popen) -> None:

@@ -1,11 +1,13 @@
 """A real server, whose passes and steps do no arithmetic unless it has a GPU.
 
-python -m benchmarks.quick_servers.server DIR calls|paced|real|batched server INVITE ...
+python -m benchmarks.quick_servers.server DIR calls|paced|real|batched STEP server INVITE ...
 
-With `calls` they make a GPU's calls to torch, and with `paced` they sleep. `batched` is real, with
-`batched_step.py`. Screening's verdicts are ignored, since the offices replay one trip.
+With `calls` they make a GPU's calls to torch, and with `paced` they sleep, a step for STEP seconds.
+`batched` is real, with `batched_step.py`. Screening's verdicts are ignored, since the offices
+replay one trip.
 """
 
+import json
 import sys
 import time
 from collections.abc import Callable
@@ -17,6 +19,7 @@ import torch
 from torch import Tensor
 
 from benchmarks.quick_servers import batched_step, hollow
+from benchmarks.quick_servers.stages import note_stages
 from splitlap.cli.main import main
 from splitlap.learning.optimizer import BlockOptimizer
 from splitlap.learning.screening import ContributionScreen
@@ -28,7 +31,6 @@ from splitlap.wire.codec import output_kind
 
 TRIP_SECONDS = {"forward": 0.002, "backward": 0.004}
 LEARNING = "backward", "anchor"
-STEP_SECONDS = 0.05  # a guess: no GPU has timed one
 
 
 @cache
@@ -41,7 +43,7 @@ def _canned(lane: Worker) -> tuple[dict[str, memoryview], Tensor, Tensor]:
     return payloads, gradient, checksum(gradient)
 
 
-def do_no_arithmetic(folder: Path, makes_calls: bool) -> None:
+def do_no_arithmetic(folder: Path, makes_calls: bool, step_seconds: float) -> None:
     passes, steps = cache(hollow.Passes), cache(hollow.Steps)
 
     def run(lane: Worker, task: Task, weights: Tensor) -> Done:
@@ -66,7 +68,7 @@ def do_no_arithmetic(folder: Path, makes_calls: bool) -> None:
         if makes_calls:
             steps(folder, optimizer._levels).run(step)
         else:
-            time.sleep(STEP_SECONDS)
+            time.sleep(step_seconds)
         optimizer.steps += 1
         return gradient * -1e-6
 
@@ -105,13 +107,19 @@ def note_passes(path: Path) -> None:
     Worker.run = run
 
 
+def note_trips(path: Path) -> None:
+    file = path.open("a", buffering=1)
+    note_stages(lambda _, *trip: file.write(json.dumps([time.time(), *trip]) + "\n"))
+
+
 if __name__ == "__main__":
-    home, arithmetic, *words = sys.argv[1:]
+    home, arithmetic, step_seconds, *words = sys.argv[1:]
     gathering.has_choice = gathering._needs_fine_bits = lambda *_: False  # which take minutes
     if arithmetic == "batched":
         batched_step.install()
     elif arithmetic != "real":
-        do_no_arithmetic(Path(home, "hollow"), arithmetic == "calls")
+        do_no_arithmetic(Path(home, "hollow"), arithmetic == "calls", float(step_seconds))
     ignore_verdicts()
     note_passes(Path(home, "passes.txt"))
+    note_trips(Path(home, "trips.txt"))
     sys.exit(main(words))
