@@ -1,7 +1,8 @@
 """What a server can take on: the bytes of its budget, and the trips that its speed allows."""
 
+from collections import deque
 from dataclasses import dataclass
-from math import ceil
+from math import ceil, inf
 
 from msgspec import UNSET
 
@@ -9,6 +10,7 @@ from splitlap.job import Job
 
 BACKLOG_SECONDS = 1.5  # of accepted work, beyond what is on the links
 HEADROOM = 1.5  # for uneven round trips
+STEPS_TIMED = 3  # the quickest counts, since one may have waited for a checkpoint or a pause
 CHECKPOINTS_HELD = 3  # the committed one, the open one, and the files of one that is being copied
 FEWEST_TRIPS = 128  # that checkpoints leave room for. The rest of them is then held on the disk
 
@@ -102,7 +104,9 @@ class Budget:
 class Workload:
     """How much work a server takes on, by Little's law.
 
-    A longer queue adds no speed, and traps its clients if the server slows.
+    Its lanes bound its pace, and so do the tier's steps, each of which takes one batch. A longer
+    queue adds no speed, delays the office that the job waits for, and traps its clients if the
+    server slows.
     """
 
     def __init__(self, lanes: int) -> None:
@@ -111,6 +115,8 @@ class Workload:
         self.reach = 1.0  # borrowed lanes multiply its speed by this
         self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
         self.answering = 1.0  # and from a credit to its Activation
+        self.slots = inf  # its part of a batch, where trips wait for slots
+        self.step_seconds = deque([inf], STEPS_TIMED)
 
     @property
     def pace(self) -> float:
@@ -123,7 +129,10 @@ class Workload:
         More would only wait here, and a client whose window cannot cover that wait falls behind.
         """
         away = self.answering + self.turnaround
-        return max(2 * self.lanes + self._trips_in(away), self._trips_in(away + BACKLOG_SECONDS))
+        by_lanes = max(
+            2 * self.lanes + self._trips_in(away), self._trips_in(away + BACKLOG_SECONDS)
+        )
+        return int(min(by_lanes, 2 * self.lanes + self._stepped_in(away + BACKLOG_SECONDS)))
 
     def note_answer(self, seconds: float) -> None:
         self.answering += 0.05 * (seconds - self.answering)
@@ -132,6 +141,11 @@ class Workload:
         """Counts the trips that keep the link full, with one version's `slots` in hand."""
         in_hand = min(slots, self._trips_in(BACKLOG_SECONDS))
         return self.lanes + in_hand + self._trips_in(HEADROOM * self.turnaround)
+
+    def _stepped_in(self, seconds: float) -> float:
+        """Counts the trips that steps take in that time, and one version's more."""
+        step = min(self.step_seconds)
+        return self.slots * (1 + seconds / step) if step else inf
 
     def _trips_in(self, seconds: float) -> int:
         return ceil(seconds / self.pace) if self.pace else 0

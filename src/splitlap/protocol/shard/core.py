@@ -110,7 +110,7 @@ class Shard(Core):
         self._free_slots = 0
         self._lane_clock = LaneClock()
         self._has_just_scored = self._has_just_held = False
-        self._swept_at = 0.0
+        self._swept_at = self._closed_at = 0.0
         self._trained = 0, 0.0  # the results so far, and when the last was seen
 
     # Events from clients.
@@ -305,6 +305,7 @@ class Shard(Core):
         ages = self.collection.close_version(close.merge, close.barrier is not None, is_unmixed)
         self.emit(step := Step(close, ages, {}))
         self.pipeline.version += 1
+        self._closed_at = self.now
         self.stand_ins.follow(close, self.sessions.values())
         self.trips.close_version(self.now)
         if close.settles:
@@ -332,6 +333,7 @@ class Shard(Core):
 
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
+        self.desk.workload.step_seconds.append(self.now - self._closed_at)
 
     def versions_in_use(self) -> set[int]:
         """Returns the versions whose weights a later pass may need."""
@@ -465,6 +467,8 @@ class Shard(Core):
         paused = self.scoring.needs_room or self.collection.needs_room
         # A trip would set out on a shared block that is already as old as it may be.
         outdated = len(self._merging) >= max(1, pipeline.bound)
+        if pipeline.bound:
+            self.desk.workload.slots = self._slots_a_version()
         slots_wanted, waiting = self.desk.grant(
             0 if outdated else None if pipeline.bound else slots, paused, pipeline.version, now
         )
