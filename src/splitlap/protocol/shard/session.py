@@ -311,13 +311,16 @@ class Session:
         """Enforces the data plan: no client runs dry before the job's expected end.
 
         A small client's lead is small too. Else hundreds of them would fill their windows at once,
-        and much of a short job would join one merge.
+        and much of a short job would join one merge. Unless the servers are the limit, the job ends
+        when a large client does. So the rest then earn their leads as the clock runs: all at once,
+        they would crowd that client out at whatever binds next. See journal/quick-tier.md.
         """
         clock, work = self.anchor
         on_time = work * plan.left / clock if clock > 0 else 0
         left = self.remaining + self.deferred
         size = min(1, left / (LARGE_SHARE * plan.most_work)) if plan.most_work else 1
-        lead = max(least_lead, size * (PLAN_LEAD * on_time + self.window + PLAN_SLACK))
+        earned = on_time if size == 1 or plan.servers_limit else min(on_time, work - on_time)
+        lead = max(least_lead, size * (PLAN_LEAD * earned + self.window + PLAN_SLACK))
         must_keep = int(on_time - lead)
         return max(0, self.wanted - self.granted - max(0, must_keep - self.deferred))
 
