@@ -116,7 +116,7 @@ class Workload:
         self.turnaround = 1.0  # seconds from an Output to its Gradient, over all clients
         self.answering = 1.0  # and from a credit to its Activation
         self.slots = inf  # its part of a batch, where trips wait for slots
-        self.step_seconds = deque([inf], STEPS_TIMED)
+        self.step_seconds = deque[float](maxlen=STEPS_TIMED)
 
     @property
     def pace(self) -> float:
@@ -147,8 +147,11 @@ class Workload:
 
     def _stepped_in(self, seconds: float) -> float:
         """Counts the trips that steps take in that time, and one version's more."""
-        step = min(self.step_seconds)
-        return self.slots * (1 + seconds / step) if step else inf
+        if self.slots == inf or 0 in self.step_seconds:
+            return inf
+        if not self.step_seconds:
+            return FEWEST_TRIPS
+        return self.slots * (1 + seconds / min(self.step_seconds))
 
     def _trips_in(self, seconds: float) -> int:
         return ceil(seconds / self.pace) if self.pace else 0
