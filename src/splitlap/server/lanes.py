@@ -65,8 +65,8 @@ class PassHung(LaneLost):
 def wants_lane_process() -> bool:
     """It gains a GPU's server several times the trips, since the event loop has the GIL to itself.
 
-    It is off because it has run only on a mock of CUDA. Turn it on once `benchmarks.gpu` has passed
-    with it: journal/quick-servers.md.
+    It is off because it has run only on a mock of CUDA. Turn it on once `benchmarks.gpu_speed` has
+    passed with it: journal/quick-servers.md.
     """
     return os.environ.get("SPLITLAP_LANE_PROCESS") == "1"
 
