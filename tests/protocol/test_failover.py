@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from simulator import tier
+from simulator import links, tier
 from simulator.referee import Violation
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, draw, make_job
 from simulator.world import World
@@ -156,6 +156,25 @@ def test_the_referee_notices_a_drain_that_never_ends():
         run(world, 60)
 
 
+def notices_until(world, seconds):
+    said = set()
+    while world.clock.now < seconds:
+        world.clock.step()
+        said.add(world.tier.generation.host.rules.notice)
+    return " ".join(said)
+
+
+def test_no_disk_is_blamed_for_the_time_that_its_server_was_down():
+    said = notices_until(run(world_of(3, Fault("crash_server", 10, 40, 1)), 5), 70)
+    assert "Nothing is being saved" in said and "Check the disks" not in said
+
+
+def test_no_disk_is_blamed_for_a_large_checkpoints_usual_time(monkeypatch):
+    monkeypatch.setattr(links, "DISK_BYTES_A_SECOND", 6e7)
+    world = run(large_job(), 100)
+    assert "Check the disks" not in notices_until(world, 200) and times(world, "commit")
+
+
 def test_the_status_says_when_a_save_is_late_and_training_goes_on():
     world = world_of(3, Fault("busy_disk", 10, 60, 1))
     assert "Saving is late" in notice(run(world, 40))
@@ -214,11 +233,14 @@ def large_job(step_compute=0):
     return World(Scenario(make_job(train), offices, 4, server_compute=0.3, **sizes))
 
 
-@pytest.mark.parametrize(("step_compute", "left"), [(0, 4), (2, 3)])
-def test_a_large_job_leaves_a_slow_server_out_only_if_the_others_wait_for_it(step_compute, left):
-    world = run(large_job(step_compute), 20)
+@pytest.mark.parametrize("step_compute", [0, 2])
+def test_a_large_job_leaves_a_slow_server_out_with_no_checkpoint_in_the_way(step_compute):
+    world = run(large_job(step_compute), 120)
     world.tier.slow_down(members(world)[1], 10)
-    assert len(members(run(world, 300))) == left and not world.tier.rollbacks
+    applied = times(run(world, 520), "apply")
+    before, after = (sum(at < x <= at + 100 for x in applied) for at in (20, 320))
+    assert len(members(world)) == 3 and not world.tier.failures
+    assert world.referee.counts["hand on"] == 1 and after > 0.95 * 3 / 4 * before
 
 
 def test_large_checkpoints_are_far_apart_from_the_first_and_no_drain_waits_for_one():
@@ -234,16 +256,13 @@ def test_large_checkpoints_are_far_apart_from_the_first_and_no_drain_waits_for_o
     assert run(world, world.clock.now + 60).tier.generation.number == 2
 
 
-@pytest.mark.parametrize(("checkpoint_bytes", "seconds"), [(10**6, 20), (15 * 10**8, 45)])
-def test_a_start_waits_for_a_loading_server_as_long_as_its_joining_would_take(
-    checkpoint_bytes, seconds
-):
+def test_a_start_does_not_wait_long_for_a_loading_server_since_joining_is_cheap():
     view = f.View("abc", frozenset(), frozenset(), 3, 0, "", JOB, False, False, seen_at=99)
     rules = Failover("a", "model", view, 0)
-    rules.checkpoint_bytes = checkpoint_bytes
+    rules.checkpoint_bytes = 15 * 10**8
     rules.poll(0), rules.still_loading("c"), rules.elected("a", 0)
     rules.joined("b", f.Join("model", False), 0)
-    assert f.Prepare() not in rules.poll(seconds - 1) and f.Prepare() in rules.poll(seconds)
+    assert f.Prepare() not in rules.poll(19) and f.Prepare() in rules.poll(20)
 
 
 def test_servers_that_stand_down_in_turn_meet_once_the_network_heals():

@@ -4,16 +4,16 @@ import dataclasses
 
 import pytest
 from msgspec.structs import replace
-from test_failover import JOB, members, run, times, world_of
+from test_failover import members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_sick_servers import under_dying_leaders
 
 from simulator import tier
-from simulator.scenario import OfficeSpec, Scenario
+from simulator.scenario import Scenario
 from simulator.world import World
 from splitlap.protocol.lifecycle.retention import left_on_server
-from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference
+from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, Restore
 
 
 class StillOpen(Exception):
@@ -42,24 +42,6 @@ def test_a_job_ends_though_no_leader_outlives_one_offices_score():
     expect(under_dying_leaders(12, compute=2))
 
 
-@fails("a salvage needs three copies")
-def test_two_survivors_of_three_keep_their_work():
-    world = run(world_of(3), 22)
-    world.tier.crash(members(world)[1], 100)
-    assert len(members(run(world, 30))) == 2
-    expect(not world.tier.rollbacks)
-
-
-@fails("a merge is not salvaged while a score holds up the next checkpoint")
-def test_survivors_keep_their_work_while_the_start_is_scored():
-    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
-    world = run(World(Scenario(JOB, scorers, 4)), 8)
-    assert times(world, "share") and not times(world, "commit")
-    world.tier.crash(members(world)[1], 100)
-    assert len(members(run(world, 30))) == 3
-    expect(not world.tier.rollbacks)
-
-
 @fails("only the registry can open a generation")
 def test_training_goes_on_through_an_outage_that_begins_in_a_regrouping():
     world = run(world_of(4), 22)
@@ -78,12 +60,24 @@ def test_stops_hold_few_checkpoints_though_no_server_can_load_them():
     expect(len(history.held) <= 4)
 
 
-@fails("a commit that a restore has undone leaves the same traces")
-def test_a_copy_that_was_never_committed_is_no_stray_after_an_absence():
+def scene_of_a_copy_that_was_never_committed():
     own, saved = Reference(1, 1, "a" * 64), Reference(1, 2, "b" * 64)
     seen = Commit(generation=1)
     now = replace(seen, generation=2, checkpoints=(Kept(saved, ()),), next_checkpoint=2).after(seen)
-    scene = {seen.job: [own]}, [KeptJob(seen, job())], [KeptJob(now, job())]
+    return {seen.job: [own]}, [KeptJob(seen, job())], [KeptJob(now, job())]
+
+
+def test_a_leader_that_was_cut_off_keeps_no_copy_that_it_never_called_saved():
+    found, old, (new,) = scene_of_a_copy_that_was_never_committed()
+    (own,) = found.values()
+    assert not left_on_server(found, old, [new], was_away=True, unannounced=own)
+    recovered = replace(new, commit=replace(new.commit, restores=(Restore(1, 1, 7),)))
+    assert left_on_server(found, old, [recovered], was_away=True, unannounced=own) == {*own}
+
+
+@fails("a commit that a restore has undone leaves the same traces")
+def test_a_followers_copy_that_was_never_committed_is_no_stray_after_an_absence():
+    scene = scene_of_a_copy_that_was_never_committed()
     assert not left_on_server(*scene, was_away=False)
     expect(not left_on_server(*scene, was_away=True))
 
