@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from splitlap.protocol.evaluation import Candidate, History
 from splitlap.protocol.handover import Handover, hand_over
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import MOST_IN_ROUND, ROUNDS_FROM
 from splitlap.protocol.turns import Turns
 
 BlockId = tuple[int, int]  # a shared client block: the generation that made it, and its merges
 UNTRAINED: BlockId = (0, 0)
 EARLIER: BlockId = (0, -1)  # that of a kept checkpoint, which an office scores to compare with
 ADDED_FROM, MOST_ADDED = 2**48, 2**30
-ROUNDS_FROM, MOST_IN_ROUND = 2**49, 2**37
 ROUND_EPOCHS = 1_000_000  # round n is the epoch n after this, which no job reaches
 MOST_REREADS = 500  # so that a Hello stays small
 LONGEST_DELAY_SECONDS = 30  # of a barrier, for a micro-batch that it would make too old
@@ -228,7 +228,7 @@ def chat_epoch(per_epoch: int, chat_epochs: int, seq: int) -> int | None:
     """Numbers its pass over the chats, within which no text comes twice. None if it is unknown."""
     epoch, index = place(per_epoch, seq)
     if is_round(seq):
-        return -epoch
+        return None
     if index >= per_epoch:  # each added part has passes of its own
         return epoch if chat_epochs == 1 else None
     return epoch * chat_epochs + ((index + 1) * chat_epochs - 1) // per_epoch
@@ -242,12 +242,6 @@ def all_numbers(per_epoch: int, added: int, epochs: int) -> Ranges:
 
 def is_round(seq: int) -> bool:
     return seq >= ROUNDS_FROM
-
-
-def round_numbers(chats: Ranges, first: int, last: int) -> Ranges:
-    """Numbers the micro-batches with these indices in those rounds, which count from 1."""
-    starts = (ROUNDS_FROM + each * MOST_IN_ROUND for each in range(first, last + 1))
-    return Ranges(tuple(start + edge for start in starts for edge in chats.edges))
 
 
 def is_new(applied: Ranges, offered: Ranges) -> bool:
@@ -267,11 +261,6 @@ def unsent_in(account: Account, round_: Ranges) -> Ranges:
 
 def count_unsent(account: Account, epochs: int) -> int:
     return account.due_but(account.saved | account.retired, epochs)
-
-
-def count_in_rounds(account: Account) -> int:
-    """Counts the micro-batches that it has done with, in all its rounds."""
-    return len((account.saved | account.retired) - Ranges.below(ROUNDS_FROM))
 
 
 def is_fresh(computed_at: int, applied_at: int, bound: int) -> bool:
