@@ -1,5 +1,7 @@
 """Words for people to read."""
 
+from collections.abc import Sequence
+
 
 def printable(text: str, keep: str = "") -> str:
     """Spells out control and direction characters, which a terminal or a page would obey."""
@@ -10,6 +12,11 @@ def printable(text: str, keep: str = "") -> str:
 
 def counted(number: int, noun: str) -> str:
     return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def first_few(names: Sequence[str], most: int = 5) -> str:
+    more = f" and {len(names) - most:,} more" if len(names) > most else ""
+    return ", ".join(names[:most]) + more
 
 
 def duration(seconds: float) -> str:

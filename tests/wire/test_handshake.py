@@ -165,6 +165,24 @@ async def test_a_server_that_knows_only_the_offices_protocol_is_refused():
         assert accepted.empty()
 
 
+@on_uvloop
+async def test_a_server_of_release_0_3_is_refused_and_its_offices_are_not(monkeypatch):
+    monkeypatch.setattr(connect_module, "_release", lambda _: "0.3.0")
+    assert "Install the same release" in (await failure(SERVER)).reason
+    assert await seen_as(CLIENT) == CLIENT.identity
+
+
+@on_uvloop
+async def test_a_server_follows_none_of_release_0_3(monkeypatch):
+    def release(headers):
+        return "0.4.0" if "Splitlap-Version" in headers else "0.3.0"
+
+    monkeypatch.setattr(connect_module, "_release", release)
+    async with listening() as (address, _):
+        with pytest.raises(ChannelClosed, match=r"has release 0\.3\.0"):
+            await dial(address, SERVER, silence=10)
+
+
 @on_both_loops
 async def test_a_proxy_gets_its_password_and_nothing_readable():
     async with Proxy() as proxy, pair(proxy=proxy.url.replace("//", "//ann:pw@")) as (near, far):

@@ -245,7 +245,8 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
         text = f"{changes} It would then have {text}"
     skipped = Counter(why for reasons in snapshot.report.skipped.values() for why in reasons)
     for why, files in skipped.items():
-        text += f" Text in {counted(files, 'file')} {why}." * why.startswith(NEEDS)
+        if why.startswith(NEEDS):
+            text += f" Text in {counted(files, 'file')} {why}."
     details = (
         f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
         f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"

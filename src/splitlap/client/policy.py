@@ -139,7 +139,7 @@ def describe_job(settings: Settings) -> str:
     return printable(
         f"Job {job_number(settings.id)} trains {name} (fingerprint {settings.model}) for "
         f"{counted(train.epochs, 'epoch')}"
-        + f" ({train.most_passes} over chats)" * (train.chat_epochs > 1)
+        + (f" ({train.most_passes} over chats)" if train.chat_epochs > 1 else "")
         + f', with adapter = "{model.adapter}"'
         + (f' and optimizer = "{train.optimizer}".' if train.optimizer else ".")
         + _describe_rounds(train.most_rounds)

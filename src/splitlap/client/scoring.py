@@ -113,7 +113,7 @@ class Scoring:
             yield self._held_out, held_out_feedback(snapshot, index)
         if self._sample:
             yield self._taught, self._sample
-        for index in range(min(test.batches, train.tested_batches) * self.order.with_test):
+        for index in range(min(test.batches, train.tested_batches) if self.order.with_test else 0):
             yield self._test, test.batch(index)
         if self.order.with_answers:
             yield from self._checked(chats_of(snapshot))

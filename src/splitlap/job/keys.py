@@ -475,7 +475,7 @@ class Job(Section, frozen=True):
         job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
         job = replace(job, model=replace(job.model, start_offices=msgspec.UNSET))
         if self.wire.predicted:
-            own_name = (client,) * (client in self.wire.predicted)
+            own_name = (client,) if client in self.wire.predicted else ()
             job = replace(job, wire=replace(self.wire, predicted=own_name))
         if self.wire.drafted:
             drafted = tuple(each for each in self.wire.drafted if each == client)

@@ -7,9 +7,9 @@ from typing import TypeVar
 
 from splitlap.errors import UserError
 from splitlap.job import Job
+from splitlap.text import first_few
 
 NOT_INCLUDED = "the operator has not included this office in this job. Ask them if it should be."
-MOST_LISTED = 5
 
 T = TypeVar("T")
 
@@ -52,10 +52,9 @@ def _included(patterns: tuple[str, ...], offices: frozenset[str]) -> frozenset[s
 def _matched(pattern: str, offices: Collection[str]) -> list[str]:
     """A name matches itself, even one with brackets."""
     if not set(pattern) & set("*?["):
-        return [pattern] * (pattern in offices)
+        return [pattern] if pattern in offices else []
     return [name for name in offices if name == pattern or fnmatchcase(name, pattern)]
 
 
 def _listed(names: list[str]) -> str:
-    more = len(names) - MOST_LISTED
-    return ", ".join(map(repr, names[:MOST_LISTED])) + f" and {more:,} more" * (more > 0)
+    return first_few([*map(repr, names)])

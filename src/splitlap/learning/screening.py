@@ -85,7 +85,7 @@ class TripScreen:
     def __init__(self, head: Head, codec_error: float, predicted: bool = False) -> None:
         """`codec_error` is the squared error of a coded tensor 3, over its squared length."""
         self._head, self._codec_error = head, codec_error
-        self._most_error = PREDICTED_ERROR * predicted
+        self._most_error = PREDICTED_ERROR if predicted else 0
         self.calmest = Calmest()
         self.tiers_calmest = math.inf  # or an office with a server to itself would set its own bar
         self._growths: deque[float] = deque(maxlen=RECENT_TRIPS)

@@ -403,7 +403,7 @@ class Failover(Core):
         self.emit(f.Follow(leader, join))
 
     def _keep_following(self) -> None:
-        view, drain = self.view, CUT_OFF_DRAIN_SECONDS * self._is_member
+        view, drain = self.view, CUT_OFF_DRAIN_SECONDS if self._is_member else 0
         if view.generation != self._followed_in and view.leader != self._followed:
             self.end("another server has become the leader", self.now)
         elif self.outage.is_cut_off(view, self.now - drain):

@@ -165,7 +165,7 @@ class Record(Struct, frozen=True, dict=True, kw_only=True):
     @property
     def trained(self) -> int:
         """Its number, or 0 if it only counts absences and has the weights before training."""
-        return self.number * any(each.server_set.edges for each in self.accounts.values())
+        return self.number if any(each.server_set.edges for each in self.accounts.values()) else 0
 
     @property
     def weights_from(self) -> int:

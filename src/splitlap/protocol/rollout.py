@@ -12,13 +12,13 @@ from msgspec import Struct
 from packaging.version import InvalidVersion, Version
 
 from splitlap.protocol.status import Sighting
-from splitlap.text import counted
+from splitlap.text import counted, first_few
 
 GROWTH = 3
 LARGEST_WAVE = 1 / 4  # of the offices
 PRESENT_SECONDS = 300  # an office that was seen within this time can take a place in a wave
-MOST_NAMES = 5  # in one list of a notice
 NEWEST_FORMATS = "0.5.0"  # the last release that added a message, a job key or a stored format
+OLDEST_SERVER = "0.4.0"
 
 
 class Rollout(Struct, frozen=True):
@@ -117,6 +117,11 @@ def has_newest_formats(release: str) -> bool:
     return _is_same(release, NEWEST_FORMATS) or _precedes(NEWEST_FORMATS, release)
 
 
+def can_train_beside(release: str) -> bool:
+    """Tells whether a server of that release steps as ours do."""
+    return not _precedes(release, OLDEST_SERVER)
+
+
 def _is_same(release: str, to: str) -> bool:
     try:
         return Version(release) == Version(to)  # as 0.3.0 and 0.3 are
@@ -132,5 +137,4 @@ def _precedes(release: str, to: str) -> bool:
 
 
 def _listed(names: list[str]) -> str:
-    more = f" and {len(names) - MOST_NAMES} more" if len(names) > MOST_NAMES else ""
-    return ", ".join(map(repr, sorted(names)[:MOST_NAMES])) + more
+    return first_few([*map(repr, sorted(names))])

@@ -104,9 +104,10 @@ class Candidate(Struct, frozen=True, omit_defaults=True):
         group, late = set(voters or self.steps), set()
         had, has = (sum(each.steps.get(x, 0) for x in group) for each in (before, self))
         for name, now in self.steps.items():
-            then, is_in = before.steps.get(name, 0), name in group
-            if now and (all_theirs := has - is_in * now) and name not in voters:
-                own, theirs = then / now, (had - is_in * then) / all_theirs
+            then = before.steps.get(name, 0)
+            others_had, others_have = (had - then, has - now) if name in group else (had, has)
+            if now and others_have and name not in voters:
+                own, theirs = then / now, others_had / others_have
                 if own < KEEPING_UP * theirs or KEEPING_UP * (1 - own) > 1 - theirs:
                     late.add(name)
         return late

@@ -94,7 +94,9 @@ class Collective:
 
         def watch(rank: int, pipe: Pipe) -> None:
             number = pipe.socket.fileno()
-            if events := select.POLLIN * pipe.is_receiving | select.POLLOUT * pipe.is_sending:
+            events = select.POLLIN if pipe.is_receiving else 0
+            events |= select.POLLOUT if pipe.is_sending else 0
+            if events:
                 poller.register(number, events)
                 busy[number] = rank, pipe
             elif busy.pop(number, None):

@@ -109,7 +109,7 @@ class Engine:
 
     async def load(self, job: Job) -> None:
         sizes = self.sizes = await asyncio.to_thread(Sizes, job, self.shape.width, self.device)
-        shared = self.shape.client.size * job.model.serves_shared_block
+        shared = self.shape.client.size if job.model.serves_shared_block else 0
         self._pass_weights = shared + self.shape.server.size
         await self.lanes.load(self.folder, job, sizes)
 

@@ -261,7 +261,8 @@ def work_in_shifts(offices: list[OfficeProfile], seen: dict[str, Sighting], awai
             for minute in absent:
                 if (minute + sighting.utc_offset // 60) % WEEK not in sighting.hours:
                     absent[minute] += office.per_epoch
-    least, unknown = min(absent.values()), any(absent.values()) * awaited * total / len(offices)
+    least = min(absent.values())
+    unknown = awaited * total / len(offices) if any(absent.values()) else 0
     return least + unknown >= LITTLE * (total - least)
 
 

@@ -196,10 +196,8 @@ class Member:
                 right = self.lanes.known_answer.accepts(
                     message.known_answer, self._cut_of(name).layers
                 )
-                message, refusal = (
-                    replace(message, known_answer=b""),
-                    WRONG_ANSWER * (not right),
-                )
+                refusal = "" if right else WRONG_ANSWER
+                message = replace(message, known_answer=b"")
                 self.shard.from_client(link, name, message, time.monotonic(), refusal)
             elif self._is_well_formed(link, message):
                 refusal = "" if self._is_finite(message) else OVERFLOW

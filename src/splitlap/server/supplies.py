@@ -167,7 +167,7 @@ class Supplies:
         A base model may be a merged export of a job that this office was not in, or is withdrawn.
         """
         jobs = [each.job for each in self._watch.other_jobs if each.commit.model == key]
-        jobs += [self._watch.job] * (key == self.model)
+        jobs += [self._watch.job] if key == self.model else []
         is_own = any(includes(job, peer.name) and not self._is_withdrawn(job) for job in jobs)
         return peer.role != "client" or key == t.DETECTOR or is_own
 

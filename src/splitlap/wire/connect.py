@@ -21,6 +21,7 @@ from websockets.uri import WebSocketURI
 
 from splitlap.errors import RunError, UserError
 from splitlap.host import allow_most_open_files
+from splitlap.protocol.rollout import can_train_beside
 from splitlap.service.upgrader import REPORT, last_report
 from splitlap.wire.braid import LEAST_RTT, Braid
 from splitlap.wire.channel import (
@@ -143,6 +144,9 @@ async def _call(
             if reason.startswith(_OTHER_PROTOCOL):
                 raise ChannelClosed(reason, refused=True, release=_release(response.headers))
             raise ChannelClosed(reason, refused=response.status_code == HTTPStatus.FORBIDDEN)
+        theirs = _release(response.headers)
+        if credentials.identity.role == "server" and _is_outdated_server(peer, theirs):
+            raise ChannelClosed(f"the server at {address} has release {theirs}. Upgrade it too")
         peer_silence = _number(response.headers, _SILENCE)
         opening.braid = _secret(response.headers, _BRAID)
         is_office = credentials.identity.role == "client"
@@ -277,7 +281,7 @@ class Listener:
         caller = Caller(stream.address, peer, release, stream.peer_expires_at, request.path, timer)
         try:
             _require_our_version(request.headers, peer)
-            if self._is_too_old(caller):
+            if self._is_too_old(caller) or _is_outdated_server(peer, release):
                 raise _needs_our_release(f"of release {RELEASE} and this node that of {release}")
             if self._admit:
                 await self._admit(peer, stream.peer_issuer, request.path)
@@ -385,6 +389,10 @@ def _version(dialler: Identity) -> str:
 def _release(headers: Headers) -> str:
     said = ",".join(headers.get_all(_RELEASE)) or "0.1.0"  # which did not say
     return said if re.fullmatch(r"\d[\w.+!-]{0,39}", said) else "unknown"
+
+
+def _is_outdated_server(peer: Identity, release: str) -> bool:
+    return peer.role == "server" and not can_train_beside(release)
 
 
 def _secret(headers: Headers, name: str) -> str:

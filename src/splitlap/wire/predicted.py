@@ -56,7 +56,7 @@ class _Parts(NamedTuple):
 
 class PredictedQuantiser:
     def __init__(self, rows: int, width: int, bits: float, *, activations: bool) -> None:
-        self._width, self._spreads = width, width * activations
+        self._width, self._spreads = width, width if activations else 0
         pieces = math.ceil(rows / 2**ROW_BITS)
         self._rows = [(rows + piece) // pieces for piece in range(pieces)]
         ends = [0, *accumulate(_piece_bytes(count, width, bits) for count in self._rows)]
@@ -140,7 +140,7 @@ def _encode(matrix: Tensor, outputs: Tensor | None, parts: _Parts) -> None:
     live = sizes[:, None] > 0
     rows = rotate(rows.mul_(torch.where(live, 1 / sizes[:, None], 0)))
     if outputs is None:
-        early = EARLY_ROWS * bool(len(parts.spreads)) / torch.arange(len(rows)).clamp_min(1)
+        early = (EARLY_ROWS if len(parts.spreads) else 0) / torch.arange(len(rows)).clamp_min(1)
         mix = (1 + early).rsqrt().diag()
     else:
         mix = cancelling(torch.constant_pad_nd(outputs, (0, 0, 1, 0)).mul_(live))

@@ -52,7 +52,7 @@ async def measure_mbps(
     """
     if upload:
         await channel.prepare_for_bulk()
-    probe = m.Probe(os.urandom(PROBE_BYTES * upload), PROBE_BYTES * download)
+    probe = m.Probe(os.urandom(PROBE_BYTES) if upload else b"", PROBE_BYTES if download else 0)
     unqueued = 3 * channel.rtt + _QUEUE_SECONDS  # one of them for a lost packet
     sent, arrivals, window, has_time = list[float](), list[float](), _FIRST_IN_FLIGHT, True
     while True:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Literal, get_args
 
 from splitlap.protocol.ranges import Ranges
-from splitlap.text import counted, printable
+from splitlap.text import counted, first_few, printable
 
 Promise = Literal["once", "fresh", "saved", "private", "accepted", "complete"]
 EXAMPLES = 10  # for each promise
@@ -91,8 +91,7 @@ class Report:
 
 
 def listed(names: Collection[str]) -> str:
-    more = len(names) - NAMES_LISTED
-    return ", ".join(sorted(names)[:NAMES_LISTED]) + f" and {more:,} more" * (more > 0)
+    return first_few(sorted(names), NAMES_LISTED)
 
 
 def named(seqs: Ranges) -> str:

@@ -18,9 +18,7 @@ from splitlap.protocol.status import (
     Status,
 )
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
-from splitlap.text import duration
-
-NAMES_SHOWN = 5
+from splitlap.text import duration, first_few
 
 
 def overview(leader: Leader, tokens_per_second: float, progress_per_second: float) -> Status:
@@ -133,12 +131,12 @@ def _rounds(leader: Leader) -> str:
         return ""
     pupils = [office for office in leader.rounds.pupils if office in leader.directory.owners]
     if leader.measures.is_in_round and pupils:
-        names = _some(pupils)
+        names = first_few(pupils)
         return f"These offices teach their chats again, since some answers are wrong: {names}."
     if owing := sorted(leader.measures.owing_rounds):
         return (
-            f"Training is over, and the job waits for {_some(owing)} to check their answers, and "
-            "teach any wrong ones again. `splitlap dismiss` ends the wait."
+            f"Training is over, and the job waits for {first_few(owing)} to check their answers, "
+            "and teach any wrong ones again. `splitlap dismiss` ends the wait."
         )
     return ""
 
@@ -147,23 +145,30 @@ def _awaited_idle(leader: Leader) -> str:
     if not leader.finished and (owing := sorted(leader.measures.owing_scores)):
         return (
             "Training is over, and to see that the model has forgotten nobody, the job waits for "
-            f"held-out scores from {_some(owing)}. `splitlap dismiss` ends the wait."
+            f"held-out scores from {first_few(owing)}. `splitlap dismiss` ends the wait."
         )
     return ""
 
 
+def _divergence(leader: Leader) -> str:
+    rose, good = leader.evaluator.loss_rose, leader.history.best_checkpoint
+    first = "starting" if leader.job.model.start_from else "base"
+    best = f"Checkpoint {good} is the best" if good else f"No checkpoint beat the {first} model"
+    epochs = " or fewer epochs" if rose and leader.job.train.epochs > 1 else ""
+    last = leader.measures.record.number
+    parts = [
+        "Held-out loss rose." if rose else "Most offices' tensors blew up.",
+        f"{best}: resume with a lower learning rate{epochs}.",
+        f"`export --checkpoint last` still gives checkpoint {last}." if last != good else "",
+        _latecomers(leader),
+        _forgetting(leader) if rose else "",
+    ]
+    return " ".join(filter(None, parts))
+
+
 def _notice(leader: Leader) -> str:
     if leader.has_diverged:
-        rose = leader.evaluator.loss_rose
-        sign = "Held-out loss rose" if rose else "Most offices' tensors blew up"
-        good = leader.history.best_checkpoint
-        cure = "a lower learning rate" + " or fewer epochs" * (rose and leader.job.train.epochs > 1)
-        first = "starting" if leader.job.model.start_from else "base"
-        best = f"Checkpoint {good} is the best" if good else f"No checkpoint beat the {first} model"
-        last = leader.measures.record.number
-        kept = f" `export --checkpoint last` still gives checkpoint {last}." * (last != good)
-        more = filter(None, [_latecomers(leader), _forgetting(leader) * rose])
-        return " ".join([f"{sign}. {best}: resume with {cure}.{kept}", *more])
+        return _divergence(leader)
     if not leader.measures.roster:
         return "No office has been invited yet."
     measures, suspects = leader.measures, leader.directory.suspects
@@ -177,9 +182,9 @@ def _notice(leader: Leader) -> str:
     parts = [
         _awaited_idle(leader),
         _rounds(leader),
-        f"Paused as faulty: {_some(sorted(paused))}." if paused else "",
-        f"Micro-batches retired: {_some(sorted(retired))}." if retired else "",
-        f"Micro-batches withdrawn: {_some(sorted(withdrawn))}." if withdrawn else "",
+        f"Paused as faulty: {first_few(sorted(paused))}." if paused else "",
+        f"Micro-batches retired: {first_few(sorted(retired))}." if retired else "",
+        f"Micro-batches withdrawn: {first_few(sorted(withdrawn))}." if withdrawn else "",
         _shortfall(leader) if leader.finished else "",
         _latecomers(leader),
         _non_scorers(leader) if leader.finished else "",
@@ -242,7 +247,8 @@ def _shortfall(leader: Leader) -> str:
 def _non_scorers(leader: Leader) -> str:
     if not (leader.job.model.start_from and (names := list(leader.history.non_scorers))):
         return ""
-    return f"These had no vote, for lack of text surely new to the starting model: {_some(names)}."
+    who = first_few(names)
+    return f"These had no vote, for lack of text surely new to the starting model: {who}."
 
 
 def _without_history(leader: Leader) -> str:
@@ -251,7 +257,7 @@ def _without_history(leader: Leader) -> str:
         return ""
     return (
         "These have no record of what they taught the starting model, so they could end the job "
-        f"only with a loss above the base model's: {_some(names)}."
+        f"only with a loss above the base model's: {first_few(names)}."
     )
 
 
@@ -259,7 +265,7 @@ def _latecomers(leader: Leader) -> str:
     model, history = leader.handover, leader.history
     if not (leader.finished and model.latecomers):
         return ""
-    lack = f"lacks far more of the answers or steps of {_some(list(model.latecomers))}"
+    lack = f"lacks far more of the answers or steps of {first_few(list(model.latecomers))}"
     if model.number != leader.measures.record.number:
         return f"Checkpoint {model.number} {lack}."
     return (
@@ -274,17 +280,14 @@ def _forgetting(leader: Leader) -> str:
 
     No office knows what the others taught, and some not even what they did themselves.
     """
+    if not leader.job.model.start_from:
+        return ""
     names = sorted(leader.history.forgetters)
-    text = f"the held-out text of {_some(names)}" if names else "that held-out text"
+    text = f"the held-out text of {first_few(names)}" if names else "that held-out text"
     return (
         f"If the starting model had learnt {text}, as from another office, the rise may "
         "be only its forgetting. Use `evaluate` on new files to tell."
-    ) * bool(leader.job.model.start_from)
-
-
-def _some(names: list[str]) -> str:
-    more = len(names) - NAMES_SHOWN
-    return ", ".join(names[:NAMES_SHOWN]) + (f" and {more} more" if more > 0 else "")
+    )
 
 
 def _unreached(leader: Leader) -> str:
@@ -298,7 +301,7 @@ def _unreached(leader: Leader) -> str:
         "The limit came before any text of these was learnt": names,
         "These saved their first step only after the limit, and taught little": late,
     }
-    return " ".join(f"{words}: {_some(each)}." for words, each in notices.items() if each)
+    return " ".join(f"{words}: {first_few(each)}." for words, each in notices.items() if each)
 
 
 def _absences(leader: Leader) -> str:
@@ -309,7 +312,7 @@ def _absences(leader: Leader) -> str:
     absent = sorted(leader.measures.unfinished.intersection(named) - set(leader.directory.suspects))
     if not absent:
         return ""
-    notice = f"{len(absent)} of {invited} offices are absent with work left: {_some(absent)}"
+    notice = f"{len(absent)} of {invited} offices are absent with work left: {first_few(absent)}"
     if leader.finished or not awaited:
         return f"{notice}."
     longest = duration(max(map(attendance.grace_left, absent)))

@@ -200,12 +200,12 @@ def _resumed(state: State, resume: Resume, serial: int) -> Orders:
     # Without more epochs, only the dismissed offices have anything left to do.
     recalls = state.commit.is_incomplete and job.train.epochs <= before.train.epochs
     new = Orders(
-        stop=serial * (resume.keeps_stop and old.is_stopping),
+        stop=serial if resume.keeps_stop and old.is_stopping else 0,
         resume=serial,
-        settings=serial * (job != before),
-        hold=serial * (is_turned and is_held(job)),
-        lift=serial * (is_turned and not is_held(job)),
-        recall=serial * recalls,
+        settings=serial if job != before else 0,
+        hold=serial if is_turned and is_held(job) else 0,
+        lift=serial if is_turned and not is_held(job) else 0,
+        recall=serial if recalls else 0,
     )
     return merged([old, new])
 

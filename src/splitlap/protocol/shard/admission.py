@@ -66,7 +66,7 @@ class Budget:
     def of(cls, job: Job, costs: Costs) -> "Budget":
         """By default checkpoints are extra, or a large adapter's would crowd out the graphs."""
         keeps_graphs = costs.pass_size == 1
-        limit = int(job.server.budget_mib(costs.lanes * keeps_graphs) * 2**20)
+        limit = int(job.server.budget_mib(costs.lanes if keeps_graphs else 0) * 2**20)
         if job.server.given_mib is UNSET:
             limit += CHECKPOINTS_HELD * costs.checkpoint_bytes
         budget = cls(limit, costs)

@@ -193,8 +193,8 @@ class Shard(Core):
             session.confirmed, session.heard_at = True, self.now
             self.emit(Send(t.Confirm(session.client, session.incarnation)))
         session.wanted = max(session.wanted, total)
-        if session.remaining > session.anchor[1]:
-            self.desk.anchor(session)
+        if session.remaining > session.joined_with:
+            self.desk.join_plan(session)
         self.desk.review(session)
 
     # Events from the leader.

@@ -54,13 +54,13 @@ class CreditDesk:
         session.wake(session)
         self._changed.add(session)
 
-    def anchor(self, session: Session) -> None:
+    def join_plan(self, session: Session) -> None:
         """Gives a client that has come with work its place in the data plan, and in the line."""
         left, session.reserve = self.plan.left, self._reserve_of(session)
         if session.round is None:
             session.deferred = session.account.deferred(self.train.epochs)
         # Without its lead, each client that moved would be the last, and stop the clock.
-        session.anchor = (left * (1 - session.lead), session.remaining + session.deferred)
+        session.join_plan(left * (1 - session.lead))
         # A limit runs the clock down faster than any client, so a newcomer would seem far ahead.
         sample = islice(self.sessions, 0, None, 1 + len(self.sessions) // PLACES_SAMPLED)
         places = [x.place_in_line(0) for x in sample if x is not session and x.remaining]
@@ -77,7 +77,7 @@ class CreditDesk:
             waited, session.reserve = session.is_down_to_reserve, self._reserve_of(session)
             if waited and not session.is_down_to_reserve:  # the clock has run on without it
                 session.lead = 0
-                self.anchor(session)
+                self.join_plan(session)
             self.review(session)
 
     def _reserve_of(self, session: Session) -> int:
@@ -182,7 +182,7 @@ class CreditDesk:
     def _allowed(self, session: Session) -> int:
         """A window of its own was sized to its share, so the data plan leaves it all of that."""
         has_own = session.window < self.train.most_in_flight
-        return session.allowed_by_plan(self.plan, 1 + has_own * session.window)
+        return session.allowed_by_plan(self.plan, 1 + session.window if has_own else 1)
 
     def _set_room(self, session: Session, room: int) -> None:
         self._untold.discard(session)

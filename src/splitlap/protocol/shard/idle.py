@@ -39,7 +39,8 @@ class Idle:
                 continue
             del self.awake[each]
             if each.remaining > each.reserve:
-                (clock, work), remaining = each.anchor, each.remaining + each.deferred
+                clock, work = each.joined_at, each.joined_with
+                remaining = each.remaining + each.deferred
                 self._by_work.put(each, remaining, each.link)
                 self._by_left.put(each, clock * remaining / work if work else 0, each.link)
 

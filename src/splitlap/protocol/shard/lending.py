@@ -63,7 +63,7 @@ class Lending:
         elif can_run := (home, loan.graph) in self._finished:
             forward = self._finished.pop((home, loan.graph))
             guest.graph, guest.held_bytes = forward.graph, forward.held_bytes
-        size = loan.size + (loan.kind == "backward") * pipeline.costs.sum_bytes
+        size = loan.size + (pipeline.costs.sum_bytes if loan.kind == "backward" else 0)
         if can_run and not self._is_ended(guest) and self._reserve(guest, size):
             self._waiting.append(guest)
         else:
@@ -76,7 +76,7 @@ class Lending:
         if guest:
             self._waiting.remove(guest)
             self._running.append(guest)
-            guest.spare_bytes = guest.loan.keeps_graph * max(0, self._room())
+            guest.spare_bytes = max(0, self._room()) if guest.loan.keeps_graph else 0
         return guest
 
     def finish(

@@ -112,7 +112,8 @@ class Session:
     silent_rounds: int = 0  # of scoring, in a row, with not even a late answer
     moving_to: str | None = None
     load: ClientLoad = field(default_factory=ClientLoad)
-    anchor: tuple[float, int] = (1, 0)  # the plan's clock and the work left, when it joined
+    joined_at: float = 1  # the data plan, by its clock
+    joined_with: int = 0  # the work that it then had left
     deferred: int = 0  # work that it is still preparing, which the plan counts as left
     boost: float = 1  # how far the other clients were behind that clock
     tallied: tuple[int, bool] | None = None  # see `Tally.work`
@@ -289,9 +290,12 @@ class Session:
     def is_stalled(self, now: float) -> bool:
         return now - self.heard_at > self.stall_seconds and self.owes
 
+    def join_plan(self, clock: float) -> None:
+        self.joined_at, self.joined_with = clock, self.remaining + self.deferred
+
     def left_to_grant(self, more: int) -> float:
         """Returns where the plan's clock would stand at this client's credit, and `more`."""
-        clock, work = self.anchor
+        clock, work = self.joined_at, self.joined_with
         return clock * (self.wanted + self.deferred - self.granted - more) / work if work else 0
 
     def place_in_line(self, more: int) -> float:
@@ -299,12 +303,12 @@ class Session:
         return self.boost * self.left_to_grant(more)
 
     def lead_over(self, left: float) -> float:
-        if not (self.anchor[1] and left):
+        if not (self.joined_with and left):
             return self.lead
         return max(0, 1 - self.left_to_grant(-self.open_trips) / left)
 
     def is_last_in_plan(self, left: float) -> bool:
-        clock, work = self.anchor
+        clock, work = self.joined_at, self.joined_with
         return work * left <= clock * (self.remaining + self.deferred + PLAN_SLACK)
 
     def allowed_by_plan(self, plan: Plan, least_lead: int = 1) -> int:
@@ -315,7 +319,7 @@ class Session:
         when a large client does. So the rest then earn their leads as the clock runs: all at once,
         they would crowd that client out at whatever binds next. See journal/quick-tier.md.
         """
-        clock, work = self.anchor
+        clock, work = self.joined_at, self.joined_with
         on_time = work * plan.left / clock if clock > 0 else 0
         left = self.remaining + self.deferred
         size = min(1, left / (LARGE_SHARE * plan.most_work)) if plan.most_work else 1

@@ -82,7 +82,7 @@ class Tallying:
                 remaining += session.deferred
                 if remaining > most_work:
                     most_work = remaining
-                clock, work = session.anchor
+                clock, work = session.joined_at, session.joined_with
                 left = clock * remaining / work if work else 0
                 if (most_left is None or left > most_left) and session.resting_until <= now:
                     most_left = left
