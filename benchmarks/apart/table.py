@@ -13,7 +13,7 @@ from benchmarks.apart.phases import STEP_PARTS, Phase, phases, why_last
 from benchmarks.apart.record import Event, Record
 
 Row = Sequence[object]
-SHORTEST_STRETCH_SECONDS = 10
+SHORTEST_STRETCH = 0.1  # of the longest
 SHARES = ("computing", "sending", "on disk", "stolen", "waiting")
 STAGES = (  # of a traced trip, each by the moment at which it ends
     "forward",
@@ -38,6 +38,8 @@ class Stretch(NamedTuple):
 def table(folder: Path) -> str:
     run = Record(folder)
     stretches = list(_stretches(run))
+    longest = max(each.end - each.begin for each in stretches)
+    stretches = [x for x in stretches if x.end - x.begin >= SHORTEST_STRETCH * longest]
     best = max((each.servers, -each.away) for each in stretches)
     calm = [(x.begin, x.end) for x in stretches if (x.servers, -x.away) == best]
     parts = (
@@ -73,7 +75,7 @@ def _stretches(run: Record) -> Iterator[Stretch]:
         servers = len(run.events("server resume", generation=generation))
         faults = sorted(x["time"] for x in run.faults if begin < x["time"] < end)
         for since, until in pairwise([begin, *faults, end]):
-            if until - since > SHORTEST_STRETCH_SECONDS:
+            if since < until:
                 states = {x["nodes"][0]: x["event"] for x in run.faults if x["time"] <= since}
                 away = sum(states.get(office) == "begin" for office in run.offices)
                 yield Stretch(since, until, servers, away)
@@ -121,7 +123,7 @@ def _paces(run: Record, stretches: list[Stretch]) -> Iterator[Row]:
     )
     for begin, end, servers, away in stretches:
         counts = (len(run.events(f"server {x}", begin, end)) for x in ("apply", "anchor"))
-        busy = fmean(x["busy_share"] for x in run.events("server load", begin, end))
+        busy = fmean([x["busy_share"] for x in run.events("server load", begin, end)] or [np.nan])
         yield (
             *(f"{at - run.started:.0f}" for at in (begin, end)),
             servers,

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.apart.table import table
 from splitlap.lab.network.base import loopback_hosts
 from splitlap.lab.notes import write_case_notes
 
@@ -55,3 +56,6 @@ def test_three_steps_give_a_scenarios_measures(tmp_path):
     faults = (out / "seed-1" / "small-slow" / "faults.jsonl").read_text().splitlines()
     begun = [fault["kind"] for fault in map(json.loads, faults) if fault["event"] == "begin"]
     assert sorted(begun) == ["reconnect", "slow"]
+
+    rows = {line.split("|")[1].strip() for line in table(out / "seed-1/small-slow").splitlines()}
+    assert {"the whole run", "offices load", "what lanes wait for", "server-1"} <= rows

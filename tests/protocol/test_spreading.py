@@ -12,23 +12,26 @@ from splitlap.job import Model, Train
 from splitlap.protocol.leader import spreading
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS
 from splitlap.protocol.leader.spreading import even_out
+from splitlap.protocol.shard import scoring
 
 STOP_AT, SMALL = 150, 24
 ONE_LAYER = Model("symbolic")  # with which no scoring is under way at the stop
 
 
-def stop(*faults, model=ONE_LAYER):
+def stop(*faults, model=ONE_LAYER, scored=lambda _: 8, rtt=0.2, pace=0.12, at=STOP_AT):
     """Returns the seconds that it took, and the offices that scored the last checkpoint."""
     sizes = [2400, *[100] * SMALL]
-    offices = tuple(OfficeSpec(f"client-{n}", size, 8, rtt=0.2) for n, size in enumerate(sizes))
+    offices = tuple(
+        OfficeSpec(f"client-{n}", size, scored(n), rtt=rtt) for n, size in enumerate(sizes)
+    )
     job = make_job(Train(sequence_length=TOKENS, batch=8), budget_trips=1000)
     job = replace(job, model=model or job.model)
-    world = World(Scenario(job, offices, faults=faults, server_compute=0.12))
-    world.tier.process.after(STOP_AT, world.tier.stop_for_good)
+    world = World(Scenario(job, offices, faults=faults, server_compute=pace))
+    world.tier.process.after(at, world.tier.stop_for_good)
     while world.tier.final is None:
         world.clock.step()
     scorers = {each.name for each in world.tier.final.clients if each.loss_after is not None}
-    return world.clock.now - STOP_AT, scorers
+    return world.clock.now - at, scorers
 
 
 def test_a_stop_is_quicker_and_loses_no_score(monkeypatch):
@@ -39,15 +42,27 @@ def test_a_stop_is_quicker_and_loses_no_score(monkeypatch):
     assert seconds < 0.8 * unspread
 
 
+def test_offices_with_many_micro_batches_to_score_go_first(monkeypatch):
+    uneven = {"scored": lambda number: 3 if number % 8 else 8, "rtt": 1, "pace": 0.6}
+    seconds, scorers = stop(**uneven)
+    monkeypatch.setattr(scoring, "insort", lambda queue, each, key: queue.append(each))
+    in_turn, as_before = stop(**uneven)
+    assert scorers == as_before and seconds < 0.95 * in_turn
+
+
 def test_the_verdict_waits_for_an_office_that_is_late_at_its_new_server():
     _, scorers = stop(Fault("crash", STOP_AT + 7, seconds=12, target=9))
     assert len(scorers) == 1 + SMALL
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="a stop waits out a scoring under way")
 def test_so_it_does_if_the_stop_meets_a_scoring():
     _, scorers = stop(Fault("crash", STOP_AT + 7, seconds=12, target=9), model=None)
     assert len(scorers) == 1 + SMALL
+
+
+@pytest.mark.xfail(strict=True, raises=(AssertionError, Violation), reason="it waits that out")
+def test_a_stop_takes_no_longer_if_it_meets_a_scoring():
+    assert stop(model=None, at=140)[0] < 1.25 * stop(model=None, at=170)[0]
 
 
 def test_an_office_that_vanishes_on_its_way_does_not_hold_the_stop_for_ever():

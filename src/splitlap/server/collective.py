@@ -15,12 +15,14 @@ import struct
 import threading
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
+from functools import partial
 from itertools import product
 
 import torch
 from torch import Tensor
 
 from splitlap.job import FIRST_JOB
+from splitlap.learning.kernels.buffers import empty
 from splitlap.wire.channel import Channel, ChannelClosed
 from splitlap.wire.connect import dial_pipe
 from splitlap.wire.credentials import Credentials
@@ -66,7 +68,8 @@ class Collective:
         outgoing = _on_host(outgoing, pinned)
         received = into
         if received is None:
-            received = torch.empty(sum(sizes), dtype=outgoing[0].dtype, pin_memory=pinned)
+            allocate = partial(torch.empty, pin_memory=True) if pinned else empty
+            received = allocate(sum(sizes), dtype=outgoing[0].dtype)
         parts = received.split_with_sizes(sizes)
         parts[self.rank].copy_(outgoing[self.rank])
         try:

@@ -346,7 +346,7 @@ class Replica:
     def _reduce(self, pieces: Sequence[Tensor]) -> Total:
         counts = self._note(*self._counts, *self._layers.flatten().tolist())
         sizes = [length + len(counts) for length in self._crossing.lengths]
-        outgoing = torch.cat([part for piece in pieces for part in (piece, counts)]).split(sizes)
+        outgoing = [torch.cat([piece, counts]) for piece in pieces]
         length = sizes[self._collective.rank]
         parts = self._collective.exchange(outgoing, [length] * len(sizes)).view(-1, length)
         self._gradient.zero_()

@@ -20,6 +20,7 @@ LEAST_BYTES = 2**18
 SIZE_BITS = 4  # that a buffer's size keeps, so that trips of like lengths share buffers
 SLACK = 1.25  # all the buffers, over the most that were ever in use
 TYPES = {torch.float32: "f4", torch.float16: "f2", torch.int16: "i2", torch.int8: "i1"}
+TYPES |= {torch.uint8: "u1"}
 
 
 class Buffers:
@@ -33,7 +34,7 @@ class Buffers:
 
     def empty(self, *shape: int, dtype: torch.dtype = torch.float32) -> Tensor:
         size = math.prod(shape) * dtype.itemsize
-        if size < LEAST_BYTES:
+        if size < LEAST_BYTES or dtype not in TYPES:
             return torch.empty(shape, dtype=dtype)
         with self._lock:
             buffer = self._take(size + -size % 2 ** (size.bit_length() - SIZE_BITS))

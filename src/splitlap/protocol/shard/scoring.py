@@ -1,5 +1,6 @@
 """A server's part in scoring a checkpoint on its clients' held-out text."""
 
+from bisect import insort
 from collections.abc import Collection, Iterable
 from itertools import groupby
 from math import ceil
@@ -65,6 +66,7 @@ class Scoring:
         elif order.latecomers:
             able = [session for session in able if session.client in order.latecomers]
         self._order = order
+        able.sort(key=lambda session: -session.held_out)
         self.due = dict.fromkeys(each for each in able if each.client not in order.done)
         self._largest = max(map(self._bytes_of, self.due), default=self._largest)
         for session in self.due:
@@ -114,9 +116,10 @@ class Scoring:
         return session.owes_held_out and number == session.evaluations_missed
 
     def take_activation(self, session: Session, payload: bytes, now: float) -> None:
+        """An office sends one at a time, so the round ends soonest if the longest go first."""
         session.owes_held_out, session.heard_at = False, now
         session.evaluated += 1
-        self._queue.append((session, payload))
+        insort(self._queue, (session, payload), key=lambda x: x[0].evaluated - x[0].held_out)
 
     def take_score(self, session: Session, score: m.Score, now: float) -> None:
         session.heard_at = now
