@@ -8,7 +8,7 @@ import re
 from collections.abc import Iterator
 from typing import Any, TypeGuard
 
-from splitlap.records.documents import Unusable
+from splitlap.records.document import Unusable
 
 Object = dict[str, Any]
 

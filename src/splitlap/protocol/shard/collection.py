@@ -236,6 +236,8 @@ class Collection:
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
         chats, prose = (sum(x.padding for x in taken if x.is_prose == y) for y in (False, True))
         distinct = session.account.whole_epoch / self.train.chat_epochs
+        if session.round is not None:  # a lesson may repeat itself from its second micro-batch on
+            distinct = 1
         age = self.merges - base
         self.core.emit(Fold(session.client, offer, tokens, chats, prose, age, distinct))
         self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

@@ -110,7 +110,7 @@ class Shard(Core):
         self._free_slots = 0
         self._lane_clock = LaneClock()
         self._has_just_scored = self._has_just_held = False
-        self._swept_at = 0.0
+        self._swept_at = self._closed_at = 0.0
         self._trained = 0, 0.0  # the results so far, and when the last was seen
 
     # Events from clients.
@@ -232,6 +232,7 @@ class Shard(Core):
                         self.scoring.leave_out(session)
                     self.desk.review(session)
             case t.Recall(client):
+                self.anchors.kept.call_up([client])
                 for session in self._sessions_of(client):
                     self.anchors.recall(session)
             case t.Committed():
@@ -304,6 +305,7 @@ class Shard(Core):
         ages = self.collection.close_version(close.merge, close.barrier is not None, is_unmixed)
         self.emit(step := Step(close, ages, {}))
         self.pipeline.version += 1
+        self._closed_at = self.now
         self.stand_ins.follow(close, self.sessions.values())
         self.trips.close_version(self.now)
         if close.settles:
@@ -331,6 +333,7 @@ class Shard(Core):
 
     def stepped(self) -> None:
         self.pipeline.weights_version += 1
+        self.desk.workload.step_seconds.append(self.now - self._closed_at)
 
     def versions_in_use(self) -> set[int]:
         """Returns the versions whose weights a later pass may need."""
@@ -490,6 +493,8 @@ class Shard(Core):
         if self._is_block_outdated:
             _, waiting = self.desk.grant(0, paused, self.pipeline.version, self.now)
             return 0, waiting
+        if self.pipeline.bound:
+            self.desk.workload.slots = self._slots_a_version()
         most = None if self.pipeline.bound else slots
         return self.desk.grant(most, paused, self.pipeline.version, self.now)
 
