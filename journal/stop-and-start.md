@@ -81,3 +81,21 @@ A box now makes no more trials once they have taken 2 s. Servers that miss a sta
 **The stop.** I took the eight held-out micro-batches for its cause, and bounded a scoring at 524,288 tokens. That helps a job at its defaults, but the benchmark had set one already.
 With sleeping passes and 75 offices, 59 of a stop's 77 s were scoring, and most of that the 16 micro-batches on which each office counts its right answers. All were free-form, so they showed nothing. An office now ends that check after eight answers that are neither right nor near, unless it teaches one more than once.
 Offices with many fixed answers still send up to 16. In the real run half of the offices had scored after 14 s, and the last after 41. Lending held-out passes would shorten that tail, and is still not built.
+
+## After the first full table
+
+[That run](where-the-time-goes.md) took 97 s to its first update, and 114 s to stop.
+
+**The model's digest.** An office checked the base model when it introduced itself, before it loaded, and after. On a crowded machine that was 28 of its 63 s, and on its own cores 5.2 of 11.8.
+A process now reads each file once, and trusts that for five minutes unless the file's stamp changes. The stamp has the time of the last change, which no program can set.
+
+**The order of held-out passes.** Servers were busy for the first 25 s of the scoring, and nearly idle for the other 27. An office sends one micro-batch at a time, and each waited behind all the other offices'. So one with 15 had most of them left when the rest had finished.
+The office with the most still to send now goes first. Seconds for a stop in the simulator, where every eighth office scores eight micro-batches and the others three:
+
+| a pass takes | 0.3 s | 0.6 s |
+|---|---|---|
+| In the order of arrival | 29.1 | 41.6 |
+| By an office's whole number | 27.8 | 42.5 |
+| **By the number that it has left** | 26.2 | 37.3 |
+
+Lending held-out passes would not have helped: the tail was no server's queue.
