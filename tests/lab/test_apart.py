@@ -1,6 +1,7 @@
 """The runner for separate machines, with loopback addresses for machines."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -57,5 +58,5 @@ def test_three_steps_give_a_scenarios_measures(tmp_path):
     begun = [fault["kind"] for fault in map(json.loads, faults) if fault["event"] == "begin"]
     assert sorted(begun) == ["reconnect", "slow"]
 
-    rows = {line.split("|")[1].strip() for line in table(out / "seed-1/small-slow").splitlines()}
+    rows = {*re.findall(r"^\| (.*?) \|", table(out / "seed-1" / "small-slow"), re.MULTILINE)}
     assert {"the whole run", "offices load", "what lanes wait for", "server-1"} <= rows
