@@ -171,6 +171,7 @@ if __name__ == "__main__":
     parser.add_argument("--pool", type=int, default=256, help="passages that fill a merge")
     parser.add_argument("--frozen", type=int, default=0, help="lowest layers, which are not sent")
     parser.add_argument("--unsigned", action="store_true", help="keep their mean, as at the start")
+    parser.add_argument("--anchors", action="store_true", help="read them, in place of trips")
     parser.add_argument("--gradients", type=Path, help="a folder to keep them in, for --read")
     options = parser.parse_intermixed_args()
     keep_freed_memory()

@@ -7,6 +7,10 @@ Each gradient is taken once, at the job's cut and rank. A lower cut is its first
 lower rank its first columns. The rest of a merge is a pool of other passages' gradients, each with
 a random sign, scaled to as many as the merge needs. That has their noise and none of their mean,
 as late in a job, when the mean is learnt and hides nothing.
+
+With a weight, the passages are as heavy as anchors are. That is the worst that an anchor can be:
+an answer that was learnt for certain, and is wholly forgotten. With `--anchors` they are anchors of
+prose: they pull the base model to one that was taught them once.
 """
 
 import json
@@ -23,7 +27,7 @@ from benchmarks.studies.merge_reader import Reader
 from splitlap.job import with_settings
 from splitlap.learning.layout import Layout, Learnt, is_a
 from splitlap.learning.model_files import resolve_model
-from splitlap.learning.optimizer import BlockOptimizer, shared_step
+from splitlap.learning.optimizer import BlockOptimizer, server_step, shared_step
 
 OWN = 8  # passages that only one of the two merges has
 EARLIER_MERGES, EARLIER_SIZE = 10, 4  # which teach the optimizer its scales
@@ -46,10 +50,36 @@ class Passages:
     def gradient(self, number: int) -> dict[str, Tensor]:
         path, study = self._folder / f"{number}.pt", self._study
         if not path.exists():
-            views = study.layouts[0].views(study.gradients(*study.start, self.rows[[number]])[0])
+            is_anchor = study.options.anchors and number < 2 * OWN
+            rows = self.rows[[number]]
+            flat = self._pull(rows) if is_anchor else study.gradients(*study.start, rows)[0]
+            views = study.layouts[0].views(flat)
             torch.save({name: x.bfloat16() for name, x in views.items() if not is_a(name)}, path)
         saved: dict[str, Tensor] = torch.load(path, mmap=True)
         return saved
+
+    @cached_property
+    def _teacher(self) -> Tensor:
+        """The server block, once it has stepped on each of the two merges' own passages."""
+        study, (client, server) = self._study, self._study.start
+        optimizer = BlockOptimizer(study.layouts[1], study.job)
+        for rows in self.rows[: 2 * OWN].split(1):
+            step = server_step(study.job, 0, study.job.train.length, 1)
+            server = server + optimizer.change(study.gradients(client, server, rows)[1], step)
+        return server
+
+    def _pull(self, rows: Tensor) -> Tensor:
+        """Returns an anchor's gradient for the client block."""
+        study, (client, server), teacher = self._study, self._study.start, self._teacher
+        tape = study.lower.trace(client, study.stem.embed(rows[:, :-1]))
+        taught = study.upper.run(teacher, tape.outputs.detach())[0]
+        graph = study.upper.trace(server, tape.outputs.detach().requires_grad_())
+        drift = study.head.expected(graph.outputs.detach()[0])[0] - study.head.expected(taught)[0]
+        _, back = graph.backward(drift[None], False)
+        assert back is not None
+        flat, _ = tape.backward(back, True)
+        assert flat is not None
+        return flat
 
 
 class Merges:
@@ -65,14 +95,15 @@ class Merges:
             self._step(self._noise(range(first, first + EARLIER_SIZE)), EARLIER_SIZE)
         self._state = self._optimizer.state()
 
-    def pair(self, size: int) -> list[dict[str, Tensor]]:
+    def pair(self, size: int, weight: float) -> list[dict[str, Tensor]]:
         """Returns two changes of `size` passages, as the reader would weigh them."""
         own, changes = min(size, OWN), []
         pool = range(EARLIER.stop, len(self._passages.rows))[: size - own]
         rest = self._noise(pool) * ((size - own) / max(1, len(pool))) ** 0.5
         for first in (0, OWN):
             self._optimizer.load(self._state)
-            change = self._step(sum(map(self._evened, range(first, first + own)), rest), size)
+            theirs = (weight * self._evened(number) for number in range(first, first + own))
+            change = self._step(sum(theirs, rest), size)
             told = self._study.codec.encode_news(torch.zeros_like(change), change)[1]
             changes.append({x: self._focused(x, up) for x, up in self._layout.views(told).items()})
         return changes
@@ -123,13 +154,14 @@ def pieces(rows: Tensor, count: int, length: int) -> Tensor:
 
 
 def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: bool) -> None:
-    """Prints a JSON line for each case, which is `CUT:RANK:PASSAGES`."""
+    """Prints a JSON line for each case, which is `CUT:RANK:PASSAGES`, or that and `:WEIGHT`."""
     passages, merges = Passages(study, folder, study.options.pool), dict[int, Merges]()
     for number in range(len(passages.rows)):
         passages.gradient(number)
     reader = Reader(resolve_model(study.job.model.name))
     adapter = study.layouts[0].views(study.start[0])
-    for cut, rank, size in (map(int, case.split(":")) for case in cases):
+    for case in cases:
+        cut, rank, size, weight = map(int, [*case.split(":"), "1"][:4])
         if rank not in merges:
             merges[rank] = Merges(study, passages, rank)
         own, sent = min(size, OWN), range(study.options.frozen, cut)
@@ -137,7 +169,7 @@ def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: boo
         hinted = pieces(scored, HINTS, HINT + READ)
         found: dict[str, list[Tensor]] = {"next_token": [], "in_place": []}
         matches: list[Tensor] = []
-        for change in reversed(merges[rank].pair(size)):
+        for change in reversed(merges[rank].pair(size, weight)):
             with reader.aimed(adapter, {x: up for x, up in change.items() if layer_of(x) in sent}):
                 if not found["next_token"]:
                     reader.fit(told[:, : FITTED // own + 1])
@@ -150,6 +182,7 @@ def measure_text(study: Study, folder: Path, cases: Sequence[str], in_place: boo
             "cut": cut,
             "sent": len(sent),
             "rank": rank,
+            "weight": weight,
             "tokens": size * study.job.train.length,
         }
         figures = (
