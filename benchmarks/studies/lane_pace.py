@@ -3,7 +3,8 @@
     python -m benchmarks.studies.lane_pace microsoft/phi-1_5 CORPUS --neighbour 0.5
 
 Trips never run out, and each waits for its office between its passes. A neighbour stands for the
-network: it takes its share of a core in bursts of 0.1 ms. The model "random" has phi-1_5's shape.
+network: it takes its share of a core in bursts of 0.1 ms. A loop stands for the server's own: it
+holds the GIL for its share of the time. The model "random" has phi-1_5's shape.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import multiprocessing
 import os
 import resource
 import tempfile
+import threading
 import time
 from pathlib import Path
 from typing import NoReturn
@@ -34,7 +36,7 @@ from splitlap.server.lanes import Lanes
 from splitlap.server.worker import Item, Sizes, Task
 from splitlap.wire.codec import output_kind
 
-TOKENS, BURST_SECONDS = 512, 1e-4
+TOKENS, BURST_SECONDS, TURN_SECONDS = 512, 1e-4, 1e-3
 
 
 def take_part_of_a_core(share: float) -> NoReturn:
@@ -42,6 +44,14 @@ def take_part_of_a_core(share: float) -> NoReturn:
     while True:
         time.sleep(BURST_SECONDS)
         while time.process_time() < share * (time.monotonic() - began):
+            pass
+
+
+def hold_the_interpreter(share: float) -> NoReturn:
+    while True:
+        time.sleep(TURN_SECONDS * (1 / share - 1))
+        until = time.monotonic() + TURN_SECONDS
+        while time.monotonic() < until:
             pass
 
 
@@ -108,7 +118,8 @@ def begin() -> argparse.Namespace:
     parser.add_argument("--rank", type=int)
     parser.add_argument("--lanes", type=int, help="instead of the server's own count")
     parser.add_argument("--away", type=int, default=2, help="trips beyond one for each lane")
-    for name, default in {"neighbour": 0, "turnaround": 0.5, "warm-up": 8, "seconds": 15}.items():
+    defaults = {"neighbour": 0, "loop": 0, "turnaround": 0.5, "warm-up": 8, "seconds": 15}
+    for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=float, default=default)
     given = parser.parse_args()
     restart_with_allocator_settings()
@@ -124,6 +135,8 @@ def prepare(given: argparse.Namespace) -> tuple[Lanes, Path, Job]:
     if given.lanes:
         lanes_module.count_lanes = lambda *_, **__: given.lanes
     lanes = Lanes("cpu", len(os.sched_getaffinity(0)))
+    if given.loop:
+        threading.Thread(target=hold_the_interpreter, args=(given.loop,), daemon=True).start()
     if given.model == "random":
         folder = Path(tempfile.gettempdir(), "random-phi")
         given.model = str(made(folder, lambda out: write_random_model("random", given.corpus, out)))

@@ -30,11 +30,9 @@ def test_it_adds_the_gradient_of_the_divergence_from_the_base(model_folder, monk
     divergence = (target.exp() * (target - log_odds(moved))).sum(1).mean()
     true = torch.nn.utils.parameters_to_vector(torch.autograd.grad(divergence, unsplit.parameters))
 
-    lower = lane.add(gradient := torch.zeros_like(start), start, trips=8, tokens=100, seed=b"")
-    assert not gradient.any() and not lower.any()
-    lower = lane.add(gradient, moved, trips=8, tokens=100, seed=b"")
-    assert not gradient[: len(lower)].any()
-    assert relative_error(gradient[len(lower) :], 0.5 * 100 * true[len(lower) :]) < 1e-4
+    assert not torch.cat(lane.due(start, trips=8, tokens=100, seed=b"")).any()
+    lower, upper = lane.due(moved, trips=8, tokens=100, seed=b"")
+    assert relative_error(upper, 0.5 * 100 * true[len(lower) :]) < 1e-4
     assert relative_error(lower, 0.5 * 8 * true[: len(lower)]) < 1e-4
 
 

@@ -8,6 +8,7 @@ project. journal/general-skills.md has the rules that lost.
 
 import math
 import random
+from functools import reduce
 from importlib.resources import files
 from itertools import cycle
 from pathlib import Path
@@ -44,31 +45,31 @@ class Rehearsal:
         self._random: random.Random | None = None
         self._due = self._tokens = self._trips = 0.0
 
-    def add(
-        self, gradient: Tensor, weights: Tensor, trips: int, tokens: int, seed: bytes
-    ) -> Tensor | None:
-        """Adds what is due to the summed gradient of `trips` micro-batches with `tokens` labels.
+    def due(
+        self, weights: Tensor, trips: int, tokens: int, seed: bytes
+    ) -> tuple[Tensor, Tensor] | None:
+        """Returns the two blocks' gradients, if any are due after `trips` with `tokens` labels.
 
-        The client block's part is returned instead, as if each trip had one token: the merge that
-        it joins may be of other trips, with far more tokens or far fewer.
+        The client block's is as if each trip had one token: the merge that it joins may be of other
+        trips, with far more tokens or far fewer.
         """
         if self._random is None:  # so that lanes neither choose nor pause together
             self._random = random.Random(seed)
             self._due = self._random.random()
         self._due += trips * self._chats_a_trip
         self._tokens, self._trips = self._tokens + tokens, self._trips + trips
-        count, every = int(self._due), range(len(self._chats))
-        if not count:
+        if not (count := int(self._due)):
             return None
-        found = torch.zeros_like(weights)
-        for _ in range(count):
-            self._order = self._order or self._random.sample(every, len(every))
-            found.add_(self._gradient(self._order.pop(), weights), alpha=self._share / count)
-        cut = len(found) - self._block.layout.size
-        gradient[cut - len(found) :].add_(found[cut:], alpha=self._tokens)
-        lower = found[:cut].cpu() * self._trips
+        chats = (self._gradient(self._next_chat(self._random), weights) for _ in range(count))
+        found, share = reduce(Tensor.add_, chats), self._share / count
+        lower, upper = found.tensor_split([-self._block.layout.size])
+        parts = lower.cpu() * (share * self._trips), upper.mul_(share * self._tokens)
         self._due, self._tokens, self._trips = self._due - count, 0, 0
-        return lower
+        return parts
+
+    def _next_chat(self, draws: random.Random) -> int:
+        self._order = self._order or draws.sample(range(len(self._chats)), len(self._chats))
+        return self._order.pop()
 
     def _gradient(self, chat: int, weights: Tensor) -> Tensor:
         block, (ids, first) = self._block, self._chats[chat]

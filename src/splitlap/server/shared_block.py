@@ -56,7 +56,7 @@ class PartialMerge:
     layers: Tensor
     tokens: int = 0
     count: int = 0
-    rehearsed: Tensor | float = 0  # see `Rehearsal.add`
+    rehearsed: Tensor | float = 0  # see `Rehearsal.due`
     padding: float = 0  # in micro-batches
     prose_padding: float = 0
     ages: list[int] = field(default_factory=lambda: [0])  # in merges, of what it has taken

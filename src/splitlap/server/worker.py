@@ -25,7 +25,7 @@ from splitlap.protocol.shard.anchors import most_room
 from splitlap.protocol.shard.conduct import OVERFLOW
 from splitlap.protocol.shard.pipeline import Outcome
 from splitlap.server.batch import Batch
-from splitlap.server.checksums import change, checksum
+from splitlap.server.checksums import checksum
 from splitlap.server.objections import Objections
 from splitlap.server.tasks import Done, Item, Task
 from splitlap.text import counted
@@ -196,10 +196,10 @@ class Worker(Sizes):
         if self._rehearsal and gradient is not None and task.kind == "backward":
             taken = [item for at, item in enumerate(task.items) if not outcomes[at].refusal]
             tokens = sum(int.from_bytes(item.mask).bit_count() for item in taken)
-            seed, before = taken[0].activation[:256], checksum(self._own(gradient))
-            done.rehearsed = self._rehearsal.add(gradient, weights, len(taken), tokens, seed)
-            if done.rehearsed is not None:
-                done.checksum += change(before, checksum(self._own(gradient)))
+            if due := self._rehearsal.due(weights, len(taken), tokens, taken[0].activation[:256]):
+                done.rehearsed, own = due
+                done.checksum += checksum(own)
+                self._own(gradient).add_(own)
         done = done.with_gradient(gradient)  # last: it waits for a GPU
         return replace(done, seconds=time.monotonic() - began, calmest=screen.calmest.surprise)
 
