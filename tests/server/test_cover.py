@@ -92,3 +92,19 @@ def test_text_that_comes_again_hides_nothing(offices, steps, restarts):
         block.merge(part, 0, Close(1, 0, True, None))
         before, weights, state = weights, block.replica.weights, block.replica.optimizer_state()
         assert torch.equal(before, weights) != steps
+
+
+def test_new_text_keeps_its_cover_across_restarts_though_the_job_has_several_epochs():
+    train = Train(optimizer="adam", sequence_length=64, epochs=2)
+    job = Job(Model("any", lora_rank=4, cover=128), train=train)
+    weights, state, moved = torch.zeros(32), {}, []
+    for office in "aabbaaabb":  # each has four micro-batches, and a's fifth is a repeat
+        start = Contents(Record(), job, weights, weights, {}, (LAYOUT, LAYOUT), state)
+        block = SharedBlock(job, start, Collective.alone("cpu"), 8)
+        part = PartialMerge.empty(LAYOUT.size, job)
+        part.add(torch.ones(LAYOUT.size), 64, 1)
+        part.folds.append(Folded(office, 1, 0, distinct=4))
+        block.merge(part, 0, Close(1, 0, True, None))
+        before, weights, state = weights, block.replica.weights, block.replica.optimizer_state()
+        moved.append(not torch.equal(before, weights))
+    assert moved == [False] * 8 + [True]

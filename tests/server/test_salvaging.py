@@ -5,7 +5,7 @@ import pytest
 import torch
 from tier_helpers import on_tier
 
-from splitlap.job import Job, Model, Train
+from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.layout import Layout
 from splitlap.learning.rare_steps import SUM
 from splitlap.server.peers import Begin
@@ -53,14 +53,17 @@ def test_the_sums_that_wait_are_the_merges_own_whichever_checkpoint_gives_the_mo
     on_tier(1, salvage_each)
 
 
-def test_a_checkpoints_momentum_does_not_move_the_weights_again():
+@pytest.mark.parametrize("lag", [0, 2])
+def test_a_checkpoints_momentum_does_not_move_the_weights_again(lag):
+    job = with_settings(JOB, [f"train.max_lag={lag}"])
+
     def work(collective):
-        replica = Replica(LAYOUT, JOB, collective, torch.zeros(LAYOUT.size), None)
-        replica.accumulate(torch.randn(LAYOUT.size), 128, 1)
+        replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None)
+        replica.accumulate(torch.randn(LAYOUT.size), 128, 1, age_sum=lag)
         weights, state = replica.step(1, 0), replica.optimizer_state()
         moved = []
-        for each in state, earlier_moments(state):
-            replica = Replica(LAYOUT, JOB, collective, weights, each)
+        for each in state, earlier_moments(state, lag > 0):
+            replica = Replica(LAYOUT, job, collective, weights, each)
             replica.accumulate(torch.zeros(LAYOUT.size), 128, 1)
             moved.append(not torch.equal(replica.step(1, 0), weights))
         return moved

@@ -5,8 +5,10 @@ that addition is done twice, so replicas stay bit-identical even on different pr
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple, cast
+from zlib import crc32
 
 import numpy as np
 import torch
@@ -28,6 +30,7 @@ WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
 STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
 STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
+WAITING_OFFICES = "waiting_offices"  # begins the keys of `OfficesInSum`
 LAST_COVERS = 2  # that are kept for the last merge, since what is to come is only an estimate
 SMALLEST_CHANGE = 1e-30  # processors differ in what they make of subnormal numbers
 
@@ -60,6 +63,25 @@ class Total(NamedTuple):
             self.padding + other.padding,
             self.prose_padding + other.prose_padding,
         )
+
+
+class OfficesInSum:
+    """Counts each office's micro-batches in the shared block's waiting sum, across restarts."""
+
+    def __init__(self, saved: dict[str, Tensor]) -> None:
+        self._earlier, self._own = Counter[int](), Counter[int]()  # the whole tier's; this server's
+        for key in filter(lambda key: key.startswith(WAITING_OFFICES), saved):
+            self._earlier.update(dict(saved[key].tolist()))
+
+    def add(self, office: str, count: int) -> int:
+        """Returns its new total."""
+        key = crc32(office.encode())
+        self._own[key] += count
+        return self._earlier[key] + self._own[key]
+
+    def state(self, rank: int) -> dict[str, Tensor]:
+        parts = {WAITING_OFFICES: self._earlier, f"{WAITING_OFFICES}_{rank}": self._own}
+        return {key: torch.tensor(sorted(each.items())) for key, each in parts.items() if each}
 
 
 class Merging(NamedTuple):
@@ -112,6 +134,7 @@ class Replica:
         own, device = owned[collective.rank], collective.device
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
+        self.offices_in_sum = OfficesInSum(optimizer_state or {})
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
         self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
         self._stepped_before = STEPPED in (optimizer_state or {})
@@ -151,11 +174,6 @@ class Replica:
     def holds_sums(self) -> bool:
         """Whether gradients that the ledger counts may still wait, in shards, for a step."""
         return bool(self._waiting) or self._optimizer.rare is not None
-
-    def forget_cover(self) -> None:
-        """Counts the waiting sum as hiding no words, since the same text is about to come again."""
-        if waiting := self._waiting:
-            self._waiting = waiting._replace(prose_padding=waiting.micro_batches - waiting.padding)
 
     def accumulate(
         self,
@@ -309,6 +327,7 @@ class Replica:
             state[WAITING] = torch.tensor(self._waiting[2:5])
             state.update(zip(WAITING_PADDINGS, map(torch.tensor, self._waiting[5:7]), strict=True))
             state[WAITING_LAYERS] = self._waiting.layers
+            state |= self.offices_in_sum.state(self._collective.rank)
             views = self._optimizer.layout.views(self._waiting.gradient.cpu())
             state |= {f"{WAITING}/{name}": view for name, view in views.items()}
         return state

@@ -61,7 +61,7 @@ class Salvaged:
     def after(self, base: Contents) -> Contents:
         at, (above, below) = self.at, self.at.gathered
         if at.unstepped:
-            above = earlier_moments(above) | at.unstepped[0]
+            above = earlier_moments(above, at.job.train.lag_bound > 0) | at.unstepped[0]
             below = earlier_moments(below) | at.unstepped[1]
         return Contents(self.record, at.job, at.client, at.server, above, base.layouts, below)
 
@@ -82,13 +82,15 @@ def weights_digest(*blocks: Tensor) -> str:
     return digest.hexdigest()
 
 
-def earlier_moments(state: dict[str, Tensor]) -> dict[str, Tensor]:
+def earlier_moments(state: dict[str, Tensor], lags: bool = False) -> dict[str, Tensor]:
     """Takes from an earlier optimizer state what stays true once the weights have moved on.
 
     Its momentum and its waiting sums have since reached the weights, and must not do so again.
+    So have the parts of steps that SOAP deferred, which are its `mean` if the block `lags`.
     """
+    spent = ("/momentum", "/mean") if lags else "/momentum"
     return {
-        key: tensor.new_zeros(()).expand_as(tensor) if key.endswith("/momentum") else tensor
+        key: tensor.new_zeros(()).expand_as(tensor) if key.endswith(spent) else tensor
         for key, tensor in state.items()
         if not key.startswith(WAITING)
     }

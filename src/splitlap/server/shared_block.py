@@ -1,6 +1,5 @@
 """One server's copy of the shared client block: contributions in, coded blocks out."""
 
-from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -18,6 +17,7 @@ from splitlap.server.replica import (
     WAITING_LAYERS,
     WAITING_PADDINGS,
     Merging,
+    OfficesInSum,
     Replica,
     no_layer_counts,
 )
@@ -97,10 +97,9 @@ class SharedBlock:
         self.replica = Replica(learnt.layout, job, collective, weights, state, shared_width=width)
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.learning_layers
-        self.has_blown_up = self._has_merged = False
+        self.has_blown_up = False
         # Servers of release 0.4.0 count repeats as cover, and all must step at the same merges.
         self._has_repeats = job.train.most_passes > 1 and job.model.cover is not UNSET
-        self._in_sum = Counter[str]()  # each office's micro-batches since the block's last step
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
@@ -109,9 +108,6 @@ class SharedBlock:
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
         self._has_repeats |= bool(close.pupils)
-        if self._has_repeats and not self._has_merged:
-            self.replica.forget_cover()
-        self._has_merged = True
         self.replica.accumulate(
             part.gradient,
             part.tokens,
@@ -126,7 +122,7 @@ class SharedBlock:
         merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
         weights = self.replica.step(pace.batch, pace.progress, share_of_merge(close), merging).cpu()
         if not self.replica.is_waiting:
-            self._in_sum.clear()
+            self.replica.offices_in_sum = OfficesInSum({})
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)
@@ -140,8 +136,7 @@ class SharedBlock:
 
     def _repeats(self, fold: Folded) -> float:
         """Counts what it adds of text that the sum has already, which hides nothing."""
-        self._in_sum[fold.office] += fold.size
-        beyond = self._in_sum[fold.office] - fold.distinct
+        beyond = self.replica.offices_in_sum.add(fold.office, fold.size) - fold.distinct
         if beyond <= 0 or not self._has_repeats:
             return 0
         return (fold.size - fold.padding) * min(1, beyond / fold.size)
