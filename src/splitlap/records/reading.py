@@ -16,7 +16,7 @@ from itertools import chain
 from math import ceil
 from pathlib import Path
 from tempfile import TemporaryFile
-from typing import NamedTuple, Protocol, TypeVar
+from typing import IO, NamedTuple, Protocol, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -41,7 +41,7 @@ from splitlap.records.segment import Entry, Segment, estimate
 from splitlap.records.shares import seen_shares
 from splitlap.records.snapshot_file import NAMES_KEPT, TAGS, Manifest, Recipe, Writer
 from splitlap.records.tokenising import Encoded, Passage, Tokeniser, Tokens
-from splitlap.records.withheld import withheld
+from splitlap.records.withheld import Tested, withheld
 
 FIRST_PART = 2**20  # bytes to train on. Up to twice as many are not divided.
 LARGEST_SHARE = 1 / 8  # of a later part, which is otherwise as large as all before it
@@ -120,104 +120,175 @@ class Reading:
         `choice` is that of held-out text, by a snapshot that this one is to equal.
         If it `is_rest` of the reading of `earlier`, it erases nothing and adds only what that owes.
         """
-        contents, is_first = earlier.contents if earlier else Contents(), not earlier
-        listed, report, found = intake
-        tested = withheld(self.privacy, self.columns, self.tokeniser.without_controls)
-        found = tested.noting_copies(found)
-        if earlier:
-            earlier.tested = tested
-            history.add(earlier.manifest, contents)
-            history.is_blind = earlier.manifest.is_blind
-        if not is_rest:
-            found = self._required(found, report)
-        had = 0 if not earlier or earlier.sequences is None else max(1, earlier.sequences.size)
-        if not is_rest:
-            contents.tested, contents.patterns = tested.mark, self.privacy.exclude
-        names = set(name_keys(listed_names(self.privacy)))
-        contents.names = names & contents.names if had else names
-        tags = self.node_dir / TAGS
-        with TemporaryFile(dir=tags.parent) as texts, TemporaryFile(dir=tags.parent) as tokens:
-            # Before pseudonyms, which would take the word inside a control token for a name.
-            screen = self.tokeniser.without_controls
-            indents = earlier.indents(self.tokeniser) if earlier and contents.unrecorded else {}
-            options = self.privacy, screen, self.on_progress
-            is_asked = partial(contents.is_as_listed, listed=listed) if is_rest else None
-            back = earlier.unlearnt if earlier else set()
-            as_learnt = dict(contents.spellings) if had and contents.learnt else history.spellings
-            segment = Segment(
-                texts, found, report, contents, *options, indents, tested, is_asked, back
-            )
-            owed = contents.owed or set()  # which includes old text that was drawn for replay
-            unread, finds = contents.unread, (segment.held, segment.unread)
-            contents.take_reading(self.data, listed, *finds, self.columns, report, is_rest)
-            if is_afresh := not (had or contents.sources):
-                for before in history.last, seen_shares(self.data, self.node_dir):
-                    contents.await_shares(before, self.data, report)
-            if earlier:
-                earlier.corrected = segment.corrected
-                for name in (x for x, own in segment.held.items() if own & earlier.begun):
-                    report.skip(name, PARTLY_LEARNT)
-            # What has left the folder may be taught over, so it is new if it comes back.
-            learnt = contents.learnt - segment.corrected if had else history.learnt or set()
-            as_learnt = as_spelt(segment, () if had else history.old_spellings) | as_learnt
-            learnt = learnt - respelt(segment.entries, as_learnt, contents.spellings)
-            awaited = (x for x in history.last.held if is_within(x, contents.unread))
-            homes = chain(contents.held.values(), map(history.last.held_by, awaited))
-            contents.learnt = {name for own in homes for name in own & learnt}
-            self.replaced, is_slow = segment.replaced, not self.privacy.keep_names
-            choose = partial(Split, segment.families, had, history, choice, report)
-            entries, taught, split, has_given = segment.entries, segment.entries, None, False
-            if earlier and is_rest:
-                report.go_on_from(earlier.manifest.report, contents.held)
-            if is_rest or (had and owed):  # text that was read before has given its share
-                if is_rest:
-                    first = [x for x in entries if is_within(x.file, unread)]
-                else:
-                    first = [x for x in entries if owed.isdisjoint(x.pieces)]
-                split = choose(first)
-                was_held = {name for name in back if not contents.erased[name][1]}
-                split.hold_out(x for x in entries if was_held and x.pieces <= was_held)
-                has_given = len(first) < len(entries)
-            if (replay := self.recipe.replay) is not None and history.start:
-                # What is held out is a sample of the old text too, so scores count its fading.
-                split = split if had else choose(entries)
-                held = [each for each in entries if split and split.holds_out(each)]
-                rest = [each for each in entries if not (split and split.holds_out(each))]
-                firsts = {x.digest for x in rest if is_afresh or is_within(x.file, unread)}
-                how = replay, history.start, firsts if self.keeps_old else ()
-                taught, sizes = unlearnt(segment, rest, contents.learnt - owed, *how)
-                entries, report.novelty = taught + held, report.novelty if had else sizes
-                contents.common |= set(said(segment, held)).intersection(said(segment, rest))
-                report.lacks_record = history.learnt is None
-            if on_estimate and is_slow and (size := estimate(taught, self.recipe))[0]:
+        return _Pass(self, intake, earlier, history, choice, is_rest).parts(seal, on_estimate)
+
+
+class _Pass:
+    def __init__(
+        self,
+        reading: Reading,
+        intake: Intake,
+        earlier: Earlier | None,
+        history: History,
+        choice: str | None,
+        is_rest: bool,
+    ) -> None:
+        self.reading, self.earlier, self.history = reading, earlier, history
+        self.listed, self.report, self.found = intake
+        self.choice, self.is_rest = choice, is_rest
+        self.contents = earlier.contents if earlier else Contents()
+        self.had = 0  # tokens that were there before this reading
+        if earlier and earlier.sequences is not None:
+            self.had = max(1, earlier.sequences.size)
+        self.split: Split | None = None  # it is chosen as late as it can be
+
+    def parts(
+        self,
+        seal: Callable[[Callable[[Writer], None]], S],
+        on_estimate: Callable[[Size], object] | None,
+    ) -> Generator[S, None, None]:
+        reading, folder = self.reading, (self.reading.node_dir / TAGS).parent
+        with TemporaryFile(dir=folder) as texts, TemporaryFile(dir=folder) as tokens:
+            self._read(texts)
+            reading.replaced, is_slow = self.segment.replaced, not reading.privacy.keep_names
+            has_given = self._split_the_unread()
+            entries, taught = self._without_learnt()
+            if on_estimate and is_slow and (size := estimate(taught, reading.recipe))[0]:
                 on_estimate(Size(*size))
-            is_large = is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART
             parts = [entries]
-            if is_large:
-                split = split or choose(entries)
-                parts = divided(entries, split, partial(self._fits, segment))
-            had *= not has_given
-            chats = [sum(entry.is_chat for entry in each) for each in parts]
-            with closing(segment.documents(parts, tags, self.cores)) as replaced:
-                for at, documents in enumerate(replaced):
-                    waiting = [entry for each in parts[at + 1 :] for entry in each]
-                    share = chats[at] / max(1, sum(chats))
-                    part = _Part(self, segment, contents, report, waiting, share, history)
-                    spool = packing.Spool(tokens, part.encode(documents), len(contents.sources) + 1)
-                    split = split or choose(part.entries)
-                    has_other = earlier or (report.novelty and report.novelty[-1])
-                    if not has_other and all(map(split.holds_out, part.entries)):
-                        raise NoUsableText(self.data, report)
-                    yield (last := seal(partial(part.write, spool, split, had, earlier, is_first)))
-                    earlier, had = Earlier(last.manifest, contents, last.rows, is_current=True), 0
+            if is_slow and sum(entry.size for entry in entries) > 2 * FIRST_PART:
+                self.split = self.split or self._choose(entries)
+                parts = divided(entries, self.split, self._fits)
+            yield from self._written(parts, tokens, seal, 0 if has_given else self.had)
 
-    def _required(self, found: Iterator[Placed], report: Report) -> Iterator[Placed]:
+    def _read(self, texts: IO[bytes]) -> None:
+        """Reads the folder into `segment`, and brings the contents up to date with it."""
+        reading, earlier, contents = self.reading, self.earlier, self.contents
+        tested = self._begin()
+        spellings = self.history.spellings
+        if self.had and contents.learnt:
+            spellings = dict(contents.spellings)
+        self.back = earlier.unlearnt if earlier else set()  # withdrawn before it was learnt
+        found = tested.noting_copies(self.found)
+        segment = self.segment = Segment(
+            texts,
+            found if self.is_rest else self._required(found),
+            self.report,
+            contents,
+            reading.privacy,
+            reading.tokeniser.without_controls,  # or pseudonyms would take a word in one for a name
+            reading.on_progress,
+            earlier.indents(reading.tokeniser) if earlier and contents.unrecorded else {},
+            tested,
+            partial(contents.is_as_listed, listed=self.listed) if self.is_rest else None,
+            self.back,
+        )
+        self.owed = contents.owed or set()  # which includes old text that was drawn for replay
+        self.unread, finds = contents.unread, (self.listed, segment.held, segment.unread)
+        contents.take_reading(reading.data, *finds, reading.columns, self.report, self.is_rest)
+        self.is_afresh = not (self.had or contents.sources)
+        if self.is_afresh:
+            for before in self.history.last, seen_shares(reading.data, reading.node_dir):
+                contents.await_shares(before, reading.data, self.report)
+        if earlier:
+            earlier.corrected = segment.corrected
+            for name in (x for x, own in segment.held.items() if own & earlier.begun):
+                self.report.skip(name, PARTLY_LEARNT)
+        contents.learnt = self._still_learnt(spellings)
+        if earlier and self.is_rest:
+            self.report.go_on_from(earlier.manifest.report, contents.held)
+
+    def _begin(self) -> Tested:
+        reading, contents, privacy = self.reading, self.contents, self.reading.privacy
+        tested = withheld(privacy, reading.columns, reading.tokeniser.without_controls)
+        if self.earlier:
+            self.earlier.tested = tested
+            self.history.add(self.earlier.manifest, contents)
+            self.history.is_blind = self.earlier.manifest.is_blind
+        if not self.is_rest:
+            contents.tested, contents.patterns = tested.mark, privacy.exclude
+        names = set(name_keys(listed_names(privacy)))
+        contents.names = names & contents.names if self.had else names
+        return tested
+
+    def _still_learnt(self, spellings: dict[bytes, int]) -> set[bytes]:
+        """What has left the folder may be taught over, so it is new if it comes back."""
+        contents, history, segment = self.contents, self.history, self.segment
+        learnt = contents.learnt - segment.corrected if self.had else history.learnt or set()
+        spellings = as_spelt(segment, () if self.had else history.old_spellings) | spellings
+        learnt = learnt - respelt(segment.entries, spellings, contents.spellings)
+        awaited = (x for x in history.last.held if is_within(x, contents.unread))
+        homes = chain(contents.held.values(), map(history.last.held_by, awaited))
+        return {name for own in homes for name in own & learnt}
+
+    def _choose(self, entries: list[Entry]) -> Split:
+        families = self.segment.families
+        return Split(families, self.had, self.history, self.choice, self.report, entries)
+
+    def _split_the_unread(self) -> bool:
+        """Text that was read before has given its held-out share. Tells whether there is any."""
+        entries = self.segment.entries
+        if self.is_rest:
+            first = [x for x in entries if is_within(x.file, self.unread)]
+        elif self.had and self.owed:
+            first = [x for x in entries if self.owed.isdisjoint(x.pieces)]
+        else:
+            return False
+        self.split = self._choose(first)
+        was_held = {name for name in self.back if not self.contents.erased[name][1]}
+        self.split.hold_out(x for x in entries if was_held and x.pieces <= was_held)
+        return len(first) < len(entries)
+
+    def _without_learnt(self) -> tuple[list[Entry], list[Entry]]:
+        """Leaves out what the starting model knows. Returns all that stays, and what is taught."""
+        segment, contents, history = self.segment, self.contents, self.history
+        entries, replay = segment.entries, self.reading.recipe.replay
+        if replay is None or not history.start:
+            return entries, entries
+        # What is held out is a sample of the old text too, so scores count its fading.
+        split = self.split = self.split if self.had else self._choose(entries)
+        held = [each for each in entries if split and split.holds_out(each)]
+        rest = [each for each in entries if not (split and split.holds_out(each))]
+        firsts = {x.digest for x in rest if self.is_afresh or is_within(x.file, self.unread)}
+        how = replay, history.start, firsts if self.reading.keeps_old else ()
+        taught, sizes = unlearnt(segment, rest, contents.learnt - self.owed, *how)
+        if not self.had:
+            self.report.novelty = sizes
+        contents.common |= set(said(segment, held)).intersection(said(segment, rest))
+        self.report.lacks_record = history.learnt is None
+        return taught + held, taught
+
+    def _written(
+        self,
+        parts: list[list[Entry]],
+        tokens: IO[bytes],
+        seal: Callable[[Callable[[Writer], None]], S],
+        had: int,
+    ) -> Generator[S, None, None]:
+        reading, contents, report = self.reading, self.contents, self.report
+        chats, is_first = [sum(x.is_chat for x in each) for each in parts], not self.earlier
+        replaced = self.segment.documents(parts, reading.node_dir / TAGS, reading.cores)
+        with closing(replaced):
+            for at, documents in enumerate(replaced):
+                waiting = [entry for each in parts[at + 1 :] for entry in each]
+                share = chats[at] / max(1, sum(chats))
+                part = _Part(reading, self.segment, contents, report, waiting, share, self.history)
+                spool = packing.Spool(tokens, part.encode(documents), len(contents.sources) + 1)
+                split = self.split = self.split or self._choose(part.entries)
+                has_other = self.earlier or (report.novelty and report.novelty[-1])
+                if not has_other and all(map(split.holds_out, part.entries)):
+                    raise NoUsableText(reading.data, report)
+                yield (last := seal(partial(part.write, spool, split, had, self.earlier, is_first)))
+                self.earlier, had = Earlier(last.manifest, contents, last.rows, is_current=True), 0
+
+    def _required(self, found: Iterator[Placed]) -> Iterator[Placed]:
         yield from found
-        require_text(self.data, report)
+        require_text(self.reading.data, self.report)
 
-    def _fits(self, segment: Segment, entry: Entry) -> bool:
+    def _fits(self, entry: Entry) -> bool:
+        tokeniser, length = self.reading.tokeniser, self.reading.recipe.sequence_length
         with suppress(Unusable):
-            return bool(self.tokeniser.lay_out(segment.read(entry), self.recipe.sequence_length))
+            return bool(tokeniser.lay_out(self.segment.read(entry), length))
         return False
 
 
@@ -275,8 +346,8 @@ class _Part:
     ) -> None:
         """Writes it after `earlier`, which `had` so many tokens before this reading."""
         recipe, tokeniser = self.reading.recipe, self.reading.tokeniser
-        had *= not self.segment.families.main  # or the start of a bare note is held out
-        had *= not self.history.is_blind
+        if self.segment.families.main or self.history.is_blind:
+            had = 0  # or the start of a bare note is held out
         fewest = ceil(packing.FEWEST_MICRO_BATCHES * recipe.micro_batch * self.share_of_chats) or 1
         sides = split.sides(self.entries)
         rows, held = packing.pack_both(spool, sides, had, recipe.sequence_length, fewest, tokeniser)

@@ -94,6 +94,56 @@ class Entry(NamedTuple):
         return [(each.start, each.end) for each in self.stretches]
 
 
+class _Changes:
+    """What a reading's documents show of those that earlier ones found."""
+
+    def __init__(
+        self,
+        earlier: Contents,
+        indents: dict[bytes, str],
+        tested: Tested | None,
+        unlearnt: Collection[bytes],
+    ) -> None:
+        self._earlier, self._tested = earlier, tested
+        self.present, self.owed = earlier.present, earlier.owed or set()
+        self.due = self.owed.union(unlearnt)
+        self.known = self.present & {*(each.digest for each in earlier.sources), *earlier.chats}
+        self._has_taught = any(source.pieces for source in earlier.sources)
+        earlier.chats = {name: own for name, own in earlier.chats.items() if name in self.present}
+        self._wrappings, self.old = Wrappings(earlier), OldLines(earlier, indents)
+        self.corrections, self.strays = Corrections(earlier), StrayLines(earlier.sources)
+
+    def unwrap(self, text: str) -> str:
+        text = self._wrappings.undo(self.old.undo(text))
+        return self._tested.set_apart(text) if self._tested else text
+
+    def as_first_read(self, document: Document) -> tuple[bytes, Document]:
+        """Returns it with its digest, and with the line breaks that it was taught with."""
+        digest = digest_of(document)
+        if isinstance(document, Text) and self._has_taught and digest not in self.present:
+            digest = digest_of(document := Text(self.unwrap(document.text)))
+        return digest, document
+
+    def note_pieces(self, digest: bytes, pieces: Iterable[bytes]) -> None:
+        """A line belongs to all that hold it, and the one that was to teach it may have gone."""
+        if self.due and not self.due.isdisjoint(pieces):
+            self.known.discard(digest)
+
+    def note_wrapping(self, digest: bytes, text: str, lines: list[Line]) -> None:
+        if not (digest in self.known and digest in self._earlier.wrappings):
+            self._earlier.wrappings[digest] = wrapping_of(text)
+            self.old.note(text, lines)
+            if self._earlier.withdrawn:
+                self._wrappings.mark_stayed(text, lines)
+
+    def edited_chats(self, staying: set[bytes]) -> tuple[EditedChats, EditedChats]:
+        """Returns those of all the earlier readings, and those of the last."""
+        sources, chats = self._earlier.sources, self._earlier.chats
+        ever = EditedChats((x.answers, not (x.digest in staying and x.pieces)) for x in sources)
+        last = {x.digest: x.answers for x in sources if x.digest in self.known} | chats
+        return ever, EditedChats((said, name not in staying) for name, said in last.items())
+
+
 class Segment:
     """Its documents wait in a scratch file.
 
@@ -128,103 +178,119 @@ class Segment:
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         self._doubtful = Doubtful(privacy.skip_doubtful)
-        self._rated_bad: set[bytes] = (
-            set()
-        )  # exchanges, which count as repeats where they are plain
-        digests, usable = set(), []
-        present, owed = earlier.present, earlier.owed or set()
-        due = owed.union(unlearnt)
-        known = present & {*(source.digest for source in earlier.sources), *earlier.chats}
-        has_taught = any(source.pieces for source in earlier.sources)
-        earlier.chats = {name: own for name, own in earlier.chats.items() if name in present}
-        self._partly_taught = earlier.chats
-        lines: dict[bytes, list[Line]] = {}  # of the documents that are not known
-        wrappings = Wrappings(earlier)
-        old, corrections = OldLines(earlier, indents or {}), Corrections(earlier)
-        self._spellings, strays = earlier.spellings, StrayLines(earlier.sources)
-
-        def unwrap(text: str) -> str:
-            text = wrappings.undo(old.undo(text))
-            return tested.set_apart(text) if tested else text
-
-        self.families, skipped = Families(), SkippedRows(earlier, unwrap)
+        self._rated_bad: set[bytes] = set()  # exchanges, which are repeats where they are plain
+        self._usable: list[Entry] = []
+        self._lines: dict[bytes, list[Line]] = {}  # by document, and empty if that is known
+        self._listed: set[bytes] | None = None
+        self.families = Families()
+        changes = _Changes(earlier, indents or {}, tested, unlearnt)
+        self._partly_taught, self._spellings = earlier.chats, earlier.spellings
+        skipped = SkippedRows(earlier, changes.unwrap)
         for file, place, document in found:
             on_progress()
             if isinstance(document, Unusable):
                 skipped.add(file, document)
                 self._doubtful.mark(file, place, document)
-                continue
-            tables = document.tables if isinstance(document, Text) else ()
-            document = bare(document)
-            digest, in_file = digest_of(document), self.held.setdefault(file, set())
-            if isinstance(document, Text) and has_taught and digest not in present:
-                digest = digest_of(document := Text(unwrap(document.text)))
-            entry = Entry(digest, file, place, isinstance(document, Chat))
-            self._doubtful.enter(digest, file, place)
-            if tables and not privacy.keep_names:
-                self._tables.setdefault(digest, []).append(self._store(tables))
-            try:
-                document = screen(document)
-            except Unusable as problem:
-                self.skip(entry, str(problem))
             else:
-                self._rated_bad.update(rated_bad(document) if isinstance(document, Chat) else ())
-                report.repeats += digest in digests
-                usable += [self.write(entry, document)] if digest not in digests else []
-            own = [] if isinstance(document, Chat) else lines_of(document.text)
-            in_file.update([digest], digests_of(own))
-            said = [x.piece for _, x in answers(document)] if isinstance(document, Chat) else []
-            in_file.update(said)
-            # A line belongs to all that hold it, and the one that was to teach it may have gone.
-            if due and not due.isdisjoint(chain(said, *(line.piece.digests for line in own))):
-                known.discard(digest)
-            if isinstance(document, Text) and not is_as_listed:
-                corrections.note(document.text, own, digest in known)
-                strays.note(digest, own if usable and usable[-1].digest == digest else ())
-            if isinstance(document, Text) and not (digest in known and digest in earlier.wrappings):
-                earlier.wrappings[digest] = wrapping_of(document.text)
-                old.note(document.text, own)
-                if earlier.withdrawn:
-                    wrappings.mark_stayed(document.text, own)
-            if digest not in digests:
-                self.families.enter(digest, document, own, digest in known)
-                lines[digest] = [] if digest in known else own
-            digests.add(digest)
-        old.rename()
+                entry, document = self._enter(file, place, document, screen, changes)
+                self._note_text(entry, document, changes, is_rest=bool(is_as_listed))
+        changes.old.rename()
         self._doubtful.tell(report)
-        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
         self.unread = skipped.still_held()  # like `held`
-        self._whole = hashlib.sha256(b"".join(sorted(digests))).digest()
+        self._whole = hashlib.sha256(b"".join(sorted(self._lines))).digest()
+        self.searched: list[Entry] = []  # for names that recur
+        self.entries: list[Entry] = []
+        self._pick_new(self._repeats(earlier, changes, tested, is_as_listed), changes.known)
+        self._doubts = earlier.doubts
+        self._keep_doubts(earlier, changes.present)
+
+    def _enter(
+        self,
+        file: str,
+        place: str | None,
+        document: Document,
+        screen: Callable[[Document], Document],
+        changes: _Changes,
+    ) -> tuple[Entry, Document]:
+        tables = document.tables if isinstance(document, Text) else ()
+        digest, document = changes.as_first_read(bare(document))
+        entry = Entry(digest, file, place, isinstance(document, Chat))
+        self._doubtful.enter(digest, file, place)
+        if tables and not self._privacy.keep_names:
+            self._tables.setdefault(digest, []).append(self._store(tables))
+        try:
+            document = screen(document)
+        except Unusable as problem:
+            self.skip(entry, str(problem))
+            return entry, document
+        if isinstance(document, Chat):
+            self._rated_bad.update(rated_bad(document))
+        if digest in self._lines:
+            self._report.repeats += 1
+        else:
+            self._usable.append(self.write(entry, document))
+        return entry, document
+
+    def _note_text(
+        self, entry: Entry, document: Document, changes: _Changes, is_rest: bool
+    ) -> None:
+        digest = entry.digest
+        own = [] if isinstance(document, Chat) else lines_of(document.text)
+        said = [x.piece for _, x in answers(document)] if isinstance(document, Chat) else []
+        self.held.setdefault(entry.file, set()).update([digest], digests_of(own), said)
+        changes.note_pieces(digest, chain(said, *(line.piece.digests for line in own)))
+        is_known = digest in changes.known
+        if isinstance(document, Text):
+            if not is_rest:
+                is_usable = self._usable and self._usable[-1].digest == digest
+                changes.corrections.note(document.text, own, is_known)
+                changes.strays.note(digest, own if is_usable else ())
+            changes.note_wrapping(digest, document.text, own)
+        if digest not in self._lines:
+            self.families.enter(digest, document, own, is_known)
+            self._lines[digest] = [] if is_known else own
+
+    def _repeats(
+        self,
+        earlier: Contents,
+        changes: _Changes,
+        tested: Tested | None,
+        is_as_listed: Callable[[str], bool] | None,
+    ) -> Repeats:
+        """Gathers all that is not new."""
+        seen = {x for source in earlier.sources for piece in source.pieces for x in piece.digests}
         left = {x for file, held in self.held.items() for x in earlier.held.get(file, set()) - held}
-        staying = digests - left
-        ever = EditedChats(
-            (x.answers, not (x.digest in staying and x.pieces)) for x in earlier.sources
-        )
-        last = {x.digest: x.answers for x in earlier.sources if x.digest in known} | earlier.chats
-        just = EditedChats((said, name not in staying) for name, said in last.items())
-        only = self._listed = None
+        ever, just = changes.edited_chats(self._lines.keys() - left)
+        only, present = None, changes.present
         if is_as_listed:
             giving = filter(is_as_listed, self.held.keys() - earlier.sealed_files())
             whole = set[bytes]().union(*(self.held[file] for file in giving))
-            only, self._listed = owed & present | whole - present, present | whole
-        self.corrected = corrections.found() & seen  # these are erased, and taught as they now are
-        homes = dict(strays.found(lines))
-        self.corrected.update(*(piece.digests for piece in homes))
-        reopened = known.intersection(homes.values())
-        for entry in (each for each in usable if each.digest in reopened):
+            only, self._listed = (changes.owed & present) | (whole - present), present | whole
+        self.corrected = self._corrected(earlier, changes, seen)
+        seen = (seen - self.corrected).union(tested or (), self._rated_bad)
+        earlier.withdrawn -= self.corrected
+        return Repeats(seen, ever, earlier.withdrawn, present, just, only, changes.due)
+
+    def _corrected(self, earlier: Contents, changes: _Changes, seen: set[bytes]) -> set[bytes]:
+        """Finds the lines that are to be erased, and taught as they now are."""
+        corrected = changes.corrections.found() & seen
+        homes = dict(changes.strays.found(self._lines))
+        corrected.update(*(piece.digests for piece in homes))
+        reopened = changes.known.intersection(homes.values())
+        for entry in (each for each in self._usable if each.digest in reopened):
             if isinstance(document := self.read(entry), Text):
-                lines[entry.digest] = lines_of(document.text)
-        known -= reopened
+                self._lines[entry.digest] = lines_of(document.text)
+        changes.known -= reopened
+        report = self._report
         unread = report.skipped.keys() | earlier.mounts.intersection(report.bare_folders)
         for name in earlier.held.keys() - self.held.keys():
             if is_within(name, unread):  # it may still spell them as they were taught
-                self.corrected -= earlier.held[name]
-        seen = (seen - self.corrected).union(tested or (), self._rated_bad)
-        earlier.withdrawn -= self.corrected
-        repeats = Repeats(seen, ever, earlier.withdrawn, present, just, only, due)
-        self.searched: list[Entry] = []  # for names that recur
-        self.entries: list[Entry] = []
-        # The lowest lots are held out. They come last, so that a repeat is trained on once.
+                corrected -= earlier.held[name]
+        return corrected
+
+    def _pick_new(self, repeats: Repeats, known: set[bytes]) -> None:
+        """The lowest lots are held out. They come last, so that a repeat is trained on once."""
+        usable, lines, self._usable, self._lines = self._usable, self._lines, [], {}
         usable.sort(key=lambda entry: self.families.rank(entry.digest), reverse=True)
         for entry in usable:
             repeats.has_waiting = False
@@ -237,12 +303,12 @@ class Segment:
                 self.skip(entry, str(problem))
             else:
                 self.searched.append(entry)
-                report.waiting += [entry.named] * repeats.has_waiting
-                self.entries += [entry] if entry.size else []
-        report.repeats += repeats.dropped
+                if repeats.has_waiting:
+                    self._report.waiting.append(entry.named)
+                if entry.size:
+                    self.entries.append(entry)
+        self._report.repeats += repeats.dropped
         self.boilerplate = repeats.boilerplate
-        self._doubts = earlier.doubts
-        self._keep_doubts(earlier, present)
 
     def documents(
         self, parts: list[list[Entry]], tags: Path, cores: int

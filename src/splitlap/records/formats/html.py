@@ -97,6 +97,19 @@ class Look(NamedTuple):
     column: int = 0  # the places before this child in its line of that grid
 
 
+class Box(NamedTuple):
+    """An element that is shown, and how much had been written when it began."""
+
+    element: Any
+    look: Look
+    is_block: bool
+    is_beside: bool
+    is_inside: bool  # a table's cell
+    said: int
+    lines: int
+    tables: int
+
+
 def read(file: IO[bytes]) -> Iterator[Found]:
     page = Page(decoded(whole(file)))
     if UNFETCHED in page.problems:  # a browser would fetch it, unlike a mail program
@@ -163,71 +176,98 @@ class Page:
         ]
 
     def _visit(self, element: Any, around: Look) -> None:
-        tag = element.tag
-        if not isinstance(tag, str) or tag in NOT_PROSE - PICTURES:
+        if not isinstance(element.tag, str) or element.tag in NOT_PROSE - PICTURES:
             return
         style, row = self._style(element), len(self._lines)
+        if self._passes_over(element, style, around):
+            return
+        box = self._open(element, style, around)
+        self._add_label(box)
+        self._add_own_text(element, box.look)
+        grid: list[list[Any]] = []
+        for child, look in self._children(box, row, grid):
+            self._visit(child, look)
+            self._add(child.tail, box.look)
+        self._note_cells(box, around, grid)
+        self._close(box)
+
+    def _passes_over(self, element: Any, style: dict[str, str], around: Look) -> bool:
+        tag = element.tag
         if tag in STRUCK or "hidden" in element.attrib or _hides(style):
             self._concealed = self._concealed or bool(element.text_content().strip())
-            is_laid_out = not _is_gone(element, style)
-            if tag in ("td", "th") and around.in_row and is_laid_out:
-                self._line += "\t" * (self._spanned.get(element, 0) + 1)
-            if is_laid_out:
+            if not _is_gone(element, style):
+                if tag in ("td", "th") and around.in_row:
+                    self._line += "\t" * (self._spanned.get(element, 0) + 1)
                 self._counters.update(style, element.getparent())
                 self._counted(element)
-            return
+            return True
         # As Word saves a comment, and its mark in the text.
         if style.get("mso-element") == "comment-list" or element.get("class") == "msocomanchor":
             self._has_comments = True
-            return
-        added = (self._styles.get((element, each), {}) for each in ("before", "after"))
+            return True
         _refuse_cover(style, tag in PICTURES, tag == "hr")
-        for each in added:
-            _refuse_cover(each)
-        if tag in NOT_PROSE:
-            return
-        look, block = _look(element, style, around), _is_block(tag, style, around)
-        is_beside = not block and _is_beside(tag, style, around)
+        for added in "before", "after":
+            _refuse_cover(self._styles.get((element, added), {}))
+        return tag in NOT_PROSE
+
+    def _open(self, element: Any, style: dict[str, str], around: Look) -> Box:
+        """Parts it from what comes before."""
+        tag, look = element.tag, _look(element, style, around)
+        is_block = _is_block(tag, style, around)
+        is_beside = not is_block and _is_beside(tag, style, around)
         is_typed = tag == "input" and around.column and element.type not in NOT_TYPED
         if is_beside and (is_typed or element.text_content().strip()):
             self._part(around)
         if tag == "table":
             look = look._replace(in_row=_has_columns(element))
         is_inside = around.in_row and tag not in ("tr", "caption")
-        if block and is_inside:
+        if is_block and is_inside:
             self._end_entry(look)
-        elif block and not (self._line.endswith("\t") or self._is_label()):
+        elif is_block and not (self._line.endswith("\t") or self._is_label()):
             self._end_line(around)
         if tag == "tr" and self._line.isspace():  # of a table that is laid out inside another
             self._line = ""
         self._line += "\t" * self._spanned.get(element, 0)
         self._counters.update(style, element.getparent())
-        start, first_line, tables_before = len(self._said), len(self._lines), len(self.tables)
-        self._said += ["\n"] if block else []
-        label = ""
-        if tag == "li" and (items := element.getparent()).tag == "ol":
-            step = -1 if "reversed" in items.attrib else 1
-            if items in self._numbers:
-                due = self._numbers[items] + step
-            else:
-                due = _number(items.get("start", ""), 1 if step > 0 else len(items.findall("li")))
-            number = _number(element.get("value", ""), due)
-            label = f"{ordinal(number, look.first)}. " * bool(look.first)
-            self._numbers[items] = number
-        if (label := self._counted(element) or label) and not block:
-            self._add(label, _look(element, self._styles.get((element, "before"), {}), look))
-        elif label:
-            self._label = label
-            self._line = self._line * (is_inside or tag != "li") + label
-            self._said.append(label)
-        if tag == "input" and element.type in ("checkbox", "radio"):
+        written = len(self._said), len(self._lines), len(self.tables)
+        if is_block:
+            self._said.append("\n")
+        return Box(element, look, is_block, is_beside, is_inside, *written)
+
+    def _add_label(self, box: Box) -> None:
+        element, number = box.element, self._list_number(box.element, box.look)
+        if not (label := self._counted(element) or number):
+            return
+        if not box.is_block:
+            self._add(label, _look(element, self._styles.get((element, "before"), {}), box.look))
+            return
+        begins_line = element.tag == "li" and not box.is_inside
+        self._label, self._line = label, label if begins_line else self._line + label
+        self._said.append(label)
+
+    def _list_number(self, element: Any, look: Look) -> str:
+        if element.tag != "li" or (items := element.getparent()).tag != "ol":
+            return ""
+        step = -1 if "reversed" in items.attrib else 1
+        if items in self._numbers:
+            due = self._numbers[items] + step
+        else:
+            due = _number(items.get("start", ""), 1 if step > 0 else len(items.findall("li")))
+        number = self._numbers[items] = _number(element.get("value", ""), due)
+        return f"{ordinal(number, look.first)}. " if look.first else ""
+
+    def _add_own_text(self, element: Any, look: Look) -> None:
+        if element.tag == "input" and element.type in ("checkbox", "radio"):
             self._add(" ☒ " if "checked" in element.attrib else " ☐ ", look)
-        elif tag == "input" and element.type not in NOT_TYPED:
+        elif element.tag == "input" and element.type not in NOT_TYPED:
             self._add(f" {element.get('value', '')} ", look)
-        if tag != "option" or "selected" in element.attrib:
+        if element.tag != "option" or "selected" in element.attrib:
             self._add(element.text, look)
-        filled, grid = 0, list[list[Any]]()
-        for child in element:
+
+    def _children(self, box: Box, row: int, grid: list[list[Any]]) -> Iterator[tuple[Any, Look]]:
+        """Gives each its column, as long as the line is still `row`, and its place in `grid`."""
+        look, filled = box.look, 0
+        for child in box.element:
             width = look.across and _columns_of(child, self._style(child), look.across)
             if width and not 0 < filled <= look.across - width:
                 filled = 0
@@ -235,30 +275,37 @@ class Page:
                 if not look.in_row and not self._is_label():
                     self._end_line(look)
                 row = len(self._lines)
-            column = (filled if look.across else look.column) * (row == len(self._lines))
-            self._visit(child, look._replace(column=column))
+            column = filled if look.across else look.column
+            yield child, look._replace(column=column if row == len(self._lines) else 0)
             filled += width
             if width:
                 grid[-1] += [child, *[None] * (width - 1)]
-            self._add(child.tail, look)
-        self._said += ["\n"] if block else []
+
+    def _note_cells(self, box: Box, around: Look, grid: list[list[Any]]) -> None:
+        element, is_table = box.element, box.element.tag == "table"
+        if box.is_block:
+            self._said.append("\n")
         if element in self._spanned or around.across > 1:
-            self._shown[element] = "".join(self._said[start:])
+            self._shown[element] = "".join(self._said[box.said :])
         # One that holds another only lays out the page.
-        if (tag == "table" or look.across > 1) and len(self.tables) == tables_before:
-            self._note_table(self._cells_of(element) if tag == "table" else grid)
+        if (is_table or box.look.across > 1) and len(self.tables) == box.tables:
+            self._note_table(self._cells_of(element) if is_table else grid)
+
+    def _close(self, box: Box) -> None:
+        """Parts it from what follows."""
+        element, tag, look = box.element, box.element.tag, box.look
         if tag in ("td", "th") and (
-            is_inside or self._line.strip() or not element.text_content().strip()
+            box.is_inside or self._line.strip() or not element.text_content().strip()
         ):
             self._line = self._line.rstrip(" ") + "\t"
-        elif block and is_inside:
+        elif box.is_block and box.is_inside:
             self._end_entry(look)
-        elif block and tag != "br" and not _ends_cell(element):
+        elif box.is_block and tag != "br" and not _ends_cell(element):
             self._end_line(look)
-        elif is_beside and (element.getnext() is not None or (element.tail or "").strip()):
+        elif box.is_beside and (element.getnext() is not None or (element.tail or "").strip()):
             self._add(" ", look)
         if self._unheaded.get(element) is not None:
-            self._unheaded[element] = "\n".join(self._lines[first_line:])
+            self._unheaded[element] = "\n".join(self._lines[box.lines :])
 
     def _cells_of(self, table: Any) -> Iterator[list[Any]]:
         """Each row's, with None in the places that other cells span."""

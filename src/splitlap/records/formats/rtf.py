@@ -65,81 +65,115 @@ def clean(content: bytes) -> Cleaned:
     if labels:
         content = re.sub(rb"(?<!\\)\\ls(?=\d)", rb"\\unread", content)
     content = SYMBOL_FIELD.sub(lambda m: _escaped(symbol(m[2].decode(), int(m[1]))), content)
-    colours = _colours(content)
-    kept, cleaned, at = bytearray(), Cleaned(), 0
-    groups: list[dict[bytes, Any]] = [{}]
-    concealed = after_unicode = is_emptied = False
-    shades, cell = [0], 0  # the colour of each cell in the row, and the one in hand
-    bare_label = None  # where the paragraph's label starts, until the paragraph shows some text
-    while token := TOKEN.match(content, at):
-        at, text, word, look = token.end(), token[0], token[1], groups[-1]
-        value = int(token[2] or 1)
-        if text == b"{":
-            if len(groups) > DEEPEST_GROUP:
-                raise RecursionError
-            groups.append(dict(look))
-        elif text == b"}":
-            del groups[max(1, len(groups) - 1) :]
-        elif word == b"bin":
-            text, at = text + content[at : at + max(value, 0)], at + max(value, 0)
-        elif word in OF_LETTERS or word in OF_PARAGRAPHS:
-            look[word] = value
-        elif word in (b"plain", b"pard"):
-            for name in OF_LETTERS if word == b"plain" else OF_PARAGRAPHS:
-                look.pop(name, None)
-        elif word == b"label":
-            look[word], bare_label = True, len(kept)
-            is_emptied = False
-        elif word in (b"nosupersub", b"sub"):
-            look.pop(b"super", None)
-        elif word == b"shptxt":  # or its first word would join the one before the box
-            text += rb"\par "
-        elif word in NOT_TEXT:
-            look[b"not text"] = True
-        elif word and word.startswith((b"header", b"footer")) and not token[2]:
-            look[b"margin"] = True
-        elif word == b"trowd" and b"nested" not in look:
-            shades = [0]
-        elif word in (b"cellx", b"clcbpat") and b"nested" not in look:
-            shades[-1:] = [shades[-1], 0] if word == b"cellx" else [value]
-        elif word in (b"cell", b"row"):
-            cell = cell + 1 if word == b"cell" else 0
-        elif word == b"nesttableprops":
-            look[b"nested"] = True
+    return _Cleaner(content, fonts).run()
+
+
+class _Cleaner:
+    def __init__(self, content: bytes, fonts: dict[int, str]) -> None:
+        self._content, self._fonts, self._colours = content, fonts, _colours(content)
+        self._at, self._kept, self._cleaned = 0, bytearray(), Cleaned()
+        self._concealed = self._is_emptied = False
+        self._shades, self._cell = [0], 0  # the colour of each cell in the row, and the one in hand
+        self._bare_label: int | None = None  # where it starts, until its paragraph shows some text
+
+    def run(self) -> Cleaned:
+        groups: list[dict[bytes, Any]] = [{}]
+        after_unicode = False
+        while token := TOKEN.match(self._content, self._at):
+            self._at, text, word, look = token.end(), token[0], token[1], groups[-1]
+            if text == b"{":
+                if len(groups) > DEEPEST_GROUP:
+                    raise RecursionError
+                groups.append(dict(look))
+            elif text == b"}":
+                del groups[max(1, len(groups) - 1) :]
+            elif word and not LETTERS.fullmatch(word):
+                text += self._obey(word, token[2], look)
+            elif not look.get(b"not text") and text != rb"\*":
+                text = self._shown(token, look, after_unicode)
+            self._follow_label(text, word, look)
+            after_unicode = word == b"u"
+            self._kept += text
+        self._cleaned.content = bytes(self._kept)
+        if self._concealed:
+            self._cleaned.problems.append(CONCEALED)
+        if re.search(rb"FORM(CHECKBOX|DROPDOWN)", self._content):
+            self._cleaned.problems.append(CHOICES)
+        return self._cleaned
+
+    def _obey(self, word: bytes, number: bytes | None, look: dict[bytes, Any]) -> bytes:
+        """Follows a control word, and returns what is to be written after it."""
+        value, at = int(number or 1), self._at
+        if word == b"bin":
+            self._at += max(value, 0)
+            return self._content[at : self._at]
+        if word == b"shptxt":  # or its first word would join the one before the box
+            return rb"\par "
+        if word == b"label":
+            look[word], self._bare_label, self._is_emptied = True, len(self._kept), False
         elif word == b"shpinst":
-            look[b"box"] = _shape(content[at : at + LONGEST_SHAPE], b"margin" in look, cleaned)
+            settings = self._content[at : at + LONGEST_SHAPE]
+            look[b"box"] = _shape(settings, b"margin" in look, self._cleaned)
         elif word in (b"footnote", b"shp"):  # these reset their look, but go with their anchor
-            look[b"gone"] = _is_concealed(look, colours, shades[cell : cell + 1])
+            look[b"gone"] = self._conceals(look)
         elif word in (b"annotation", b"object"):
-            cleaned.problems.append(DRAWN if word == b"object" else COMMENTS)
-        elif look.get(b"not text") or text == rb"\*" or (word and not LETTERS.fullmatch(word)):
-            pass
-        elif _is_concealed(look, colours, shades[cell : cell + 1]):
-            concealed = concealed or bool(text.strip())
-            is_emptied = is_emptied or bool(text.strip())
-            text = b"{}"  # which still ends the control word before it
-        elif (font := fonts.get(look.get(b"f", -1))) and not word and not after_unicode:
+            self._cleaned.problems.append(DRAWN if word == b"object" else COMMENTS)
+        elif word in (b"cell", b"row"):
+            self._cell = self._cell + 1 if word == b"cell" else 0
+        elif word == b"trowd" and b"nested" not in look:
+            self._shades = [0]
+        elif word in (b"cellx", b"clcbpat") and b"nested" not in look:
+            self._shades[-1:] = [self._shades[-1], 0] if word == b"cellx" else [value]
+        else:
+            _change_look(look, word, number)
+        return b""
+
+    def _conceals(self, look: dict[bytes, Any]) -> bool:
+        return _is_concealed(look, self._colours, self._shades[self._cell : self._cell + 1])
+
+    def _shown(self, token: re.Match[bytes], look: dict[bytes, Any], after_unicode: bool) -> bytes:
+        text, word, font = token[0], token[1], self._fonts.get(look.get(b"f", -1))
+        if self._conceals(look):
+            if text.strip():
+                self._concealed = self._is_emptied = True
+            return b"{}"  # which still ends the control word before it
+        if font and not word and not after_unicode:
             codes = bytes.fromhex(text[2:].decode()) if text[:2] == rb"\'" else text.strip(b"\r\n")
-            text = _escaped("".join(symbol(font, code) for code in codes))
-        elif font and word == b"u":
-            text = rb"\u%d " % ord(symbol(font, value % 0x10000))
-        elif look.get(b"super") and text[:1] != b"\\" and not after_unicode:
-            text = re.sub(rb"\d+", lambda m: _escaped(m[0].decode().translate(SUPERSCRIPT)), text)
+            return _escaped("".join(symbol(font, code) for code in codes))
+        if font and word == b"u":
+            return rb"\u%d " % ord(symbol(font, int(token[2] or 1) % 0x10000))
+        if look.get(b"super") and text[:1] != b"\\" and not after_unicode:
+            return re.sub(rb"\d+", lambda m: _escaped(m[0].decode().translate(SUPERSCRIPT)), text)
+        return text
+
+    def _follow_label(self, text: bytes, word: bytes | None, look: dict[bytes, Any]) -> None:
+        """As in Word, a label goes only with both its paragraph's text and its mark."""
+        if (at := self._bare_label) is None:
+            return
         if word in (b"par", b"cell"):
-            # As in Word, a label goes only with both its paragraph's text and its mark.
-            if bare_label and is_emptied and any(map(look.get, CONCEALING)):
-                kept[bare_label:bare_label] = rb"\strike "
-            elif bare_label and is_emptied:
-                kept += _escaped(EMPTIED)
-            bare_label = None
+            if at and self._is_emptied and any(map(look.get, CONCEALING)):
+                self._kept[at:at] = rb"\strike "
+            elif at and self._is_emptied:
+                self._kept += _escaped(EMPTIED)
+            self._bare_label = None
         elif text.strip(b"{} \r\n") and (not word or word == b"u") and b"label" not in look:
-            bare_label = None
-        after_unicode = word == b"u"
-        kept += text
-    cleaned.content = bytes(kept)
-    cleaned.problems += [CONCEALED] * concealed
-    cleaned.problems += [CHOICES] * bool(re.search(rb"FORM(CHECKBOX|DROPDOWN)", content))
-    return cleaned
+            self._bare_label = None
+
+
+def _change_look(look: dict[bytes, Any], word: bytes, number: bytes | None) -> None:
+    if word in OF_LETTERS or word in OF_PARAGRAPHS:
+        look[word] = int(number or 1)
+    elif word in (b"plain", b"pard"):
+        for name in OF_LETTERS if word == b"plain" else OF_PARAGRAPHS:
+            look.pop(name, None)
+    elif word in (b"nosupersub", b"sub"):
+        look.pop(b"super", None)
+    elif word in NOT_TEXT:
+        look[b"not text"] = True
+    elif word.startswith((b"header", b"footer")) and not number:
+        look[b"margin"] = True
+    elif word == b"nesttableprops":
+        look[b"nested"] = True
 
 
 def wrapped_html(content: bytes) -> str:
