@@ -369,11 +369,7 @@ class Node:
             await asyncio.sleep(CUT_OFF_WAITS_SECONDS)  # a slow look is under way
         for earlier in self.watch.other_jobs:
             if channel.path == job_path(job_number(earlier.commit.job)):
-                self._greet(channel, earlier.job, earlier.commit)
-                if await channel.receive(FROM_CLIENT) == m.Fetch(earlier.commit.job):
-                    with suppress(RegistryUnavailable):
-                        await self.watch.confirmed_commit()  # or that job may have been resumed
-                        await self._send_weights(channel, earlier.job, earlier.commit)
+                await self._serve_earlier(channel, earlier.job, earlier.commit)
                 return False
         job, commit, resolved = self.watch.job, self.watch.commit, self.gathering.over.is_set()
         self._greet(channel, job, commit, resolved)
@@ -396,35 +392,48 @@ class Node:
                 if not is_kept or hello.too_long.chats:
                     self._sightings.note(channel.peer.name, too_long=hello.too_long, job=commit.job)
                 return await self._take_on(channel, hello, job, commit.resumed_at, is_kept)
+            case _:
+                with suppress(RegistryUnavailable):
+                    await self._serve_errand(channel, request, job, commit)
+        return False
+
+    async def _serve_earlier(self, channel: Channel, job: Job, commit: Commit) -> None:
+        self._greet(channel, job, commit)
+        if await channel.receive(FROM_CLIENT) == m.Fetch(commit.job):
+            with suppress(RegistryUnavailable):
+                await self.watch.confirmed_commit()  # or that job may have been resumed
+                await self._send_weights(channel, job, commit)
+
+    async def _serve_errand(
+        self, channel: Channel, request: m.Message, job: Job, commit: Commit
+    ) -> None:
+        """Serves an office that has not come to train."""
+        name = channel.peer.name
+        match request:
             case m.Fetch(commit.job):
-                with suppress(RegistryUnavailable):
-                    commit = await self.watch.confirmed_commit()
-                    await self._send_weights(channel, self.watch.job, commit)
+                commit = await self.watch.confirmed_commit()
+                await self._send_weights(channel, self.watch.job, commit)
             case m.AskAccount():
-                with suppress(RegistryUnavailable):
-                    await self._send_account(channel)
+                await self._send_account(channel)
             case m.Trouble(_, objection) if objection:
-                name, epochs = channel.peer.name, job.train.most_passes
                 self._sightings.note(name)
+                decline = Decline(objection, job.train.most_passes)
                 is_known = self.watch.declines.get(name) == objection
-                if is_known or await self._record(add_decline, name, Decline(objection, epochs)):
+                if is_known or await self._record(add_decline, name, decline):
                     channel.send(m.Refused("this office has declined the job."))
             case m.Trouble(kind, too_long=too_long):
                 if too_long.chats:
-                    self._sightings.note(channel.peer.name, too_long=too_long, job=commit.job)
+                    self._sightings.note(name, too_long=too_long, job=commit.job)
                 # With no process, a late word of its departure from another server is passed over.
-                fields = {"event": "failed", "reason": TROUBLES[kind], "process": ""}
-                self._sightings.note(channel.peer.name, **fields)
+                self._sightings.note(name, event="failed", reason=TROUBLES[kind], process="")
             case m.Leave(removes_text):
-                roster, name = self.watch.server.roster, channel.peer.name
-                with suppress(RegistryUnavailable):
-                    if removes_text:  # first, since an office that has left cannot ask again
-                        await asyncio.to_thread(roster.note_removal, name, "office")
-                    await asyncio.to_thread(roster.leave, name)
-                    self._channels.pop(channel, None)  # so that the answer is not cut off
-                    left = m.REMOVAL_NOTED if removes_text else "this office has left the job."
-                    channel.send(m.Refused(left))
-        return False
+                roster = self.watch.server.roster
+                if removes_text:  # first, since an office that has left cannot ask again
+                    await asyncio.to_thread(roster.note_removal, name, "office")
+                await asyncio.to_thread(roster.leave, name)
+                self._channels.pop(channel, None)  # so that the answer is not cut off
+                left = m.REMOVAL_NOTED if removes_text else "this office has left the job."
+                channel.send(m.Refused(left))
 
     async def _record(self, write: Callable[..., None], *arguments: object) -> bool:
         """Writes to the job's keys and reads them again. Returns whether the registry answered."""

@@ -134,6 +134,15 @@ class Workload:
         )
         return int(min(by_lanes, 2 * self.lanes + self._stepped_in(away + BACKLOG_SECONDS)))
 
+    def note_pace(self, seconds: float) -> None:
+        self.own_pace = seconds
+
+    def note_slots(self, slots: float) -> None:
+        self.slots = slots
+
+    def note_loans(self, reach: float, lanes: int) -> None:
+        self.reach, self.lanes = reach, lanes
+
     def note_answer(self, seconds: float) -> None:
         self.answering += 0.05 * (seconds - self.answering)
 

@@ -65,8 +65,8 @@ class Borrowing:
 
     def follow(self, terms: Borrow) -> None:
         gone, self.terms = self.terms.lenders.keys() - terms.lenders.keys(), terms
-        workload = self.trips.desk.workload
-        workload.reach, workload.lanes = terms.reach, ceil(self.costs.lanes * self.servers_worth)
+        lanes = ceil(self.costs.lanes * self.servers_worth)
+        self.trips.desk.workload.note_loans(terms.reach, lanes)
         for lender in sorted(gone):
             self._take_back_from(lender)
 

@@ -55,7 +55,6 @@ from splitlap.protocol.waits import LaneClock
 SLOW_LINK_BYTES_A_SECOND = 100_000
 SLOWEST_LINK_BYTES_A_SECOND = 4_000
 SWEEP_SECONDS = 0.1
-RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
 FEWEST_PROVIDED_FOR = 32  # trips, whose room no graph may take
 RESERVED_SHARE = 1 / 3  # of its slots, at one time
 
@@ -80,8 +79,7 @@ class Shard(Core):
         self._window = job.train.most_in_flight
         self.sessions: dict[int, Session] = {}
         self.budget = Budget.of(job, costs)
-        self.pipeline = Pipeline(job.train, costs, record.version)
-        self.pipeline.most_old_weights = self.budget.old_weights or job.train.bound
+        self.pipeline = Pipeline(job.train, costs, record.version, self.budget.old_weights)
         sessions, budget = self.sessions.values(), self.budget
         self.idle = Idle()
         self.desk = CreditDesk(self, budget, costs, sessions, self.idle.awake, job.train, self.feed)
@@ -203,13 +201,11 @@ class Shard(Core):
         self.now = now
         match message:
             case t.Slots(count):
-                self.tallying.slots_received += count
+                self.tallying.note_slots(count)
                 self._free_slots += count
             case t.Plan():
                 self.desk.follow(message)
-                self.pipeline.is_slow = message.most_credit == 0
-                if message.is_exact:
-                    self.pipeline.max_lag = 0
+                self.pipeline.follow(message)
             case t.Borrow():
                 self.borrowing.follow(message)
             case t.Weigh():
@@ -304,16 +300,14 @@ class Shard(Core):
         is_unmixed = close.holding == "unmixed"
         ages = self.collection.close_version(close.merge, close.barrier is not None, is_unmixed)
         self.emit(step := Step(close, ages, {}))
-        self.pipeline.version += 1
+        self.pipeline.close_version()
         self._closed_at = self.now
         self.stand_ins.follow(close, self.sessions.values())
         self.trips.close_version(self.now)
         if close.settles:
             step.settlements = {name: self.borrowing.settle(name) for name in self.addresses}
-        in_checkpoint = () if close.barrier is None else self.sessions.values()
-        self.tallying.closed = {session.client: session.ledger for session in in_checkpoint}
+        self.tallying.note_close(close, self.sessions.values())
         if close.merge:
-            self.tallying.note_merge(self.sessions.values())
             self._merging.append((self.pipeline.version, close.barrier is not None))
         # Now, as the leader reads from the order of Closed and Release which side of the barrier
         # a released ledger lies on.
@@ -329,10 +323,10 @@ class Shard(Core):
     # Events from compute.
 
     def set_pace(self, seconds_per_micro_batch: float) -> None:
-        self.desk.workload.own_pace = seconds_per_micro_batch
+        self.desk.workload.note_pace(seconds_per_micro_batch)
 
     def stepped(self) -> None:
-        self.pipeline.weights_version += 1
+        self.pipeline.stepped()
         self.desk.workload.step_seconds.append(self.now - self._closed_at)
 
     def versions_in_use(self) -> set[int]:
@@ -467,20 +461,21 @@ class Shard(Core):
         slots, self._free_slots = self._free_slots, 0
         slots_wanted, waiting = self._grant_credit(slots)
         graphs = self._graphs_to_rely_on()
-        pipeline.ration = self._ration()
+        pipeline.fit(graphs, self.desk.workload.pace)
         if graphs:
             self.trips.graphs.give_up_late(now)
         if pipeline.bound:
-            pipeline.most_reserved = graphs + 1 if graphs else 0  # the next one's slot is in hand
             slots_wanted = pipeline.slot(slots, expiring, now)
         self._start_passes(relies_on_graphs=graphs > 0)
         self._note_waits(slots_wanted, waiting)
-        self.tallying.merging = bool(self._merging and (pipeline.max_lag or not pipeline.bound))
         awaited = len(expiring) + self.stand_ins.due()
         tally_at = self.tallying.next_at(awaited, bool(self.running))
         self.wake_at = tally_at if now < tally_at else None
         if self.wake_at is None:
-            self.tallying.send(slots_wanted, awaited, waiting, now, self.stand_ins.drift)
+            is_merging = bool(self._merging and (pipeline.max_lag or not pipeline.bound))
+            self.tallying.send(
+                slots_wanted, awaited, waiting, now, self.stand_ins.drift, is_merging
+            )
 
     @property
     def _is_block_outdated(self) -> bool:
@@ -494,7 +489,7 @@ class Shard(Core):
             _, waiting = self.desk.grant(0, paused, self.pipeline.version, self.now)
             return 0, waiting
         if self.pipeline.bound:
-            self.desk.workload.slots = self._slots_a_version()
+            self.desk.workload.note_slots(self._slots_a_version())
         most = None if self.pipeline.bound else slots
         return self.desk.grant(most, paused, self.pipeline.version, self.now)
 
@@ -510,12 +505,6 @@ class Shard(Core):
         share = 1 + pipeline.max_lag if pipeline.max_lag or sets_pace else RESERVED_SHARE
         spare = int(self._spare_bytes() * worth)
         return self.trips.graphs.most_at_once(spare, self._slots_a_version() * share)
-
-    def _ration(self) -> int:
-        if not self.pipeline.is_slow:
-            return 0
-        pace = self.desk.workload.pace
-        return max(1, int(RATION_SECONDS / pace)) if pace else 1
 
     def _start_passes(self, relies_on_graphs: bool) -> None:
         self.borrowing.advance(self.now)

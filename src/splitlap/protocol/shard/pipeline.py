@@ -25,9 +25,11 @@ from splitlap.protocol.outcomes import Accumulate
 from splitlap.protocol.outcomes import Outcome as Outcome
 from splitlap.protocol.shard.admission import Costs
 from splitlap.protocol.shard.session import Session, Stage, Trip
+from splitlap.protocol.tier_messages import Plan
 
 _PLACE = attrgetter("place")
 LONGEST_PASSED_OVER_SECONDS = 10  # or an office's last trip waits for most of the others' work
+RATION_SECONDS = 1  # of a slow server's work, for which a version may have to wait
 
 
 @dataclass(slots=True)
@@ -44,14 +46,14 @@ class Pass(Effect):
 
 
 class Pipeline:
-    def __init__(self, train: Train, costs: Costs, version: int) -> None:
+    def __init__(self, train: Train, costs: Costs, version: int, old_weights: int = 0) -> None:
         self.bound, self.costs = train.bound, costs
         self.on_current_weights = train.refreshes
         self.ends_with_data = not train.has_limit
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
         self.max_lag = train.lag_bound
-        self.most_old_weights = self.bound  # copies that the budget has room for
+        self.most_old_weights = old_weights or self.bound  # copies that the budget has room for
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first
         # Those of them whose gradient is back, oldest first: without a slot, and ready to run.
@@ -64,6 +66,25 @@ class Pipeline:
         self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
         self._places = count()
+
+    def follow(self, plan: Plan) -> None:
+        self.is_slow = plan.most_credit == 0
+        if plan.is_exact:
+            self.max_lag = 0
+
+    def close_version(self) -> None:
+        self.version += 1
+
+    def stepped(self) -> None:
+        self.weights_version += 1
+
+    def fit(self, graphs: int, pace: float) -> None:
+        """Takes the number of graphs that it is to rely on, and its seconds for a trip."""
+        self.most_reserved = graphs + 1 if graphs and self.bound else 0  # one slot is then in hand
+        if self.is_slow:
+            self.ration = max(1, int(RATION_SECONDS / pace)) if pace else 1
+        else:
+            self.ration = 0
 
     def note_answer(self, seconds: float) -> None:
         self.slowest_seconds = max(self.slowest_seconds, seconds)

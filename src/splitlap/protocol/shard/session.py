@@ -56,68 +56,73 @@ class Session:
     lead: float = 0  # over the data plan's clock, as a share of it, when its last session ended
     round: Ranges | None = None  # as in its Welcome
     chats: Ranges = field(default_factory=Ranges)  # as in its Hello
-    starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     scale: int = 1  # trips of prose whose bytes each of its own reserves
     bulk: int = 1  # the factor in `scale` that is for feedback's tensors, and not for length
-    reference: bytes = b""  # that came with the held-out micro-batch which is in the queue
-    asks_base: bool = False  # with that micro-batch
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
     may_be_known: bool = False  # its text to the starting model, so it scores the base model first
     lacks_history: bool = False  # it cannot tell what it taught that model itself
-    scores_base: bool = False  # now
-    base_loss: float | None = None  # in this evaluation
+    wake: Callable[["Session"], None] = lambda _: None  # see idle.py
+    # Its connection.
     confirmed: bool = False
     ended: bool = False
+    moving_to: str | None = None
+    load: ClientLoad = field(default_factory=ClientLoad)
+    flowed_at: float = float("-inf")  # when its link was last seen to carry tensors
+    tallied: tuple[int, bool] | None = None  # see `Tally.work`
+    block: BlockId | None = None
+    kept: deque[BlockId] = field(default_factory=lambda: deque(maxlen=BLOCKS_KEPT))
+    # Its credit, and its place in the data plan: credit.py.
+    starting: bool = False  # until its first Result: after a regrouping, each gets one trip first
     wanted: int = 0
     granted: int = 0
     used: int = 0
+    credits: deque[Base] = field(default_factory=deque)  # one for each that is unused
+    credited_at: deque[float] = field(default_factory=deque)  # likewise
+    told_busy: bool = False
+    has_had_last_trip: bool = False  # the one that it gets after the job's limit
+    reserve: int = 0  # micro-batches that it keeps, to be mixed with those of absent clients
+    joined_at: float = 1  # the data plan, by its clock
+    joined_with: int = 0  # the work that it then had left
+    deferred: int = 0  # work that it is still preparing, which the plan counts as left
+    boost: float = 1  # how far the other clients were behind that clock
+    # Its trips, and how quickly it answers: trips.py.
     trips: dict[int, "Trip"] = field(default_factory=dict)
+    bases: dict[int, int] = field(default_factory=dict)  # micro-batches under way, by merge
     awaited_gradients: int = 0
     unflushed: int = 0
-    told_busy: bool = False
     turnaround: float = 1.0  # seconds from an Output to its Gradient
     fresh_turnaround: float = 1.0  # the same without the stale, so one outage does not raise it
     last_answer: float = 0  # seconds from a credit to its Activation
     last_turnaround: float = 0
-    has_had_last_trip: bool = False  # the one that it gets after the job's limit
     stale_rounds: int = 0  # in a row; trips that were in flight together count once
     is_prompt: bool = False  # its last gradient came within its hold
     has_poor_link: bool = False  # it began late or was dropped twice, and was not prompt since
     dropped_at: float = float("-inf")
     resting_until: float = 0
-    flowed_at: float = float("-inf")  # when its link was last seen to carry tensors
-    reserve: int = 0  # micro-batches that it keeps, to be mixed with those of absent clients
-    block: BlockId | None = None
-    kept: deque[BlockId] = field(default_factory=lambda: deque(maxlen=BLOCKS_KEPT))
-    credits: deque[Base] = field(default_factory=deque)  # one for each that is unused
-    credited_at: deque[float] = field(default_factory=deque)  # likewise
-    bases: dict[int, int] = field(default_factory=dict)  # micro-batches under way, by merge
+    # Its half of the gradients: collection.py.
     uncollected: dict[int, Unmerged] = field(default_factory=dict)
     asked: dict[int, Unmerged] = field(default_factory=dict)  # the contribution that it owes
     collects: int = 0
     asked_at: float = 0
     asked_at_version: int = 0
     asked_in: int = -1  # the merges when it last had its turn
+    granted_at_collect: int = 0  # its credit when it was last asked for one
     collect_versions: int = 1  # from a Collect to the close after its answer
     misses: int = 0  # merges that made its work too old; work that was under way counts once
     missed_at: int = 0
+    # Its scores and anchors: scoring.py and anchors.py.
     is_scoring: bool = False  # or waiting for its turn to
     owes_held_out: bool = False
-    recalls: set[int] = field(default_factory=set)  # the anchors that it owes
-    granted_at_collect: int = 0  # its credit when it was last asked for each of those
-    granted_at_held_out: int = 0
+    granted_at_held_out: int = 0  # its credit when it was last asked for one
+    reference: bytes = b""  # that came with the held-out micro-batch which is in the queue
+    asks_base: bool = False  # with that micro-batch
+    scores_base: bool = False  # now
+    base_loss: float | None = None  # in this evaluation
     evaluated: int = 0
     evaluations_missed: int = 0
     silent_rounds: int = 0  # of scoring, in a row, with not even a late answer
-    moving_to: str | None = None
-    load: ClientLoad = field(default_factory=ClientLoad)
-    joined_at: float = 1  # the data plan, by its clock
-    joined_with: int = 0  # the work that it then had left
-    deferred: int = 0  # work that it is still preparing, which the plan counts as left
-    boost: float = 1  # how far the other clients were behind that clock
-    tallied: tuple[int, bool] | None = None  # see `Tally.work`
-    wake: Callable[["Session"], None] = lambda _: None  # see idle.py
+    recalls: set[int] = field(default_factory=set)  # the anchors that it owes
 
     @property
     def ledger(self) -> Account:

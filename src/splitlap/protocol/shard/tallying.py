@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection
 from math import ceil
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,6 +19,18 @@ SESSIONS, COUNT_SECONDS = 40, 0.005  # for each so many at work: twenty times wh
 PASSES_SCHEDULED, SECONDS_SCHEDULED = 1.5, 0.05
 
 
+class Offices(NamedTuple):
+    """Sums over a server's sessions. All but the first and the last leave out the stalled."""
+
+    all_open: int
+    open_trips: int
+    unconfirmed: int
+    active: int
+    most_work: int
+    most_left: float | None
+    news: dict[str, tuple[int, bool]]
+
+
 class Tallying:
     def __init__(
         self,
@@ -29,23 +42,27 @@ class Tallying:
     ):
         self.core, self.trips, self.idle, self.servers = core, trips, idle, servers
         self.last, self._lent = t.Tally(), lent
-        self.slots_received, self.merging = 0, False
-        self.closed: dict[str, Account] | None = None  # the ledgers that answer a Close
+        self._slots_received = 0
+        self._closed: dict[str, Account] | None = None  # the ledgers that answer a Close
         self._changed: dict[str, Account] | None = None  # and a merge's
         self._told: dict[Session, tuple[Account, Ranges, Ranges]] = {}
         self._sent_at = self._counted_at = float("-inf")
 
-    def note_merge(self, sessions: Collection[Session]) -> None:
-        """Makes the answer to this Close carry the ledgers that changed since the last merge."""
-        told, self._told = (
-            self._told,
-            {x: (x.account, x.server_set, x.client_set) for x in sessions},
-        )
-        self._changed = {x.client: x.ledger for x, now in self._told.items() if now != told.get(x)}
+    def note_slots(self, count: int) -> None:
+        self._slots_received += count
+
+    def note_close(self, close: t.Close, sessions: Collection[Session]) -> None:
+        """Its answer carries all ledgers at a barrier, and at a merge those that have changed."""
+        self._closed = {} if close.barrier is None else {x.client: x.ledger for x in sessions}
+        if close.merge:
+            before = self._told
+            self._told = {x: (x.account, x.server_set, x.client_set) for x in sessions}
+            changed = (x for x, now in self._told.items() if now != before.get(x))
+            self._changed = {x.client: x.ledger for x in changed}
 
     def next_at(self, expiring: int, busy: bool) -> float:
         last = self.last
-        if self.closed is not None or self.trips.done != last.done or expiring > last.expiring:
+        if self._closed is not None or self.trips.done != last.done or expiring > last.expiring:
             return float("-inf")
         for_leader = self._sent_at + GAP_SECONDS * self.servers * (2 if busy else 1)
         return max(
@@ -53,13 +70,60 @@ class Tallying:
         )
 
     def send(
-        self, slots_wanted: int, expiring: int, waiting: int, now: float, drift: float = 0
+        self,
+        slots_wanted: int,
+        expiring: int,
+        waiting: int,
+        now: float,
+        drift: float = 0,
+        is_merging: bool = False,
     ) -> None:
         trips, pipeline, self._counted_at = self.trips, self.trips.pipeline, now
-        all_open = open_trips = 0
-        unheard = []
+        offices = self._count_offices(now)
+        scheduled = pipeline.scheduled() if pipeline.bound else offices.all_open
+        if pipeline.bound:
+            slots_wanted = max(0, min(slots_wanted, self._most_scheduled() - scheduled))
+        tally = t.Tally(
+            slots_received=self._slots_received,
+            done=trips.done,
+            done_before=trips.ages.total() - trips.done,
+            scheduled=scheduled,
+            due=pipeline.due() if pipeline.max_lag else scheduled,
+            stepping=bool(pipeline.max_lag) and pipeline.weights_version < pipeline.version,
+            slots_wanted=slots_wanted,
+            merging=is_merging,
+            expiring=expiring,
+            insisting=pipeline.insisting(now) if expiring else 0,
+            open_trips=offices.open_trips,
+            waiting_clients=waiting + offices.unconfirmed,
+            active_clients=offices.active,
+            admitting=trips.desk.plan.admitting,
+            results=trips.results,
+            result_tokens=trips.result_tokens,
+            most_left=offices.most_left,
+            most_work=offices.most_work,
+            lent=self._lent(),
+            work=offices.news,
+            unheard=self._unheard(now) if trips.desk.plan.is_at_limit else (),
+            outlasting=pipeline.outlasting(now),
+            drift=drift,
+            **trips.collection.tally(now),
+        )
+        if self._closed is not None:
+            changed, self._changed = self._changed, None
+            self.core.emit(
+                Send(t.Closed(tally, self._closed, changed or {}, is_merge=changed is not None))
+            )
+        elif tally != self.last:
+            self.core.emit(Send(tally))
+        else:
+            return
+        self.last, self._sent_at, self._closed = replace(tally, work={}), now, None
+
+    def _count_offices(self, now: float) -> Offices:
+        all_open = open_trips = unconfirmed = 0
         active, most_work, most_left = self.idle.sums()
-        changes, is_at_limit = {}, trips.desk.plan.is_at_limit
+        changes = {}
         for session in self.idle.awake:
             # `Session.open_trips` and `remaining`, written out because this loop is hot.
             in_flight = session.granted - session.used + len(session.trips)
@@ -69,13 +133,9 @@ class Tallying:
             news = remaining + session.deferred, not is_stalled
             if news != session.tallied and session.confirmed:
                 changes[session.client] = session.tallied = news
-            if is_at_limit and session.has_tried_in_vain:
-                is_trying = in_flight or session.is_owed_a_trip
-                if is_trying and (not is_stalled or session.is_flowing(now)):
-                    unheard.append(session.client)
             if is_stalled:
                 continue
-            waiting += not session.confirmed
+            unconfirmed += not session.confirmed
             if in_flight or remaining > session.reserve:
                 active += 1
                 open_trips += in_flight
@@ -86,45 +146,13 @@ class Tallying:
                 left = clock * remaining / work if work else 0
                 if (most_left is None or left > most_left) and session.resting_until <= now:
                     most_left = left
-        scheduled = pipeline.scheduled() if pipeline.bound else all_open
-        if pipeline.bound:
-            slots_wanted = max(0, min(slots_wanted, self._most_scheduled() - scheduled))
-        tally = t.Tally(
-            slots_received=self.slots_received,
-            done=trips.done,
-            done_before=trips.ages.total() - trips.done,
-            scheduled=scheduled,
-            due=pipeline.due() if pipeline.max_lag else scheduled,
-            stepping=bool(pipeline.max_lag) and pipeline.weights_version < pipeline.version,
-            slots_wanted=slots_wanted,
-            merging=self.merging,
-            expiring=expiring,
-            insisting=pipeline.insisting(now) if expiring else 0,
-            open_trips=open_trips,
-            waiting_clients=waiting,
-            active_clients=active,
-            admitting=trips.desk.plan.admitting,
-            results=trips.results,
-            result_tokens=trips.result_tokens,
-            most_left=most_left,
-            most_work=most_work,
-            lent=self._lent(),
-            work=changes,
-            unheard=tuple(unheard),
-            outlasting=pipeline.outlasting(now),
-            drift=drift,
-            **trips.collection.tally(now),
-        )
-        if self.closed is not None:
-            changed, self._changed = self._changed, None
-            self.core.emit(
-                Send(t.Closed(tally, self.closed, changed or {}, is_merge=changed is not None))
-            )
-        elif tally != self.last:
-            self.core.emit(Send(tally))
-        else:
-            return
-        self.last, self._sent_at, self.closed = replace(tally, work={}), now, None
+        return Offices(all_open, open_trips, unconfirmed, active, most_work, most_left, changes)
+
+    def _unheard(self, now: float) -> tuple[str, ...]:
+        """Names those that are still getting their first step through."""
+        in_vain = (each for each in self.idle.awake if each.has_tried_in_vain)
+        trying = (each for each in in_vain if each.open_trips or each.is_owed_a_trip)
+        return tuple(x.client for x in trying if not x.is_stalled(now) or x.is_flowing(now))
 
     def _most_scheduled(self) -> int:
         """Returns how many slots last until more come.
