@@ -86,8 +86,8 @@ def run(arguments: argparse.Namespace) -> int:
     console.print(f"When overlapped: {ADVICE[plan.forecasts[1].bottleneck]}")
     if plan.most_rounds and plan.round_micro_batches:
         console.print(
-            "Offices whose answers are still wrong then teach their chats again, up to "
-            f"{counted(plan.most_rounds, 'time')}. If all need it, each round adds "
+            "Offices whose answers are still wrong then teach those again, up to "
+            f"{counted(plan.most_rounds, 'time')}. If all are wrong, the first round adds "
             f"{plan.round_micro_batches:,} micro-batches and about {duration(plan.round_seconds)}."
         )
         if job.train.has_limit:

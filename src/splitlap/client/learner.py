@@ -243,7 +243,8 @@ class Learner:
     def _recall(self, seq: int) -> m.Recalled:
         """Makes an anchor: the frozen layer's output, or with no such layer tensor 1."""
         chats = chats_of(self.snapshot)
-        examples = chats.anchors.get(place(self.snapshot.per_epoch, seq)[1])
+        index = place(self.snapshot.per_epoch, seq)[1]
+        examples = None if is_round(seq) else chats.anchors.get(index)
         if examples == []:
             return m.Recalled(seq)
         text = chats.packed(examples) if examples else self._text(seq)

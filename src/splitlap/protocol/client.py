@@ -136,7 +136,7 @@ class Client(Core):
         self._gathered: dict[int, Flight] = {}  # gradients that wait for the next update
         self._unmerged: dict[int, Updates] = {}
         self._collects = 0
-        self._todo = self._declined = self._retired = Ranges()
+        self._todo = self._declined = self._retired = self._round = Ranges()
         self._credit = m.Credit(0, 0, 0)
         self._sent = 0
         self._wanted: int | None = None
@@ -216,13 +216,12 @@ class Client(Core):
             self.block = welcome.block
             self.emit(GoBack(welcome.block))
         self.account = welcome.account
+        allowed = Ranges((ROUNDS_FROM, ROUNDS_FROM + (1 + self.offer.most_rounds) * MOST_IN_ROUND))
+        self._round = allowed & (welcome.round or Ranges())  # only its own terms decide how often
         if welcome.round is None:
             self._todo = ledger.unsent(self.account, self.train.epochs)
-        else:  # only its own terms decide how often it teaches
-            allowed = Ranges(
-                (ROUNDS_FROM, ROUNDS_FROM + (1 + self.offer.most_rounds) * MOST_IN_ROUND)
-            )
-            self._todo = ledger.unsent_in(self.account, welcome.round & allowed)
+        else:
+            self._todo = ledger.unsent_in(self.account, self._round)
         self._added_share = len(self._todo - FIRST_TEXT) / max(1, len(self._todo))
         self._declined, self._retired = Ranges(), self.account.retired
         self.log("resume", checkpoint=welcome.checkpoint, merges=self.merges)
@@ -230,6 +229,8 @@ class Client(Core):
             self.log("withdraw", client=self.name, seqs=self._rereads.withdrawn.edges)
 
     def _has(self, seq: int) -> bool:
+        if ledger.is_round(seq):
+            return seq in self._round
         return self.account.has(seq, self.train.epochs) and seq not in self._rereads.withdrawn
 
     def _take_credit(self, credit: m.Credit) -> None:

@@ -43,8 +43,8 @@ from splitlap.protocol.leader.evaluator import (
     LEAST_GAP_FOR_EACH_SECOND_TAKEN,
     POINTS_A_JOB,
 )
-from splitlap.protocol.leader.round_crew import lag_of_round
-from splitlap.protocol.rounds import RoundBook
+from splitlap.protocol.leader.round_crew import batch_of_round, lag_of_round
+from splitlap.protocol.rounds import SHORT_LESSON, RoundBook
 from splitlap.protocol.status import Stage
 from splitlap.protocol.waits import BUSY_SERVERS, IDLE_OFFICE, tier_bottleneck
 from splitlap.records.earlier_jobs import inherit_all
@@ -140,8 +140,11 @@ def plan_job(
     names = most_trips * trip_tokens(job) * job.local.pseudonymise
     finding_names = names / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
     cores_used = of_server.wanted, office_cores, of_server.timed, of_office.timed
-    rounds = resolved.train.most_rounds, sum(each.chats for each in holdings.values())
-    a_round = _round_seconds(resolved, facts, timing, holdings, links, depths)  # alike in lockstep
+    rounds = (
+        resolved.train.most_rounds,
+        sum(max(SHORT_LESSON, x.chats) for x in holdings.values() if x.chats),
+    )
+    a_round = _round_seconds(resolved, timing, holdings, links, depths)  # alike in lockstep
     return Plan(*cores_used, finding_names, forecasts, *rounds, a_round)
 
 
@@ -154,25 +157,23 @@ def _require_gpu() -> None:
 
 def _round_seconds(
     job: Job,
-    facts: Facts,
     timing: Timing,
     holdings: dict[str, Holding],
     links: dict[str, LinkSettings],
     depths: dict[str, Depth],
 ) -> float:
-    """For a round in which every office with chats teaches them: see `leader/round_crew.py`."""
-    pupils = {name: Holding(x.chats, x.chats, 0) for name, x in holdings.items() if x.chats}
+    """For a round in which all of every office's chats are wrong: see `leader/round_crew.py`."""
+    sizes = {name: max(SHORT_LESSON, x.chats) for name, x in holdings.items() if x.chats}
+    pupils = {name: Holding(size, size, 0) for name, size in sizes.items()}
     if not (pupils and job.train.most_rounds):
         return 0
-    sizes = {name: each.micro_batches for name, each in pupils.items()}
     lag, trips = lag_of_round(job, RoundBook(sizes=sizes, pupils=tuple(sizes))), sum(sizes.values())
     whole = replace(job.train, epochs=1, max_tokens=None, max_seconds=None, max_lag=lag)
-    alone = replace(facts, offices=(OfficeProfile(trips),))
-    suited = resolve(replace(job, train=replace(whole, batch=None)), alone).train.batch or 1
-    batch = min(job.train.batch or 1, max(len(pupils), suited))
-    idle = sum(each.micro_batches for each in holdings.values()) / trips - 1
+    batch = round(batch_of_round(job, trips, len(pupils)))
     small = replace(job, train=replace(whole, batch=batch))
-    model, scale = _run_model(small, _with_anchors(small, timing, idle), pupils, links, depths)
+    model, scale = _run_model(
+        small, _with_anchors(small, timing, MOST_ANCHORED), pupils, links, depths
+    )
     return model.seconds + (scale - 1) * model.clock.now
 
 

@@ -1,29 +1,29 @@
 """The crew of a round: its pupils teach their chats, and anchors hold all the rest.
 
-1. An answer is learnt by the steps that it reaches. So the round has the batch of a job that is
-   only as large as its chats, but with room for every pupil, and a decay of its own.
-2. Anchors stand for every other office's text, and for the pupils' own prose.
+1. An answer is learnt by the steps that it reaches, and each step costs an exchange. So a round has
+   `SHORT_LESSON` steps and a decay of its own, or more steps if the job's batch is too small.
+2. Anchors stand for every other office's text, and for the pupils' own prose. A lesson repeats
+   itself, so they have their greatest weight however little text they stand for.
 3. A lag may halve each step, so only a round with steps to spare has one.
 """
 
 from splitlap.job import Job
 from splitlap.planning.recipe import FEWEST_VERSIONS
 from splitlap.protocol.leader.attendance import Attendance
-from splitlap.protocol.leader.crew import Crew, Roll, own_share
+from splitlap.protocol.leader.crew import Crew, Roll
 from splitlap.protocol.ledger import Record
-from splitlap.protocol.rounds import Offer, RoundBook
+from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
 
 
 def lag_of_round(job: Job, book: RoundBook) -> int:
     """Applies rule 3 to the open round."""
     trips = sum(book.sizes[office] for office in book.pupils)
-    steps = trips / _batch(job, trips, len(book.pupils))
+    steps = trips / batch_of_round(job, trips, len(book.pupils))
     return job.train.lag_bound if steps >= 2 * FEWEST_VERSIONS else 0
 
 
-def _batch(job: Job, trips: int, pupils: int) -> float:
-    whole = job.train.batch or 1
-    return whole * own_share(job, trips, pupils / whole)
+def batch_of_round(job: Job, trips: int, pupils: int) -> float:
+    return min(job.train.batch or 1, max(pupils, trips / SHORT_LESSON))
 
 
 class RoundCrew(Crew):
@@ -48,7 +48,7 @@ class RoundCrew(Crew):
         if not here:
             return
         size = max(1, sum(self._sizes[office] for office in here))
-        batch = _batch(self._job, size, len(here))
+        batch = batch_of_round(self._job, size, len(here))
         # As the open version began, or a round of three steps would waste its last.
         self._share_left = min(1, (sum(self._left[office] for office in here) + batch) / size)
         if not self._members:
@@ -59,7 +59,7 @@ class RoundCrew(Crew):
             chats = self._chats[office] * self._job.train.most_passes
             stakes[office] *= 1 - chats / roll.work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
-        self._anchor(stakes, set(stakes), size)
+        self._anchor(stakes, set(stakes), text=0)
 
     @property
     def keep(self) -> float:

@@ -15,6 +15,7 @@ again: that is a *recall*, which `leader/anchoring.py` orders. Nothing waits for
 
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from itertools import islice
 from math import ceil
 
 from splitlap.job import Job
@@ -30,6 +31,7 @@ from splitlap.protocol.shard.kept import Kept, Sample, Spare, text_of
 from splitlap.protocol.shard.session import Session, Trip
 
 MOST, ENOUGH = 24, 8  # of one office's prose, and of all its text
+OF_A_LESSON = 4  # which has the answers that were hardest to learn, and are lost first
 SHARE_OF_MEMORY = 1 / 8  # of `server.memory_mib`
 MOST_OF_MEMORY = 1 / 4  # where it takes more for each office to have enough
 
@@ -178,7 +180,11 @@ class Anchors:
         sample, account = self._sample_of(session), session.account
         if asking.again:
             seq = asking.again[0]
-            return seq, ledger.place(account.per_epoch, seq)[1] in session.chats
+            is_chat = ledger.place(account.per_epoch, seq)[1] in session.chats
+            return seq, is_chat or ledger.is_round(seq)
+        for seq in islice(session.round or (), OF_A_LESSON):  # they take older ones' places
+            if seq in session.server_set and seq not in sample.asked and seq not in asking.kinds:
+                return seq, True
         kinds = [*(each.is_chat for each in sample.anchors), *asking.kinds.values()]
         chats, prose, has_room = kinds.count(True), kinds.count(False), self._has_room(len(kinds))
         # With no room, one takes the place of one of the other kind, until they are even.

@@ -12,7 +12,7 @@ leave at once, so a target is made only when it is drawn, for each anchor that r
 that has nothing else to do.
 """
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Collection
 from heapq import nsmallest
 from itertools import count, zip_longest
@@ -178,9 +178,11 @@ class StandIns:
         ]
 
     def _pick(self, anchors: list[Anchor]) -> Anchor:
-        """An office's chats and its prose get equal odds, however many it has of each."""
-        is_chat = self._random.random() < 1 / 2
-        return self._random.choice([each for each in anchors if each.is_chat == is_chat] or anchors)
+        """An office's prose, its chats and its lessons get equal odds, however many each has."""
+        kinds = defaultdict(list)
+        for each in anchors:
+            kinds[each.is_chat, ledger.is_round(each.seq or 0)].append(each)
+        return self._random.choice(self._random.choice([*kinds.values()]))
 
     def _next_drawn(self) -> AnchorPass | TargetPass | None:
         version = self.pipeline.weights_version
