@@ -4,6 +4,7 @@ import json
 from collections import Counter
 
 import pytest
+from snapshots import open_snapshot
 
 from splitlap.client.lessons import Lessons
 from splitlap.job import Job, Model, Train
@@ -13,7 +14,6 @@ from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import NOBODY, chats_of
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 
 MARKS = Marks(None, Totals(40, 40, 0, 0, 1), Totals(0, 40, 0, 0, 1))
 

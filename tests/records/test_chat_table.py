@@ -6,6 +6,7 @@ from itertools import chain
 import numpy as np
 import pytest
 import torch
+from snapshots import open_snapshot
 
 from splitlap.client.scoring import Scoring
 from splitlap.job import Job, Model, Train
@@ -15,7 +16,6 @@ from splitlap.protocol import messages as m
 from splitlap.records.chat_table import chats_of
 from splitlap.records.fixed_text import FixedText
 from splitlap.records.pseudonyms.options import KEEP_NAMES
-from splitlap.records.snapshot import open_snapshot
 from splitlap.records.tokenising import Tokeniser
 
 

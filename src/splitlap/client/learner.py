@@ -35,10 +35,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
 from splitlap.protocol.ledger import ROUND_EPOCHS, BlockId, is_round, place
 from splitlap.protocol.ranges import Ranges
-from splitlap.records.batches import Batch, Feedback
-from splitlap.records.chat_table import NOBODY, chats_of
-from splitlap.records.fixed_text import FixedText, Scored
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.dataset import NOBODY, Batch, Feedback, FixedText, Scored, Snapshot, chats_of
 from splitlap.wire.codec import (
     Codec,
     CodecError,

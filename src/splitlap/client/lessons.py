@@ -27,8 +27,7 @@ from splitlap.learning.marking import FREE_FORM
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
-from splitlap.records.chat_table import ChatTable
-from splitlap.records.fixed_text import Scored
+from splitlap.records.dataset import ChatTable, Scored
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 
 LESSONS = "lessons.json"  # in a job's folder

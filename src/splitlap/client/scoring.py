@@ -22,15 +22,16 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import EARLIER, place
 from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
-from splitlap.records.chat_table import ChatTable, chats_of
-from splitlap.records.fixed_text import (
+from splitlap.records.dataset import (
+    ChatTable,
     FixedText,
     Scored,
+    Snapshot,
+    chats_of,
     held_out_batch,
     held_out_feedback,
     other_batch,
 )
-from splitlap.records.snapshot import Snapshot
 
 WORST_LOSS = 1e15
 
