@@ -16,6 +16,8 @@ from benchmarks.record.texts import FIRST_MARK
 
 EXCLUSION_SECONDS = 0.5  # for a tensor that was being made
 
+MOST_IN_LESSON = 32  # as an office's terms say
+
 
 def marks_of(text: dict) -> list[int]:
     return [label for row in text["labels"] for label in row if label >= FIRST_MARK]
@@ -71,7 +73,7 @@ def _check_rounds(
     for case, count in times.items():
         number, _, mark = case
         findings.note_most("rounds", number)
-        findings.require(count == 1, "rounds: a chat twice in one round", *case, count)
+        findings.require(count <= MOST_IN_LESSON, "rounds: a chat too often in one", *case, count)
         findings.require(kinds[mark] == "chat", "rounds: more than chats", *case, kinds[mark])
         findings.require(number <= train["rounds"], "rounds: too many", *case)
     findings.counts["halves in rounds"] += len(trips)

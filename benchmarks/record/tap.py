@@ -134,8 +134,8 @@ def tap_learner() -> None:
     @around(Learner, "carry_out")
     def carry_out(original, learner, work):
         made, kind = original(learner, work), type(work).__name__
-        if kind in ("Forward", "Recall"):
-            inputs, labels, opens = (each.long().tolist() for each in last["tensors"])
+        if kind in ("Forward", "Recall") and made.payload:
+            inputs, labels, opens = (each.long().tolist() for each in last["tensors"][:3])
             text = {"inputs": inputs, "labels": labels, "opens": opens, "block": last["block"]}
             put(kind, seq=work.seq, digest=digest(made.payload), **text)
         elif kind in ("Adopt", "GoBack"):

@@ -76,6 +76,14 @@ def test_a_few_wrong_facts_are_repeated_however_many_labels_are_in_doubt(office)
     assert [copies.pop(at) for at in facts] == [SHORT_LESSON] * 3 and max(copies.values()) == 1
 
 
+def test_a_few_right_facts_are_held_while_many_labels_are_taught(office):
+    chats = office(range(3), labels=2000)
+    facts = [at for at in range(len(chats)) if len(chats.answers(at)[0]) > 5]
+    checked = {at: float(at not in facts and at % 40 == 0) for at in range(len(chats))}
+    _, copies = lesson(Lessons(), chats, checked)
+    assert min(copies[at] for at in facts) > SHORT_LESSON / 2
+
+
 def test_only_fixed_answers_are_repeated(office):
     checked = dict.fromkeys(range(50), FREE_FORM) | {0: 1, 1: 0}
     _, copies = lesson(Lessons(), office(range(50)), checked)

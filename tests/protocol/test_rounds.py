@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 from test_protocol_scenarios import events, train
 
+from simulator import office
 from simulator.referee import Violation
 from simulator.rounds import run_with_rounds, simulate_rounds
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
@@ -17,7 +18,7 @@ from splitlap.protocol.effects import Send
 from splitlap.protocol.leader import rounds
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.leader.rounds import Rounds
-from splitlap.protocol.ledger import ROUND_EPOCHS, Account, number, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, Account, is_round, number, place
 from splitlap.protocol.rounds import Offer, RoundBook, round_numbers
 from splitlap.protocol.shard.stand_ins import StandIns
 
@@ -107,10 +108,10 @@ def test_no_claim_gets_more_rounds_than_the_job_and_the_office_allow(keys, most)
 
 def test_an_office_sends_no_round_beyond_its_terms_whatever_a_server_asks():
     def wanted(round_):
-        office = Client("office", train(), account := Account("", 20), 0, "")
-        office.offer = Offer(CHATS, 2)
+        client = Client("office", train(), account := Account("", 20), 0, "")
+        client.offer = Offer(CHATS, 2)
         asked = round_numbers(round_, CHATS)
-        effects = office.receive(m.Welcome(1, 1, 0, None, account, round=asked))
+        effects = client.receive(m.Welcome(1, 1, 0, None, account, round=asked))
         return [each.message.total for each in effects if isinstance(each, Send)]
 
     assert (wanted(2), wanted(3)) == ([CHATS], [0])
@@ -150,8 +151,20 @@ def test_a_round_ends_without_a_pupil_that_has_gone_and_the_ending_waits_for_it(
     at_first_round(world, lambda: world._hit_office(Fault("crash", 0, 60, 2)), 0.1)
     result = run_with_rounds(world)
     calls = [(each["client"], each["round"]) for each in events(result, "round")]
-    assert calls[2:] == [("client-1", 2), ("client-2", 2), ("client-2", 3)]
+    assert calls[2:] == [("client-1", 2), ("client-1", 3), ("client-2", 2), ("client-2", 3)]
     assert states(result) == ["learnt", "learnt"]
+
+
+def test_the_pupils_of_a_round_stay_for_an_office_whose_answers_they_undid(monkeypatch):
+    def count_right(kind, taught, *more):
+        undone = world.referee.counts["round"] >= 2 and not any(map(is_round, taught))
+        return counted("noisy" if kind == "quick" and undone else kind, taught, *more)
+
+    counted, world = office.count_right, World(scenario("slow", "quick"))
+    monkeypatch.setattr(office, "count_right", count_right)
+    calls = events(result := run_with_rounds(world), "round")
+    assert rounds_of(result) == {"client-1": 3, "client-2": 1}
+    assert calls[-1]["generation"] == calls[-2]["generation"]
 
 
 def test_a_pupil_whose_hours_end_goes_on_with_its_one_round():

@@ -5,9 +5,9 @@
 2. A chat's chance to be in the lesson is `COMPANY` times its doubt. So wherever labels are noisy,
    the right ones still outnumber the wrong.
 3. Any doubt may be out of date. So none is below the share of its kind that the check found wrong.
-4. An answer is learnt by the steps that have it. So a lesson that is too small for `SHORT_LESSON`
-   micro-batches repeats its fixed answers until it fills them. The worst kinds may fill as many by
-   themselves, so that a few facts are not lost among many labels.
+4. An answer is learnt by the steps that have it. So the worst kinds repeat their fixed answers
+   until they fill `SHORT_LESSON` micro-batches. Nothing else holds the other kinds, so those share
+   as much room, and equally: a few facts would be lost among many labels.
 5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
    last, while most of one is wrong or the loss falls quickly, up to `SHORT_LESSON` times.
 
@@ -100,10 +100,11 @@ class Lessons:
         is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
         is_worst = is_fixed & (2 * wrong > wrong.max(initial=0))
         room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width
-        of_all = (room - sizes[~is_fixed].sum()) / max(1e-9, sizes[is_fixed].sum())
-        of_worst = room / max(1e-9, sizes[is_worst].sum())
-        chances[is_worst] *= max(repeats, of_worst)
-        chances[is_fixed & ~is_worst] *= max(1, of_all)
+        chances[is_worst] *= max(repeats, room / max(1e-9, sizes[is_worst].sum()))
+        others = is_fixed & ~is_worst
+        of_kinds = np.bincount(chats.kinds[others], sizes[others])
+        each = room / max(1, np.count_nonzero(of_kinds))
+        chances[others] *= np.maximum(1, each / of_kinds[chats.kinds[others]])
         chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
 
         draws = np.random.default_rng(self._record.round)

@@ -120,6 +120,8 @@ class Anchoring:
         stakes = {server: stake for server, stake in stakes.items() if stake}
         pull = batch * sum(stakes.values())
         budget = passes_a_version(pull, batch, len(self.servers))
+        if close.pupils and anchored.keys() - close.pupils:  # like answers can go in a few steps
+            budget = max(budget, FEWEST * max(2, len(self.servers)))
         odds = {
             server: stakes[server] * (tallies[server].drift + t.LEAST_DRIFT) for server in stakes
         }

@@ -309,7 +309,7 @@ class Crew:
         is_much = sum(stakes[office] for office in unheld) > LITTLE * work.size_of(crew)
         return unheld if has_early or is_much else set()
 
-    def _anchor(self, stakes: Mapping[str, float], in_turn: set[str], text: int) -> None:
+    def _anchor(self, stakes: Mapping[str, float], in_turn: set[str], text: float) -> None:
         """Applies rule 3. `stakes` has the text that each idle office's anchors stand for."""
         self.is_much_idle = sum(stakes.values()) > MUCH * text
         scale = max(text, sum(stakes.values()) / MOST_ANCHORED)

@@ -3,7 +3,7 @@
 1. An answer is learnt by the steps that it reaches, and each step costs an exchange. So a round has
    `SHORT_LESSON` steps and a decay of its own, or more steps if the job's batch is too small.
 2. Anchors stand for every other office's text, and for the pupils' own prose. A lesson repeats
-   itself, so they have their greatest weight however little text they stand for.
+   itself, so they weigh at least as much as it, however little text they stand for.
 3. A lag may halve each step, so only a round with steps to spare has one.
 """
 
@@ -59,7 +59,7 @@ class RoundCrew(Crew):
             chats = self._chats[office] * self._job.train.most_passes
             stakes[office] *= 1 - chats / roll.work[office][1]
         stakes = {office: stake for office, stake in stakes.items() if stake > 0}
-        self._anchor(stakes, set(stakes), text=0)
+        self._anchor(stakes, set(stakes), min(size, sum(stakes.values())))
 
     @property
     def keep(self) -> float:

@@ -3,6 +3,8 @@
 1. A round is a generation of its own. Its *pupils* each send a lesson of their chats, under new
    numbers, and nobody else trains. `round_crew.py` says at what pace.
 2. Its pupils are the offices that are here, and whose last check wants one: see `answers.py`.
+   If one had no part in the last round, that round's pupils stay: only together do offices learn
+   to tell like questions apart, and in turns they undo each other.
    Each round counts against the office's terms and `train.rounds`, whatever it then sends.
 3. Rounds follow the main pass. They come earlier for an office that has taught all of its text, if
    the job is waiting anyway or that office is leaving. They also get the last tenth of a limit.
@@ -112,6 +114,7 @@ class Rounds:
             return Next.CHECK
         self._called = self._ready()
         if self._called:
+            self._called |= self._staying()
             return Next.ROUND
         owing = self._wanting() | self._unchecked() if is_ending else set()
         away = owing - self._directory.owners.keys()
@@ -166,6 +169,14 @@ class Rounds:
         finished = (x for x in here if not count_unsent(self._saved(x), epochs))
         standings = self._evaluator.standings()
         return {x for x in finished if self._can_spare_a_round(x, standings[x])} | self._at_risk()
+
+    def _staying(self) -> set[str]:
+        """Names the pupils that may have undone an answer of one who is called in their place."""
+        standings, here = self._evaluator.standings(), self._directory.owners.keys()
+        if not any(standings[office].right for office in self._called.difference(self.pupils)):
+            return set()
+        passed = (x for x in here & self.pupils if x in standings and standings[x].right)
+        return {x for x in passed if self._measures.may_repeat(x) and self._rounds_left(x) > 2}
 
     def _can_spare_a_round(self, office: str, standing: Standing) -> bool:
         """An office that has finished keeps a round or two, since the others may yet undo it."""
