@@ -112,7 +112,10 @@ class Lessons:
         examples = np.repeat(np.arange(len(chats)), copies)
         nth = np.arange(len(examples)) - (copies.cumsum() - copies)[examples]
         times = (nth + draws.random(len(chats))[examples]) / copies[examples]
-        batches = chats.in_batches(examples[np.argsort(times)].tolist(), SHORT_LESSON)
+        order = examples[np.argsort(times)].tolist()
+        batches = chats.in_batches(order)
+        if len(batches) < FILLED * SHORT_LESSON:
+            batches = chats.in_batches(order, SHORT_LESSON)
         return [chats.keys[each].tolist() for each in batches]
 
     def _keep(self) -> None:

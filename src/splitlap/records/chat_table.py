@@ -20,7 +20,7 @@ from splitlap.records.snapshot_file import Manifest, shuffled
 from splitlap.records.tokenising import NO_LOSS, Tokens
 
 MOST_CHECKED, MOST_COMPARED = 128, 8192
-PART_BIT, HASH_FACTOR = 40, 2**24 + 43
+PART_BIT, HASH_FACTOR = 40, 0x5851F42D4C957F2D
 NOBODY = -1  # the owner of a label that is no chat's
 
 _tables: WeakKeyDictionary[Snapshot, "ChatTable"] = WeakKeyDictionary()
@@ -162,5 +162,6 @@ def _examples_in(tokens: Tokens) -> tuple[Indices, Indices, Indices, Indices]:
     starts, firsts, ends = starts[has_answer], edges[:-1][has_answer], edges[1:][has_answer]
     nth = np.arange(len(labelled)) - np.repeat(firsts, ends - firsts)
     ids = (tokens[labelled] & ID_BITS).astype(np.int64)
-    hashes = np.add.reduceat((ids * HASH_FACTOR + nth) ** 3, firsts)
+    mixed = ((ids << 32) + nth) * HASH_FACTOR
+    hashes = np.add.reduceat((mixed ^ (mixed >> 32)) ** 2, firsts)
     return starts, labelled[ends - 1] + 1 - starts, ends - firsts, hashes
