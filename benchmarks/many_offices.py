@@ -1,10 +1,11 @@
 """Measures a real tier with etcd as its offices grow to thousands, and through a server's faults.
 
-python -m benchmarks.many_offices DIR 400 5000 --away 600
+python -m benchmarks.many_offices DIR 400 5000 --away 600 --set server.memory_mib=64
 python -m benchmarks.many_offices DIR 48 --paces 0.05 0 --fault kill:leader
 
 The offices are light ones (`light_offices.py`). The servers' budget fixes the trips in flight, so
 the work on offer is the same at every size. Each server has one core, or paced passes.
+Absent offices' anchors have their full weight, if the servers' memory has room for them.
 """
 
 import argparse
@@ -29,6 +30,7 @@ from splitlap.lab.notes import write_case_notes
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.operator.cluster import init_cluster
 from splitlap.storage.commit import Commit, read_commit
+from splitlap.storage.events import read_events
 
 SETTINGS = [
     *("model.lora_rank=2", "server.memory_mib=0.14", "train.epochs=200"),
@@ -122,8 +124,15 @@ class Tier:
         shares = [(now - then) / seconds for then, now in zip(before, used(), strict=True)]
         rate, words = self._trips(began, seconds)
         cores = "leader's loop {:.2f}, another's {:.2f}, leader {:.2f}, etcd {:.2f}".format(*shares)
-        print(f"{words}; cores: {cores}", flush=True)
+        print(f"{words}; {self._anchors(began, seconds)}; cores: {cores}", flush=True)
         return rate
+
+    def _anchors(self, since: float, seconds: float) -> str:
+        events = (each for name in self.names for each in read_events(self.home / name))
+        lately = [each for each in events if since < each["time"] < since + seconds]
+        weights = [each["weight"] for each in lately if each["event"] == "anchor"]
+        trips = max(1, sum(each["event"] == "apply" for each in lately))
+        return f"{len(weights) / seconds:.1f} anchors/s, weighing {sum(weights) / trips:.2f} a trip"
 
     def _trips(self, since: float, seconds: float) -> tuple[float, str]:
         """A trip lasts from its first try to its tensor 4."""

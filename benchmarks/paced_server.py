@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap.cli.main import main
+from splitlap.protocol.leader import crew
 from splitlap.server import tier, worker
 from splitlap.server.member import Member
 
@@ -36,6 +37,7 @@ def serve(paces: Path, words: list[str]) -> int:
     with (
         patch.dict(worker.LARGEST_PASS, cpu=largest),  # as with a large model
         patch.object(tier, "SLOWEST_STEP_BYTES_A_SECOND", 500),  # a tiny model's steps sleep
+        patch.object(crew, "_stake", lambda size, *_: size),  # as in the middle of a long job
         patch.object(worker.Worker, "run", paced_run),
         patch.object(Member, "_step_server", paced_step),
     ):
