@@ -2,24 +2,25 @@
 
 Loss cannot tell: an office that never learnt its facts can have the lowest. And no share of right
 answers suits all, since free-form answers are never exact and noisy labels have a ceiling. So an
-office is compared with its own best, over its passes: the main one, and then each round.
+office is compared with itself, over its passes: the main one, and then each round.
 See journal/verdict-by-office.md.
 """
 
 from collections.abc import Container, Sequence
 from functools import lru_cache
+from itertools import groupby
 from math import sqrt
 from typing import Literal
 
 from msgspec import Struct
 
 from splitlap.protocol.marks import Marks
+from splitlap.protocol.rounds import SHORT_LESSON
 
 CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
-NEAR_BY_CHANCE = 1 / 3  # at most this share of free-form answers of seven words or more
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
-CLEAR_FALL = 0.98  # of a loss; that of numbers which are taught once falls slowly at first
+SLOW_FALL, QUICK_FALL = 0.98, 0.9  # of a loss in one pass. That of numbers falls slowly at first
 
 AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
@@ -35,24 +36,23 @@ class Count(Struct, frozen=True, array_like=True):
 
     answers: int = 0
     right: int = 0
-    near: int = 0
+    wrong: int = 0  # fixed ones
     loss: float = 0  # by token
-    repeats_missed: int = 0
+    lesson: int = 0  # this and the next are as in `Marks`
+    lacks_a_kind: bool = False
 
     @classmethod
     def of(cls, marks: Marks | None) -> "Count":
         if not (marks and marks.exact and marks.chats):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
-        repeats = min(marks.exact.n - right, marks.repeats_missed)
-        near = min(marks.exact.n - right - repeats, marks.near_misses)
-        return cls(marks.exact.n, right, near, round(marks.chats.mean, 4), repeats)
+        wrong = min(marks.exact.n - right, marks.repeats_missed + marks.near_misses)
+        loss = round(marks.chats.mean, 4)
+        return cls(marks.exact.n, right, wrong, loss, marks.lesson, marks.lacks_a_kind)
 
     @property
-    def wrong(self) -> int:
-        """Counts the fixed answers that are wrong. Some free-form ones are near by chance."""
-        is_chance = self.near < NEAR_BY_CHANCE * (self.answers - self.right - self.repeats_missed)
-        return self.repeats_missed + (0 if is_chance else self.near)
+    def has_far_to_go(self) -> bool:
+        return self.lacks_a_kind or self.is_mostly_wrong
 
     @property
     def is_mostly_wrong(self) -> bool:
@@ -121,23 +121,23 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
 def _can_gain(checks: Sequence[Check]) -> bool:
     if checks[-1].passes >= MOST_PASSES or _keeps_slipping(checks):
         return False
-    gains = [each.passes for at, each in enumerate(checks) if _is_gain(each, checks[:at])]
-    return checks[-1].passes < max(1, *gains) + PATIENCE or _has_slipped(checks)
+    passes = (own for _, own in groupby(checks, lambda each: each.passes))
+    bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
+    gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
+    now = checks[-1].taught
+    is_dear = now.lesson > 2 * SHORT_LESSON and not now.has_far_to_go  # and would be as the last
+    return checks[-1].passes < max(1, *gains) + (1 if is_dear else PATIENCE) or _has_slipped(checks)
 
 
-def _is_gain(check: Check, earlier: Sequence[Check]) -> bool:
-    """Tells whether it beats the office's best, or has clearly won back some of a loss."""
-    if not (earlier and check.has_wrong):
+def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
+    """Compares the best checks of its passes. To win back what others have undone is no gain."""
+    if not (earlier and now.has_wrong):
         return True
-    if check.right > max(each.right for each in earlier):
-        return True
-    before = earlier[-1].taught
-    if check.taught.right - before.right > sqrt(check.taught.right):
+    if 2 * (now.right - earlier[-1].right) >= sqrt(max(1, now.taught.wrong)):
         return True
     # The loss falls before any answer comes right.
-    lately = [each.taught.loss for each in earlier if each.passes >= check.passes - PATIENCE]
-    lowest = min([before.loss, *lately])
-    return check.taught.is_mostly_wrong and check.taught.loss < CLEAR_FALL * lowest
+    fall = SLOW_FALL if now.taught.has_far_to_go else QUICK_FALL
+    return now.taught.loss < fall * min(each.taught.loss for each in earlier[-PATIENCE:])
 
 
 def _has_slipped(checks: Sequence[Check]) -> bool:
