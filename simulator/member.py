@@ -86,7 +86,12 @@ class Replicas:
         self._folded[merge] += terms
 
     def step(
-        self, version: int, close: Close, gathers: bool, process: Process, then: Callable[[], None]
+        self,
+        version: int,
+        close: Close,
+        keeping: Keeping | None,
+        process: Process,
+        then: Callable[[], None],
     ) -> None:
         self._arrived[version].append((process, then))
         if len(self._arrived[version]) < len(self.servers):
@@ -98,6 +103,7 @@ class Replicas:
             for each, fail in self.on_failure.items():
                 each.after(SILENCE_SECONDS, fail)
             return
+        gathers = bool(keeping and keeping.gathers)
         named = {home: self.settlements.pop((version, home)) for home in self.servers}
         for name, member in self.members.items() if close.settles else ():
             member.loans.settle({home: named[home][name] for home in named}, version - 1)
@@ -108,8 +114,9 @@ class Replicas:
             base = self.shared[next(reversed(self.shared))]
             merged = self.referee.merges(base, self._folded.pop(base.merges + 1, []))
             self.shared[merged.merges], self._lengths[merged.merges] = merged, len(self._weights)
+            behind = 0 if keeping and keeping.awaits_moments else version - self._gathered_at
+            self._missed[merged.merges] = self.start.missed + behind
             self._gathered_at = version if gathers else self._gathered_at
-            self._missed[merged.merges] = self.start.missed + version - self._gathered_at
             if close.barrier is not None:
                 require(gathers, "saved", "a cut lacks the optimizers' state")
                 self.at_barrier = frozenset(self._weights), merged
@@ -311,9 +318,9 @@ class Member:
                 self._open_merge += close.merge
                 if keeping := self._gatherings.close(close):
                     self._keepings.append(keeping)
-                stepped, gathers = partial(self._stepped, close), bool(keeping and keeping.gathers)
+                stepped = partial(self._stepped, close)
                 self.replicas.settlements[self._open_version, self.name] = effect.settlements
-                self.replicas.step(self._open_version, close, gathers, self.process, stepped)
+                self.replicas.step(self._open_version, close, keeping, self.process, stepped)
             case s.HeldOutPass(requests):
                 merges = {read(payload).shared.merges for _, payload in requests}
                 require(

@@ -286,10 +286,11 @@ def test_a_long_job_gathers_only_at_its_cuts_though_every_merge_can_be_saved(ver
         keeping = rule.close(Close(1, 0, True, cut, versions_to_come=versions - version))
         assert keeping.may_exchange and keeping.missed_versions is not None
         assert keeping.gathers or not cut
+        assert most or not keeping.awaits_moments  # which would take most of a save
         between.append(keeping.gathers and not cut)
     assert sum(between) <= most
 
 
 def test_under_an_older_leader_a_large_job_exchanges_nothing_for_a_salvage():
     rule = Gatherings(Train(optimizer="soap"), Record(), 4, pays_until=0)
-    assert rule.close(Close(1, 0, True, None)) == (False, False, None)
+    assert rule.close(Close(1, 0, True, None)) == (False, False, None, False)

@@ -44,19 +44,24 @@ class Keeping(NamedTuple):
     gathers: bool  # the optimizers' whole state
     may_exchange: bool  # the sums that wait for a step
     missed_versions: int | None  # by the moments, in the whole job, if it is salvaged. Or too many
+    awaits_moments: bool = False  # or it is kept at once, with those of an earlier gathering
 
 
 class Gatherings:
     """Decides, alike on every server, at which merges they gather the optimizers' state.
 
     A barrier always does. Other merges do as rule 5 demands, before the checkpoint `pays_until`.
+    A large job's gathering takes long. With `beside`, a merge waits for one only if it must.
     """
 
-    def __init__(self, train: Train, start: Record, servers: int, pays_until: int = EVER) -> None:
+    def __init__(
+        self, train: Train, start: Record, servers: int, pays_until: int = EVER, beside: bool = True
+    ) -> None:
         self._version = self._gathered_at = start.version
         self._missed, self._checkpoint = start.missed_versions, start.number
         self._momentum = SOAP_MOMENTUM_VERSIONS if train.optimizer == "soap" else MOMENTUM_VERSIONS
         self._may_survive, self._pays_until = servers > WITNESSES, pays_until
+        self._beside = beside
 
     def close(self, close: Close) -> Keeping | None:
         """Counts a version. Returns how to keep it, if it is a merge."""
@@ -70,7 +75,9 @@ class Gatherings:
         if close.barrier is None and (is_borne or not may_exchange):
             return Keeping(False, may_exchange, missed if is_borne else None)
         self._gathered_at = self._version
-        return Keeping(True, may_exchange, self._missed)
+        if is_borne and may_exchange and self._beside:
+            return Keeping(True, may_exchange, missed)
+        return Keeping(True, may_exchange, self._missed, awaits_moments=True)
 
 
 class Unsaved(Generic[T]):

@@ -10,7 +10,7 @@ from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import cache, partial
 from statistics import fmean
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import msgspec
 import torch
@@ -63,7 +63,13 @@ MOST_EDGES = 10_000  # of those ranges; an honest office has a few windows' wort
 STEP_LULL_SECONDS = 0.08  # a step that takes longer is bound by its arithmetic
 MALFORMED = "it sent a tensor of the wrong size, or one that is not finite"
 
-Taken = tuple[Tensor, dict[str, Tensor]]  # a block's weights and state, as one step left them
+
+class Taken(NamedTuple):
+    """The server block, as one step left it."""
+
+    weights: Tensor
+    unstepped: dict[str, Tensor]
+    moments: dict[str, Tensor]  # if they are to be gathered
 
 
 @dataclass(frozen=True)
@@ -124,7 +130,7 @@ class Member:
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), start.record, at)
-        tier = len(begin.members), pays_for_salvage_until(begin, saved)
+        tier = len(begin.members), pays_for_salvage_until(begin, saved), begin.upgraded
         self._gatherings = Gatherings(begin.job.train, start.record, *tier)
         self._gathered: States = start.optimizer, start.client_optimizer
         self._lines = log.copy = deque[bytes]()  # of the log, since the last merge
@@ -643,7 +649,11 @@ class Member:
         self._run(self._tier, self._stepped, self._next_for_passes, before, self._served)
         if keeping := self._gatherings.close(close):
             above = self._tier.submit(self._or_leave, self._server_at_merge, keeping)
+            if keeping.awaits_moments:
+                self._run(self._merger, None, self._gather, above)
             self._run(self._merger, partial(self._keep, keeping), self._at_merge, above, keeping)
+            if keeping.gathers and not keeping.awaits_moments:
+                self._run(self._merger, None, self._gather, above)
         if close.barrier is not None:
             self.at_barrier = self._run(self._merger, None, self._copy_state, above)
             self.poller.spawn(self._report_copied(self.at_barrier))
@@ -821,31 +831,34 @@ class Member:
 
     def _server_at_merge(self, keeping: Keeping) -> Taken:
         """Takes the server block as it is now. Steps replace it, so it is not copied."""
-        server = self.replica
-        if not keeping.gathers:
-            return server.weights, server.unstepped_state()
-        return server.weights, server.own_part() if self._gathers_beside else self._state(server)
+        server, moments = self.replica, {}
+        if keeping.gathers:
+            moments = server.own_part() if self._gathers_beside else self._state(server)
+        unstepped = {} if keeping.awaits_moments else server.unstepped_state()
+        return Taken(server.weights, unstepped, moments)
 
     @property
     def _gathers_beside(self) -> bool:
         """Whether steps go on while the moments cross. Release 0.4.0 gathers them between steps."""
         return self._begin.upgraded and len(self._begin.members) > 1
 
+    def _gather(self, server: Future[Taken]) -> None:
+        above = server.result().moments
+        if self._gathers_beside:
+            above = self.replica.gathered_beside(above, self._room)
+        self._gathered = above, self._state(self._shared.result().replica)
+
     def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | None:
-        (weights, above), shared, unstepped = server.result(), self._shared.result(), None
-        if keeping.gathers:
-            if self._gathers_beside:
-                above = self.replica.gathered_beside(above, self._room)
-            self._gathered = above, self._state(shared.replica)
-        elif shared.replica.holds_sums and not keeping.may_exchange:
-            return None
-        else:
-            unstepped = above, shared.replica.unstepped_state()
-        blocks = weights, shared.held, shared.replica.weights
+        taken, shared, unstepped = server.result(), self._shared.result(), None
+        if not keeping.awaits_moments:
+            if shared.replica.holds_sums and not keeping.may_exchange:
+                return None
+            unstepped = taken.unstepped, shared.replica.unstepped_state()
+        blocks = taken.weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped, self.shard.feed.news)
 
     def _copy_state(self, server: Future[Taken]) -> AtBarrier:
-        (weights, _), shared = server.result(), self._shared.result()
+        weights, shared = server.result().weights, self._shared.result()
         digest = weights_digest(weights, shared.replica.weights)
         blocks = self._in_room({"client": shared.held, "server": weights})
         above, below = self._gathered  # by this merge
