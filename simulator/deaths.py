@@ -43,7 +43,7 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     train = Train(mode=mode, sequence_length=TOKENS, window=1, merge_every=every)
     job = make_job(train, every_seconds=seconds)
     faults = (Fault("lose_connection", 1),)  # with none, no work could be sent again
-    scenario = Scenario(job, tuple(offices), rng.choice([3, 4, 5, 8]), faults, seed=seed)
+    scenario = Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed)
     world = World(replace(scenario, block_bytes=rng.choice([2**16, 2**23, 2**26])))
     tier = world.tier
     while not world.referee.counts["apply"]:  # for 5 s more, the first score forbids a salvage
@@ -51,13 +51,12 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     for server in rng.sample(tier.servers, 2):
         await_all(world)
         run_for(world, rng.uniform(12, 30))
-        lost, rollbacks = tier.generation, tier.rollbacks
+        lost, rollbacks, failures = tier.generation, tier.rollbacks, tier.failures
         assert lost
         rng.choice([tier.crash, tier.crash, tier.lose_power, tier.pause])(server, 20)
-        while tier.generation is lost:
+        while tier.generation is lost or tier.failures == failures:
             world.clock.step()
-        assert tier.generation
-        undone = max(lost.replicas.shared) - tier.generation.begins_from.merges
+        undone = max(lost.replicas.shared) - world.referee.newest.merges
         how = "rolled back" if tier.rollbacks > rollbacks else "undid"
         require(undone <= 1, "cost", "the loss of {} {} {} merges", server, how, undone)
     return end(world)

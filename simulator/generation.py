@@ -23,7 +23,7 @@ from splitlap.protocol.shard.kept import Kept
 
 MODEL = "model"
 COMMIT_STEPS = ("cut", "collected", "stored", "swapped", "announced")
-MERGE_STEPS, SALVAGE_STEPS = ("merging", "told"), ("offered", "chosen", "begun")
+MERGE_STEPS, SALVAGE_STEPS = ("merging", "told"), ("offered", "chosen", "begun", "copied")
 
 
 class Surroundings(Protocol):
@@ -47,6 +47,7 @@ class Host(Protocol):
     name: str
     rng: Random
     clock: Clock
+    process: Process
     term: Process
     machine: Machine
     rules: Failover
@@ -92,10 +93,12 @@ class Generation:
         self.salvage, self.begins_from = salvage, salvaged or self._base
         self.replicas = Replicas(servers, self.begins_from, self.referee, self.tier.network)
         self.members: dict[str, Member] = {}
-        self.process = host.term
+        self.processes: dict[str, Process] = {}  # those of its members
+        self.process, self.has_handed_on = host.term, False
         self.saving_since: float | None = None
         self._rollback = before.running and not salvage
         self.tier.rollbacks += self._rollback
+        self._is_salvage = False  # the open checkpoint
         self._arrived: set[str] = set()
         self._waiting: dict[str, tuple[Process, Callable[[], None]]] = {}
 
@@ -123,6 +126,7 @@ class Generation:
         parts = self.replicas, self.referee, self.rng, to_leader, server.anchors
         member = Member(name, self.number, *parts, *start)
         self.members[name], member.slowdown = member, server.machine.slowdown
+        self.processes[name] = server.process
         self.replicas.on_failure[member.process] = lambda: server.tell_rules(
             server.rules.end, "no gradients came"
         )
@@ -131,6 +135,9 @@ class Generation:
         if self.salvage:
             fields |= salvage_fields(self.begins_from.record, self.salvage)
         self.referee.record(name, self.number, Log("resume", fields | {"rollback": self._rollback}))
+        if self.salvage and not self.salvage.is_planned:
+            self.referee.record(name, self.number, Log("cut", {"checkpoint": record.number + 1}))
+            member.process.after(0.01, to_leader, t.Copied(""))
         return member
 
     def lead(self) -> Leader:
@@ -148,6 +155,7 @@ class Generation:
             commit.gathers,
             commit.gathered_seconds,
             salvage=self.begins_from.record if self.salvage else None,
+            is_planned=bool(self.salvage and self.salvage.is_planned),
         )
         self.poller = Poller(self.process, self.rng.choice([1e-4, 2e-3]), self._poll)
         return self.leader
@@ -159,6 +167,8 @@ class Generation:
     def replicated(self, holders: tuple[str, ...]) -> None:
         require_copies(self.tier.machines, self.reference, holders)
         self.tier.check_sites(self, holders)
+        if self._is_salvage:
+            self.tier.reached(self, "copied")
         self._then("stored", self._swap, self._new)
 
     def _poll(self) -> None:
@@ -176,10 +186,12 @@ class Generation:
                 case Log():
                     self.referee.record(self.name, self.number, effect)
                 case Persist():
+                    self._is_salvage = effect.is_salvage
                     self._then("collected", self._seal, effect)
                 case KeepScores():
                     self._keep_scores(lambda: None)
                 case HandOn():
+                    self.has_handed_on = True
                     finished = partial(self.host.tell_rules, self.host.rules.finished, False)
                     self.process.after(0.05, self._keep_scores, finished)
                 case Finish():
@@ -211,6 +223,7 @@ class Generation:
         def swapped() -> None:
             require(self._base is self.referee.newest, "saved", "a commit forked the history")
             self.referee.commits(new)
+            self.referee.counts["salvage"] += self._is_salvage
             self._base, self.saving_since = new, None
             self._then("swapped", self._announce)
 

@@ -67,6 +67,7 @@ class Replicas:
         self._arrived: defaultdict[int, list[tuple[Process, Callable[[], None]]]] = defaultdict(
             list
         )
+        self.must_be_saved = False  # the start, since it follows a failure
         self._done_at = 0.0
         self._gathered_at = start.record.version
         self._missed: dict[int, int] = {}  # by the moments that were last gathered, for each merge
@@ -275,7 +276,11 @@ class Member:
                 self._log(effect)
             case s.ToClient(link, message, report_flush) if link in self._connections:
                 connection = self._connections[link]
-                if isinstance(message, m.Collect):
+                if isinstance(message, m.Welcome) and self.replicas.must_be_saved:
+                    saved = self.referee.committed[message.checkpoint].record.version
+                    is_saved = saved >= self.replicas.start.record.version
+                    require(is_saved, "saved", "an office resumed from unsaved work after a crash")
+                elif isinstance(message, m.Collect):
                     self._asked[link] = message.number
                 elif isinstance(message, m.Output):
                     self._output_in[connection.spec.name, message.seq] = self._closes

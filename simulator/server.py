@@ -295,7 +295,7 @@ class Server:
             return None
         self.tier.offered[self.name, record.version] = unsaved.tensors(record)
         self._reached("offered")
-        return unsaved.offer(record, "")
+        return unsaved.offer(record, base, "")
 
     def _take_up_salvage(self, generation: Generation) -> None:
         self._unsaved, salvage, start = None, generation.salvage, generation.begins_from
@@ -377,6 +377,7 @@ class Server:
         def begin() -> None:
             salvaged = self._checked(salvage, before) if salvage else None
             generation = Generation(self, members, before, salvage, salvaged)
+            generation.replicas.must_be_saved = bool(salvage) and self._has_failed(members)
             self.tier.generation = generation
             for server in members[1:]:
                 self.send(server, generation)
@@ -391,6 +392,13 @@ class Server:
         changes = {"generation": before.generation + 1, "leader": self.name, "running": True}
         self.swap(begin, **changes, score_in_seconds=wait)
 
+    def _has_failed(self, members: list[str]) -> bool:
+        """Tells whether the last generation did, or has lost a server that this one could miss."""
+        last = self.tier.generation
+        assert last
+        dead = [name for name, process in last.processes.items() if not process.alive]
+        return not last.has_handed_on or any(x in members or x not in self.links for x in dead)
+
     def _checked(self, salvage: f.Salvage, before: Commit) -> Checkpoint:
         referee, last = self.tier.referee, self.tier.generation
         salvaged = self.tier.offered[salvage.holders[0], salvage.offer.version]
@@ -400,7 +408,7 @@ class Server:
         assert last
         is_latest = record.generation == before.generation or record == last.begins_from.record
         require(is_latest, "saved", "undone work came back")
-        referee.counts["hand on" if salvage.offer.is_planned else "salvage"] += 1
+        referee.counts["hand on"] += salvage.is_planned
         for server in last.servers if record.generation == last.number else ():
             line = {"time": self.clock.now, "event": "salvage", "generation": last.number}
             referee.events[server].append(line | {"version": record.version})

@@ -39,7 +39,8 @@ def _latest(timed: list[tuple[float, dict]], now: float) -> dict | None:
 def _check_starts(record: Record, traffic: Traffic, findings: Findings) -> None:
     places = defaultdict(set)
     for row in [*record.tapped("Start"), *record.logged("resume")]:
-        places[row["generation"]].add((row["checkpoint"], row["version"], row["merges"]))
+        place = (row.get(f"salvaged_{key}", row[key]) for key in ("version", "merges"))
+        places[row["generation"]].add((row["checkpoint"], *place))
     for generation, own in places.items():
         findings.require(len(own) == 1, "saved: servers resume from different steps", generation)
         began = min(x["time"] for x in record.tapped("Start") if x["generation"] == generation)

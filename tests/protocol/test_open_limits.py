@@ -4,13 +4,13 @@ import dataclasses
 
 import pytest
 from msgspec.structs import replace
-from test_failover import members, run, times, world_of
+from test_failover import JOB, members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_sick_servers import under_dying_leaders
 
 from simulator import tier
-from simulator.scenario import Scenario
+from simulator.scenario import OfficeSpec, Scenario
 from simulator.world import World
 from splitlap.protocol.lifecycle.retention import left_on_server
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, Restore
@@ -40,6 +40,24 @@ def test_the_others_finish_though_an_office_overstates_its_text():
 def test_a_job_ends_though_no_leader_outlives_one_offices_score():
     assert under_dying_leaders(200, compute=2) == "complete"
     expect(under_dying_leaders(12, compute=2))
+
+
+@fails("a salvage needs three copies")
+def test_two_survivors_of_three_keep_their_work():
+    world = run(world_of(3), 22)
+    world.tier.crash(members(world)[1], 100)
+    assert len(members(run(world, 30))) == 2
+    expect(not world.tier.rollbacks)
+
+
+@fails("a merge is not salvaged while a score holds up the next checkpoint")
+def test_survivors_keep_their_work_while_the_start_is_scored():
+    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
+    world = run(World(Scenario(JOB, scorers, 4)), 8)
+    assert times(world, "share") and not times(world, "commit")
+    world.tier.crash(members(world)[1], 100)
+    assert len(members(run(world, 30))) == 3
+    expect(not world.tier.rollbacks)
 
 
 @fails("only the registry can open a generation")

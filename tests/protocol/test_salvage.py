@@ -8,19 +8,19 @@ from test_failover import JOB, members, run, times, world_of
 
 from simulator.deaths import simulate_deaths
 from simulator.referee import Violation
-from simulator.scenario import Fault, OfficeSpec, Scenario, make_job
+from simulator.scenario import OfficeSpec, Scenario, make_job
 from simulator.world import World
 from splitlap.job import Train
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
+from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.salvage import Gatherings, Unsaved
-from splitlap.protocol.shard.feed import Feed
-from splitlap.protocol.tier_messages import Close, Merged
+from splitlap.protocol.tier_messages import Close, Copied, Merged
 from splitlap.protocol.turns import Turns
 
 
@@ -53,14 +53,16 @@ def only_cuts_gather(self, close, real=Gatherings.close):
     return real(self, replace(close, versions_to_come=0))
 
 
-def a_salvage_counts_as_saved(self, *given, salvage=None, real=Leader.__init__):
-    job, generation, record, *rest = given
-    start = replace(salvage, history=record.history) if salvage else record
-    real(self, job, generation, start, *rest)
+def one_copy_will_do(self, real=Failover._replicate):
+    real(self)
+    if self._uncopied and self.replication.holders:
+        self.emit(f.Replicated(tuple(self.replication.holders)))
+        self.replication.end()
 
 
-def a_salvage_is_scored_as_its_checkpoint(self, saved, news, real=Feed.go_on):
-    real(self, self.newest, news)
+def no_salvage_waits_for_its_commit(*given, real=salvage.choose):
+    chosen = real(*given)
+    return chosen and replace(chosen, is_planned=True)
 
 
 MUTATIONS = {
@@ -70,8 +72,9 @@ MUTATIONS = {
     "any generation": (Unsaved, "record", any_generation_is_offered, "saved"),
     "a late release": (MergeLedger, "note", a_release_counts_after_the_close, "is wrong about"),
     "no release": (MergeLedger, "close", a_release_is_overlooked, "is wrong about"),
-    "saved too soon": (Leader, "__init__", a_salvage_counts_as_saved, "saved"),
-    "the wrong half": (Feed, "go_on", a_salvage_is_scored_as_its_checkpoint, "halves"),
+    "one copy": (Failover, "_replicate", one_copy_will_do, "copies"),
+    "no commit": (generation, "choose", no_salvage_waits_for_its_commit, "unsaved work after"),
+    "offices first": (Leader, "_is_salvaging", False, "unsaved work after"),
     "any moments": (salvage, "_may_miss", lambda *_: True, "moments miss"),
     "no gathering": (Gatherings, "close", only_cuts_gather, "rolled back"),
 }
@@ -97,10 +100,7 @@ def test_the_simulator_notices(mutation, monkeypatch):
             return str(error)
         return ""
 
-    seeds = [*range(0, 24, 4), *range(1, 2000, 4)]
-    if mutation in ("saved too soon", "the wrong half"):  # which need jobs that end, and score
-        seeds = range(2, 400, 4)
-    assert any(evidence in violation(seed) for seed in seeds)
+    assert any(evidence in violation(seed) for seed in [*range(0, 24, 4), *range(1, 2000, 4)])
 
 
 def offer(version, digest="a", servers=4, rounding=""):
@@ -124,7 +124,7 @@ def offer(version, digest="a", servers=4, rounding=""):
 def test_the_newest_merge_that_two_agree_on_is_kept_unless_any_has_a_doubt(
     offers, version, holders
 ):
-    chosen = salvage.choose(dict(zip("abcdef", offers, strict=False)), "abcd")
+    chosen = salvage.choose(dict(zip("abcdef", offers, strict=False)), "abcd", set())
     assert (chosen and chosen.offer.version) == version
     assert not chosen or chosen.holders == tuple(holders)
 
@@ -136,28 +136,49 @@ def with_unsaved_work(world):
     return world
 
 
-@pytest.mark.parametrize(("servers", "rollbacks"), [(2, 1), (3, 0), (4, 0)])
+@pytest.mark.parametrize(("unbroken", "is_planned"), [("abc", True), ("ab", False)])
+def test_a_salvage_is_planned_only_if_no_member_has_failed_since(unbroken, is_planned):
+    last = replace(offer(8), last_of=tuple("abc"))
+    assert salvage.choose({"a": last, "b": last}, "ab", set(unbroken)).is_planned == is_planned
+
+
+@pytest.mark.parametrize(("servers", "rollbacks"), [(3, 1), (4, 0)])
 @pytest.mark.parametrize("rank", [0, 1])
-def test_two_survivors_keep_their_work_and_a_lone_one_rolls_back(servers, rollbacks, rank):
+def test_too_few_survivors_for_three_copies_roll_back_at_once(servers, rollbacks, rank):
     world = with_unsaved_work(world_of(servers))
     died_at = world.clock.now
     world.tier.crash(members(world)[rank], 100)
-    assert times(run(world, died_at + 10), "resume", generation=2)[-1] < died_at + 2
+    assert times(run(world, died_at + 10), "accept", generation=2)[0] < died_at + 2
     assert world.tier.rollbacks == rollbacks
 
 
-@pytest.mark.parametrize("fault", ["fill_disk", "busy_disk"])
-def test_survivors_train_on_at_once_though_a_disk_fails_and_call_nothing_saved(fault):
-    world = with_unsaved_work(world_of(4))
-    died_at, saved = world.clock.now, world.referee.newest
+@pytest.mark.parametrize(("fault", "seconds"), [("fill_disk", 2), ("busy_disk", 8)])
+def test_survivors_whose_disks_fail_roll_back_and_train_on(fault, seconds):
+    world = run(world_of(4), 20)
     getattr(world.tier, fault)(members(world)[2], 100)
     world.tier.crash(members(world)[1], 100)
-    assert times(run(world, died_at + 20), "resume", generation=2)[-1] < died_at + 2
-    assert not world.tier.rollbacks and world.referee.newest is saved
-    assert world.tier.generation.leader.measures.saved == saved.record.saved
+    assert times(run(world, 40), "resume", rollback=True)[-1] < 20 + seconds
+    assert world.tier.rollbacks == world.tier.failures == 1
 
 
-def test_a_salvage_outlasts_deaths_that_come_before_its_checkpoint():
+def test_a_late_copy_of_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_number():
+    world = run(world_of(4), 20)
+    number, slow = world.referee.newest.record.number + 1, members(world)[2]
+    world.tier.busy_disk(slow, 15)
+    world.tier.crash(members(world)[1], 100)
+    taken = run(world, 45).referee.committed[number].record
+    assert taken.generation == 3 and (number, 3) in world.tier.machines[slow].disk
+
+
+def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
+    offices = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.5) for n in range(4))
+    world = run(World(Scenario(make_job(JOB.train, every_seconds=100), offices, 4)), 60)
+    world.tier.busy_disk(members(world)[2], 20)
+    world.tier.crash(members(world)[1], 100)
+    assert times(run(world, 90), "resume", generation=2) and not world.tier.rollbacks
+
+
+def test_a_salvage_outlasts_deaths_that_come_before_its_commit():
     world = with_unsaved_work(world_of(6))
     saved, versions = world.referee.newest, []
     for _ in range(3):
@@ -166,18 +187,9 @@ def test_a_salvage_outlasts_deaths_that_come_before_its_checkpoint():
         while world.tier.generation is lost or not world.tier.generation.is_running:
             world.clock.step()
         versions.append(world.tier.generation.begins_from.record.version)
-    assert world.referee.newest is saved and not world.tier.rollbacks
-    assert saved.record.version < versions[0] == versions[-1]
-    assert run(world, world.clock.now + 10).referee.newest.record.version > versions[-1]
-
-
-def test_a_death_while_the_base_is_scored_keeps_the_work_and_the_base_gets_its_score():
-    scorers = tuple(OfficeSpec(f"client-{n}", 100, 1, rtt=8 if n else 0.1) for n in range(4))
-    world = run(World(Scenario(JOB, scorers, 4, (Fault("lose_connection", 1e9),))), 8)
-    assert times(world, "share") and not times(world, "commit")
-    world.tier.crash(members(world)[1], 100)
-    assert len(members(run(world, 30))) == 3 and not world.tier.rollbacks
-    assert run(world, 200).tier.generation.leader.history.points[0].checkpoint == 0
+    assert world.referee.newest is saved and saved.record.version < versions[0] == versions[-1]
+    salvaged = run(world, world.clock.now + 5).referee.committed[saved.record.number + 1]
+    assert salvaged.record.version == versions[0] and not world.tier.rollbacks
 
 
 def test_offices_need_only_the_news_of_a_salvage():
@@ -203,6 +215,22 @@ def test_a_large_job_takes_a_server_back_without_a_save_or_a_fetch_in_the_way():
     drained_at = max(at for at in times(world, "accept", generation=2))
     assert min(times(world, "accept", generation=3)) - drained_at < 12
     assert not times(world, "replay", generation=3)  # so nothing was undone
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_crash_beside_a_planned_salvage_has_that_committed_before_any_work(has_begun):
+    world = run(large_job(5), 60)
+    world.tier.crash(members(world)[1], 40)
+    while not world.tier.generation.has_handed_on:
+        world.clock.step()
+    handing, victim = world.tier.generation, members(world)[1]
+    while has_begun and (world.tier.generation is handing or not world.tier.generation.is_running):
+        world.clock.step()
+    world.tier.crash(victim, 100)
+    salvaged = [
+        x["version"] for x in run(world, 170).referee.events[handing.name] if "salvaged" in x
+    ]
+    assert salvaged[-1] == handing.leader.version and not world.tier.rollbacks
 
 
 def test_a_large_job_regroups_by_a_checkpoint_if_its_members_cannot_offer_their_merge(monkeypatch):
@@ -247,8 +275,9 @@ def test_a_salvage_after_a_turn_is_in_doubt_until_the_others_have_taught_again()
     salvaged = record_after(merge(1, turns=turns), merge(2))
     leader = Leader(JOB, 2, Record(), 1, ["server"], "model", 0, salvage=salvaged)
     leader.set_roster(frozenset("ab"))
-    leader.evaluator.note_doubt(salvaged.accounts)
-    assert replace(salvaged, number=1).handover(leader.history).is_doubted
+    leader.from_shard("server", Copied(""), 0)
+    record = leader.open.record
+    assert record.turns == turns and record.handover(record.history).is_doubted
 
 
 def test_nothing_is_offered_without_its_log_lines_until_a_later_cut_is_committed():

@@ -15,7 +15,7 @@ from splitlap.client.learner import Learner
 from splitlap.job import Job
 from splitlap.protocol import generation
 from splitlap.protocol.leader.core import Leader
-from splitlap.protocol.lifecycle.commands import Open
+from splitlap.protocol.lifecycle.commands import Save
 from splitlap.server.collective import Collective, CollectiveError
 from splitlap.server.copies import Copies
 from splitlap.server.member import Member
@@ -62,7 +62,7 @@ def start(words, then=main):
         now["fate"] = next_death()  # so that two deaths in exchanges end two generations
         if next_death() == RETURN and begun.salvage:
             (run / MISSED).touch()
-            if begun.salvage.offer.is_planned and folder.name not in begun.salvage.holders:
+            if begun.salvage.is_planned and folder.name not in begun.salvage.holders:
                 (run / RETURN).touch()
 
     def merged(self, *given, real=Member._merged):
@@ -94,7 +94,7 @@ def start(words, then=main):
         return await real(self, *given)
 
     async def apply(self, step, real=Watch.apply):
-        if isinstance(step, Open) and step.salvage:
+        if isinstance(step, Save) and step.is_salvage:
             die(COMMITTING)
         await real(self, step)
 

@@ -31,8 +31,8 @@ def with_planned_stops(words):
             revoke(Cluster.open(run / "cluster"), servers[-1])
             request_stop(run)
 
-    def close(self, merge, cut=False):
-        real_close(self, merge, cut)
+    def close(self, merge, barrier=False):
+        real_close(self, merge, barrier)
         if self.batching.total("results") and self.generation not in has_acted:
             has_acted.add(self.generation)
             threading.Thread(target=act, args=[self.servers]).start()

@@ -25,9 +25,9 @@ def with_notes_of_where_checkpoints_lie(words):
         largest = max(tensors, key=torch.numel)
         (folder.parents[1] / f"on-disk-{is_in_a_file_under(folder, largest)}").touch()
 
-    def remember(self, reference, saved, rest, real=Copies.remember):
+    def remember(self, reference, saved, *more, real=Copies.remember, **named):
         note([saved.server]), note(saved.optimizer.values())
-        real(self, reference, saved, rest)
+        real(self, reference, saved, *more, **named)
 
     def share(self, reference, files, real=Copies.share):
         for data in (data for name, data in files.items() if name.endswith(TENSORS)):

@@ -24,12 +24,10 @@ def complete_through(lab, job, deaths, entry):
     assert all((lab.out / each).exists() for each in deaths)
     assert summary.rollbacks == 0
     assert not audit_folder(lab.out).has_gaps
-    for resume in lab.salvages():
-        shares = (
-            x for x in lab.events("server-*", "share") if x["generation"] < resume["generation"]
-        )
-        last = max(x["merges"] for x in shares if x["made_in"] == resume["salvaged_from"])
-        assert resume["salvaged_merges"] >= last - 1
+    for commit in lab.salvages():
+        shares = lab.events("server-*", "share")
+        last = max(x["merges"] for x in shares if x["generation"] < commit["generation"])
+        assert commit["merges"] >= last - 1
     return summary
 
 
@@ -45,18 +43,21 @@ def assert_each_counts_once(lab, job):
 
 
 @pytest.mark.parametrize(
-    ("deaths", "salvages", "entry"),
+    ("deaths", "entry"),
     [
-        ((mortals.IN_MERGE, mortals.COMMITTING, mortals.RETURN), 1, "start_with_known_gradients"),
-        ((mortals.IN_EXCHANGE, mortals.STORING), 2, "start_with_loans"),
+        (
+            (mortals.IN_MERGE, mortals.COMMITTING, mortals.RETURN),
+            "mortals:start_with_known_gradients",
+        ),
+        ((mortals.IN_EXCHANGE, mortals.STORING), "mortals:start_with_loans"),
     ],
     ids=["leaders", "lenders"],
 )
-def test_each_micro_batch_counts_once_though_a_survivor_dies_too(lab, deaths, salvages, entry):
+def test_each_micro_batch_counts_once_though_a_survivor_dies_too(lab, deaths, entry):
     lab.write_notes(offices=3, notes=10)
     job = lab.job(*COUNTABLE, NO_CUTS, "local.servers=5", "train.batch=4", "train.max_lag=2")
-    complete_through(lab, job, deaths, f"mortals:{entry}")
-    assert len(lab.salvages()) == salvages
+    complete_through(lab, job, deaths, entry)
+    assert len(lab.salvages()) == 1
     assert_each_counts_once(lab, job)
     for kept in lab.out.glob(f"nodes/*/{OTHERS_NAME}"):
         kept.unlink()
@@ -71,18 +72,17 @@ def real_recipe(lab, servers):
     return lab.job(*CUTS, NO_CUTS, *keys, f"local.servers={servers}")
 
 
-def missed_by_the_moments(lab, resume):
-    """Returns the versions that they lack, in the first checkpoint after that salvage."""
-    saved = load_checkpoint(lab.out, resume["checkpoint"] + 1)
-    return saved.record.version - saved.optimizer.get("steps", 0)
+def assert_moments_are_fresh(lab):
+    (commit,) = lab.salvages()
+    steps = load_checkpoint(lab.out, commit["checkpoint"]).optimizer["steps"]
+    assert 8 * (commit["version"] - steps) <= load_checkpoint(lab.out).record.version
 
 
 def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
     summary = complete_through(lab, real_recipe(lab, 4), [mortals.IN_MERGE], "mortals:start")
-    (resume,) = lab.salvages()
-    assert resume["checkpoint"] == 0
+    assert [each["checkpoint"] for each in lab.salvages()] == [1]
     assert summary.loss_after < summary.loss_before - 0.1
-    assert 8 * missed_by_the_moments(lab, resume) <= load_checkpoint(lab.out).record.version
+    assert_moments_are_fresh(lab)
 
 
 def test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments(lab):
@@ -91,4 +91,6 @@ def test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments(lab):
     status = read_status(lab.out)
     assert (status.rollbacks, status.salvages) == (0, 2)
     assert b"_salvages 2.0" in prometheus_text(status)
-    assert all(missed_by_the_moments(lab, x) >= mortals.MERGES_A_LIFE for x in lab.salvages())
+    for commit in lab.salvages():
+        saved = load_checkpoint(lab.out, commit["checkpoint"])
+        assert saved.optimizer.get("steps", 0) < commit["version"]

@@ -36,5 +36,5 @@ def test_a_salvage_after_an_unlogged_commit_loses_nothing_and_passes_the_audit(l
     torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
     unlogged = int((lab.out / "crashed").read_text())
     commits = {line["checkpoint"]: line for line in lab.events("server-*", "commit")}
-    assert unlogged not in commits and lab.salvages()[0]["checkpoint"] == unlogged
+    assert unlogged not in commits and commits[unlogged + 1]["salvaged"]
     assert audit_folder(lab.out).violations == []

@@ -69,9 +69,7 @@ class Lab:
         return summary
 
     def salvages(self):
-        """Lists a `resume` line of each generation that went on from a failed one's work."""
-        lines = (x for x in self.events("server-*", "resume") if x.get("planned") is False)
-        return [line for _, line in sorted({x["generation"]: x for x in lines}.items())]
+        return [line for line in self.events("server-*", "commit") if line.get("salvaged")]
 
     def failures(self, summary):
         """Counts the generations that ended with unsaved work, whether or not some was salvaged."""

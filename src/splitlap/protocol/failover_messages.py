@@ -76,7 +76,8 @@ class Offer(Message, frozen=True):
     score_in_seconds: float = 0
     lines: Retired = None
     rounding: str = ""  # a digest of the block that offices hold, in which processors may differ
-    is_planned: bool = False  # its generation ended there in good order
+    unsaved_seconds: float = 0  # that its work took, and would take again
+    last_of: tuple[str, ...] = ()  # the members of its generation, if that was to end there
 
 
 class Salvage(msgspec.Struct, frozen=True):
@@ -84,6 +85,7 @@ class Salvage(msgspec.Struct, frozen=True):
 
     offer: Offer
     holders: tuple[str, ...]  # the members that have it
+    is_planned: bool  # or else something has failed, and it must be committed before any work
 
 
 class Veto(Message, frozen=True):

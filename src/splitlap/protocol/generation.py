@@ -13,7 +13,7 @@
   try. None may do better, and each try gives up unsaved work, so it does so ever less often.
 - Any broken link between members ends the generation, and the next starts from the newest
   committed checkpoint. There is no other way to start, so every crash exercises it. If they can,
-  the survivors bring along their work since then, up to their last whole merge (`salvage.py`).
+  the survivors first commit their last whole merge as that checkpoint (`salvage.py`).
 - A change that can wait (a server joins, leaves or sits out, the job's settings change) drains
   the tier and commits first. While nothing can be saved it is put off, even once the drain has
   begun, or it would stop training. A large job's save is dear, so where no server is going away
@@ -58,6 +58,7 @@ HEAD_START_SECONDS = 1.0
 WARM_GATHER_SECONDS = 1.0  # since the last arrival
 LAST_GATHER_SECONDS = 0.35  # likewise, if only one is missing after a failure: it has died
 COLD_GATHER_SECONDS = 20.0
+SALVAGE_SECONDS, SALVAGE_SAVES = 5.0, 3  # for its copies: the sum of the two
 STEER_SECONDS = 1.0
 RIVAL_SECONDS = REGISTRY_SILENCE_SECONDS + COLD_GATHER_SECONDS  # to stand down, after an outage
 LONELY_SECONDS = 6.0
@@ -114,6 +115,9 @@ class Failover(Core):
         self._most_are_late = False  # for this gathering
         self._reached_at = -inf  # when its leader, or most of its members, last got through to it
         self._offers: dict[str, f.Offer | f.Veto | None] = {}
+        self._uncopied: f.Offer | None = None  # a salvage whose copies all are waiting for
+        self._given_up: tuple[int, str] | None = None  # the last one that got none in time
+        self._led_since = now
         self._stalls = Stalls(name, now)
         self._parting_since = inf  # a member is to go
         self._joining_since = inf
@@ -305,7 +309,7 @@ class Failover(Core):
         if self.phase == "leading":
             self._began_upgraded = upgraded
             self.leader, self._stalls = leader, Stalls(self.name, now)
-            self._steer_at = self._accompanied_at = now
+            self._steer_at = self._accompanied_at = self._led_since = now
             leader.cadence.expect(self._save_seconds)
 
     def replicate(self, checkpoint: int, now: float) -> None:
@@ -349,6 +353,8 @@ class Failover(Core):
             self._line_up([self.name, *others])
         if self.leader is not None and self.replication.checkpoint is not None:
             self._replicate()
+        if self.leader is not None and self._uncopied:
+            self._watch_salvage(self._uncopied)
         if self.leader is not None:
             self._count_stalls()
         if self.leader is not None and now >= self._steer_at:
@@ -500,12 +506,27 @@ class Failover(Core):
         self._heard_at = dict.fromkeys(members, self.now)
         if self._loading - self._together:
             self._departure_at = self.now
-        self.emit(f.Open(members, choose(self._offers, members)))
+        unbroken = self.lineup.unbroken | ({self.name} if self._was_member else set())
+        salvage, self._uncopied = choose(self._offers, members, unbroken), None
+        if salvage and not salvage.is_planned:
+            if self._is_short or self._given_up == (salvage.offer.version, salvage.offer.digest):
+                salvage = None
+            else:
+                self._uncopied = salvage.offer
+        self.emit(f.Open(members, salvage))
+
+    def _watch_salvage(self, offer: f.Offer) -> None:
+        """Waits for its copies as long as its work took, which is what a rollback costs."""
+        patience = max(SALVAGE_SECONDS + SALVAGE_SAVES * self._save_seconds, offer.unsaved_seconds)
+        if self._is_short or self.now > self._led_since + patience:
+            self._given_up = offer.version, offer.digest
+            self.end("the survivors' work could not be saved in time", self.now)
 
     def _replicate(self) -> None:
         self._ask_to_store()
         if self.replication.is_done:
             self.emit(f.Replicated(tuple(self.replication.holders)))
+            self._uncopied = None
             self.replication.end()
 
     def _ask_to_store(self) -> None:

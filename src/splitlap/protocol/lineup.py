@@ -61,6 +61,11 @@ class Lineup:
         self._probes.pop(server, None)
         self._cut_off.pop(server, None)
 
+    @property
+    def unbroken(self) -> set[str]:
+        """Those that are here, and have not restarted since they were members."""
+        return self.linked & self._former
+
     def excluded(self, now: float) -> dict[str, str]:
         """Returns the servers that sit out, with the reasons."""
         terms = {server: why for server, (until, why) in self._terms.items() if now < until}

@@ -1,4 +1,4 @@
-"""How a generation goes on from the last one's last whole merge, which no disk has yet.
+"""How a generation goes on from the last one's last whole merge.
 
 1. At a merge, both blocks hold exactly what the ledger shows, as at a barrier. So the leader
    tells every server each merge's changes to the ledger, and each keeps the last merge for which
@@ -7,19 +7,22 @@
    recovery has come since, and the newest checkpoint lacks some of its work.
 3. The new leader takes the newest merge on which two survivors agree: the *salvage*. It takes none
    if two differ on one merge, or if any has seen the weights blow up or differ.
-4. The generation begins from the salvage at once, and a member that lacks it gets it from another.
-   Its work is not saved until that generation's first checkpoint, and is offered again till then.
+4. The members of the next generation meet, and one that lacks the salvage gets it from another.
+   After a crash everyone must resume from a saved step. So they commit it as their first
+   checkpoint, and only then let any office in. If its copies take longer than its work did, the
+   generation ends, and the next starts from the last checkpoint instead.
 5. The optimizers' moments are sharded, so a salvage has those that were last gathered. Over the
    whole job, they may miss only one version in `VERSIONS_FOR_EACH_MISSED`. A merge gathers them if
    it could not be salvaged otherwise, which in a long job is hardly ever.
 6. A large job regroups in the same way to take a server in, or to leave a slow one out. It drains
-   into a *last* merge, and ends the generation once every member has that whole.
+   into a *last* merge, and ends the generation once every member has that whole. If none of them
+   has failed since, the salvage is *planned*: training goes on at once, and a checkpoint follows.
 
 See journal/server-loss.md and journal/regrouping-from-memory.md.
 """
 
 from collections import Counter, deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Generic, NamedTuple, TypeVar
 
 from splitlap.job import Train
@@ -139,10 +142,17 @@ class Unsaved(Generic[T]):
             )
         return record if record.version > base.version and record.work != base.work else None
 
-    def offer(self, record: Record, digest: str, rounding: str = "") -> f.Offer:
-        wait = self.merged.score_in_seconds if self.merged else 0
-        is_planned = bool(self.merged and self.merged.is_last)
-        return f.Offer(record.version, digest, None, self.servers, wait, None, rounding, is_planned)
+    def offer(self, record: Record, base: Record, digest: str, rounding: str = "") -> f.Offer:
+        return f.Offer(
+            record.version,
+            digest,
+            reference=None,
+            servers=self.servers,
+            score_in_seconds=self.merged.score_in_seconds if self.merged else 0,
+            rounding=rounding,
+            unsaved_seconds=record.seconds - base.seconds,
+            last_of=self.merged.last_of if self.merged else (),
+        )
 
     @property
     def _may_go_on(self) -> bool:
@@ -163,13 +173,16 @@ class Unsaved(Generic[T]):
             self._lines, self._line_bytes, self._lines_at_barrier = [None], 0, 0
         if merged.is_barrier:
             self._lines_at_barrier = len(self._lines)
-        return Ready(self._may_go_on and not self.is_doubted) if merged.is_last else None
+        return Ready(self._may_go_on and not self.is_doubted) if merged.last_of else None
 
 
 def choose(
-    answers: Mapping[str, f.Offer | f.Veto | None], members: Sequence[str]
+    answers: Mapping[str, f.Offer | f.Veto | None], members: Sequence[str], unbroken: Set[str]
 ) -> f.Salvage | None:
-    """Applies rule 3 to each server's answer. One of the next `members` must have the merge."""
+    """Applies rule 3 to each server's answer. One of the next `members` must have the merge.
+
+    The `unbroken` servers are here, and have not restarted since they were members.
+    """
     if any(isinstance(each, f.Veto) for each in answers.values()):
         return None
     offers = {server: each for server, each in answers.items() if isinstance(each, f.Offer)}
@@ -182,7 +195,7 @@ def choose(
         return None
     best = max(agreed, key=lambda each: each.version)
     same = (x for x in own if (own[x].version, own[x].rounding) == (best.version, best.rounding))
-    return f.Salvage(best, tuple(same))
+    return f.Salvage(best, tuple(same), bool(best.last_of) and unbroken >= set(best.last_of))
 
 
 def salvage_fields(start: Record, salvage: f.Salvage) -> dict[str, int]:
@@ -191,7 +204,7 @@ def salvage_fields(start: Record, salvage: f.Salvage) -> dict[str, int]:
         "salvaged_from": start.generation,
         "salvaged_version": start.version,
         "salvaged_merges": start.merges,
-        "planned": salvage.offer.is_planned,
+        "planned": salvage.is_planned,
     }
 
 

@@ -268,13 +268,13 @@ class Merged(Message, frozen=True):
     tokens: int
     seconds: float
     is_barrier: bool
-    may_save: bool  # the leader has seen no divergence
+    may_save: bool  # no verdict or score forbade a barrier here
     score_in_seconds: float
     shifts: Retired = None
     accounts: dict[str, Account] = field(default_factory=dict)  # those that have changed
     lines: dict[str, bytes] = field(default_factory=dict)  # by server
     turns: dict[str, Turns] = field(default_factory=dict)  # those that have changed
-    is_last: bool = False  # of a generation that hands it on. The answer is `Ready`
+    last_of: tuple[str, ...] = ()  # the members, if they are to hand it on. Each answers `Ready`
 
 
 class Committed(Message, frozen=True):

@@ -23,7 +23,7 @@ from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle import endings
 from splitlap.protocol.lifecycle.commands import Arrive, Close, End, Open, Save, Score
-from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back
+from splitlap.protocol.lifecycle.retention import may_give_up, may_take_back, pinned_by_salvage
 from splitlap.protocol.messages import Message
 from splitlap.protocol.status import Ending, Status
 from splitlap.server.copies import Copies, Files, without_tensors
@@ -121,7 +121,7 @@ async def open_generation(
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
-    return replace(begin, salvage=salvage)
+    return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 
 def _save(kept: Kept, job: Job, record: Record, history: History, pinned: Iterable[int]) -> Save:
@@ -175,6 +175,7 @@ class Committer:
             begin.upgraded,
             holds_sum(begin.job, start),
             member.salvage,
+            bool(begin.salvage and begin.salvage.is_planned),
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
         self.poller = Poller(self._poll)
@@ -284,7 +285,9 @@ class Committer:
         self, reference: Reference, holders: tuple[str, ...], effect: Persist
     ) -> None:
         kept, history = Kept(reference, holders), self.leader.history
-        await self.watch.apply(_save(kept, self.job, effect.record, history, effect.keep))
+        judged = pinned_by_salvage(self.watch.own_commit) if effect.is_salvage else set()
+        save = _save(kept, self.job, effect.record, history, effect.keep | judged)
+        await self.watch.apply(replace(save, is_salvage=effect.is_salvage))
 
     async def _keep_scores(self) -> None:
         async with self._swapping:

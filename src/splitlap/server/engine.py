@@ -158,6 +158,8 @@ class Engine:
                 salvage_fields(salvaged.record, begin.salvage) if salvaged and begin.salvage else {}
             ),
         )
+        if salvaged and begin.salvage and not begin.salvage.is_planned:
+            member.save_start(start, salvaged.at)
         _log.info(
             "Generation %d begins at checkpoint %d%s with %s, led by %s.",
             begin.generation,

@@ -163,6 +163,19 @@ class Member:
         self._measured_at = (time.monotonic(), lanes.busy_seconds)
         self._waits: Waits = {}
 
+    def save_start(self, start: Contents, at: AtMerge) -> None:
+        """Takes a salvage for a barrier. It needs no step, and its moments have been gathered."""
+
+        def copy() -> AtBarrier:
+            blocks = self._in_room({"client": start.client, "server": start.server})
+            above, below = start.optimizer, start.client_optimizer
+            return AtBarrier(blocks["server"], above, blocks["client"], below, *at.digests)
+
+        self.log_heads.before_barrier()
+        self.log.write("cut", self.generation, checkpoint=self._begin.next_checkpoint)
+        self.at_barrier = self._run(self._merger, None, copy)
+        self.poller.spawn(self._report_copied(self.at_barrier))
+
     def link_to_others(self, credentials: Credentials, job: str) -> None:
         self.loans = LoanLinks(self.shard, self.poller, credentials, job, self._answered)
 

@@ -52,6 +52,7 @@ class Begin(Message, frozen=True):
     secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
     upgraded: bool = False  # see `Rollout.is_upgraded`. If so, every node has the newest formats
     salvage: f.Salvage | None = None  # work since `start`, from which it goes on
+    next_checkpoint: int = 0
 
 
 class Sealed(Message, frozen=True):

@@ -104,7 +104,7 @@ def make_offer(
         return None  # nothing tells which of another package's tensors hold gradients
     ledger = hashlib.sha256(msgspec.json.encode(record.accounts, order="sorted")).hexdigest()
     weights, rounding = at.digests
-    return unsaved.offer(record, ledger + weights, rounding), Salvaged(record, at)
+    return unsaved.offer(record, base, ledger + weights, rounding), Salvaged(record, at)
 
 
 def shared_out(

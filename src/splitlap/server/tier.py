@@ -16,7 +16,6 @@ from splitlap.protocol.effects import Effect, Log
 from splitlap.protocol.generation import LEASE_SECONDS, Failover
 from splitlap.protocol.ledger import Account, Record
 from splitlap.protocol.messages import Ended, Message
-from splitlap.protocol.replication import COPIES
 from splitlap.protocol.salvage import Unsaved
 from splitlap.protocol.shard import kept
 from splitlap.protocol.tier_messages import Copied
@@ -402,7 +401,7 @@ class Tier:
         if not (last and own and begin.salvage and self.name in begin.salvage.holders):
             return None
         record, lines = own.record, last.lines()
-        if lines and self.name in begin.salvage.holders[:COPIES]:
+        if lines:
             place = self.watch.folder, record.generation, record.number + 1
             self.copies.write_ahead(lambda: keep_stranded(*place, lines_up_to(record, lines), True))
         self._unsaved = Unsaved(origin_of(begin), len(begin.members), record, own.at)

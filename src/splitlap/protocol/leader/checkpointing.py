@@ -54,6 +54,7 @@ class OpenCheckpoint:
     turns: dict[str, Turns] = field(default_factory=dict)
     digests: dict[str, str] = field(default_factory=dict)
     record: Record | None = None
+    is_salvage: bool = False  # so it is the generation's start, and has had no barrier
     is_last: bool = False  # its merge waits for no more text
     steps_held_sum: bool = False  # so its weights are new, even with no new work
 

@@ -73,9 +73,11 @@ class Leader(Core):
         upgraded: bool = True,
         holds_sum: bool = False,
         salvage: Record | None = None,
+        is_planned: bool = False,
     ) -> None:
         """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
+        Unless that `is_planned`, no office is let in before it has been committed.
         `gathered_seconds` is how long earlier generations have waited since the resume.
         """
         super().__init__()
@@ -127,6 +129,9 @@ class Leader(Core):
         self._has_results, self._servers_limit = False, True
         self._plan_at = self._swept_at = self._began_at = self._follow_at = now
         self._all_saved_at = now  # when a barrier would last have had no whole step to save
+        self._claims: list[tuple[str, t.Claim]] = []  # that wait for the salvage's commit
+        if salvage and not is_planned:
+            self._open_checkpoint(is_salvage=True)
 
     @property
     def seconds(self) -> float:
@@ -151,6 +156,10 @@ class Leader(Core):
     @property
     def _whole_batch(self) -> int:
         return self.job.train.batch or len(self.measures.roster)
+
+    @property
+    def _is_salvaging(self) -> bool:
+        return self.open is not None and self.open.is_salvage
 
     @property
     def is_about_to_commit(self) -> bool:
@@ -201,6 +210,10 @@ class Leader(Core):
                 self._take_closed(server, message)
             case t.Claim(link=link) if self.finished:  # it may bring text that the ending lacks
                 self.emit(ToShard(server, t.Deny(link, "the generation is over", for_good=False)))
+            case t.Claim() if (
+                self._is_salvaging
+            ):  # *saved*: after a crash, all resume from a commit
+                self._claims.append((server, message))
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
@@ -272,7 +285,8 @@ class Leader(Core):
         if len(checkpoint.digests) == len(self.servers):
             self.evaluator.note_doubt(checkpoint.accounts)
             record = checkpoint.assemble(self.generation, self.measures, self.history)
-            self.emit(Persist(record, set(checkpoint.digests.values()), self.evaluator.fallbacks))
+            digests, keep = set(checkpoint.digests.values()), self.evaluator.fallbacks
+            self.emit(Persist(record, digests, keep, checkpoint.is_salvage))
 
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
         self.measures.attendance.dismiss(dismissed)
@@ -339,6 +353,11 @@ class Leader(Core):
         self.cadence.note_commit(now - checkpoint.barrier_at)
         self.measures.note_commit(record)
         self.rounds.review()
+        if checkpoint.is_salvage:  # it is scored as any start is, once the offices are back
+            self.log("commit", **commit_fields(record), salvaged=True)
+            while self._claims:
+                self.directory.claim(*self._claims.pop(0), now)
+            return
         self._move_clients()
         if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
@@ -361,7 +380,7 @@ class Leader(Core):
 
     def poll(self, now: float) -> list[Effect]:
         self._note_time(now)
-        if self._excuses_absence:
+        if self._excuses_absence or self._is_salvaging:
             self.evaluator.note_kept_out(now)
             if self.measures.started_at is None:  # so the wait for the offices begins again
                 self._began_at = now
@@ -392,7 +411,9 @@ class Leader(Core):
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not is_halted and self.measures.are_enough(self.directory.owners)
         self.measures.run_clock(may_train, paused)
-        absence = 0 if is_halted or self._excuses_absence else elapsed - paused
+        absence = (
+            0 if is_halted or self._excuses_absence or self._is_salvaging else elapsed - paused
+        )
         self._take_attendance(absence)
         self.rounds.review(absence, self._is_at_rest())
         self._servers_limit = servers_limit(
@@ -535,15 +556,9 @@ class Leader(Core):
     def _can_save(self, ending: Exit | None) -> bool:
         if ending == "diverged":
             return self.open is None and not self.evaluator.scoring
-        if self._has_salvage and not ending and self._awaits_scorers():
+        if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
             return False
         return self.open is None and not self.evaluator.holds_up_barrier(self.now)
-
-    def _awaits_scorers(self) -> bool:
-        """Tells whether offices may yet score the checkpoint that a salvage's will replace."""
-        must_score = self.evaluator.is_at_scored_start or not self.measures.record.trained
-        owes_score = self._start_unscored and must_score and self.measures.started_at is None
-        return owes_score or self._awaits_offices()
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
         batching, train, now = self.batching, self.job.train, self.now
@@ -630,7 +645,7 @@ class Leader(Core):
 
     def _is_barrier_due(self, has_work: bool) -> bool:
         if self._has_salvage:
-            return not self._awaits_scorers()
+            return not self._awaits_offices()
         for_a_score = self.evaluator.wants_checkpoint()
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
 
@@ -756,25 +771,28 @@ class Leader(Core):
         self.batching.close(self.batch)
         if merge:
             self._merge_ledger.close(self._merged(barrier), self.directory.accounts)
-        if number is not None:
-            accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
-            self.open = OpenCheckpoint(
-                number,
-                self.version,
-                self.merges,
-                self.now,
-                accounts,
-                tokens,
-                dict(self.measures.crew.turns.by_office),
-                is_last=is_last,
-                steps_held_sum=is_last and self.holds_sum,
-            )
-            self._next_checkpoint, self._all_saved_at = number + 1, self.now
+        if barrier:
+            self._open_checkpoint(is_last=is_last)
             self._start_unscored &= self.measures.started_at is None
-            self._work_at_barrier = self._folded_at_barrier = 0
-            self._has_salvage = False
             self.evaluator.note_barrier(self.now)
-            self.cadence.count_from(self.version, self.now)
+
+    def _open_checkpoint(self, is_salvage: bool = False, is_last: bool = False) -> None:
+        self.open = OpenCheckpoint(
+            self._next_checkpoint,
+            self.version,
+            self.merges,
+            self.now,
+            dict(self.directory.accounts),
+            self.measures.tokens_before,
+            dict(self.measures.crew.turns.by_office),
+            is_salvage=is_salvage,
+            is_last=is_last,
+            steps_held_sum=is_last and self.holds_sum,
+        )
+        self._next_checkpoint, self._all_saved_at = self._next_checkpoint + 1, self.now
+        self._work_at_barrier = self._folded_at_barrier = 0
+        self._has_salvage = False
+        self.cadence.count_from(self.version, self.now)
 
     def _send_close(self, merge: bool, barrier: int | None) -> None:
         crew, trips = self.measures.crew, self.batching.total("done")
@@ -817,16 +835,18 @@ class Leader(Core):
     def _merged(self, is_barrier: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""
         measures, evaluator, now = self.measures, self.evaluator, self.now
+        must_score = evaluator.is_at_scored_start or not measures.record.trained
+        owes_score = evaluator.holds_up_barrier(now) or (self._start_unscored and must_score)
         return t.Merged(
             self.version,
             self.merges,
             measures.tokens_before,
             measures.seconds,
             is_barrier,
-            not self.has_diverged,
+            not (owes_score or self.has_diverged),
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
             turns=dict(measures.crew.turns.by_office),
-            is_last=bool(self._unready),
+            last_of=tuple(self.servers) if self._unready else (),
         )
 
     def _wrap_up(self, ending: Exit) -> None:

@@ -23,6 +23,7 @@ class Persist(Effect):
     record: Record
     digests: set[str]  # of the servers' weights, which must all be one
     keep: set[int]  # older checkpoints that a job which diverges may go back to
+    is_salvage: bool = False
 
 
 @dataclass(slots=True)

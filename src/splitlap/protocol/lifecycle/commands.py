@@ -98,6 +98,7 @@ class Save(Struct, frozen=True):
     spared: frozenset[int]  # those that a later verdict may hand over
     has_work: bool
     model: Handover | None = None  # by default this one
+    is_salvage: bool = False
 
 
 class Score(Struct, frozen=True):
@@ -237,7 +238,6 @@ def _step(state: State, step: Step) -> Commit:
                 model=step.model,
                 shape=step.shape,
                 rollbacks=commit.rollbacks + (has_failed and not salvage),
-                salvages=commit.salvages + bool(salvage and not salvage.is_planned),
                 running=True,
                 began_at=commit.began_at if commit.has_begun else step.at,
                 score_in_seconds=wait if is_unbroken else 0,
@@ -294,6 +294,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
         checkpoints=(*(each for each in older if each.number in pinned), *newer),
         verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,
+        salvages=commit.salvages + save.is_salvage,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,
     ).awaiting(commit.awaited)
