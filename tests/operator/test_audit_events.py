@@ -522,6 +522,39 @@ def test_a_salvage_does_not_hide_a_commit_that_was_never_logged():
     assert story.audit().broken == {"saved"}
 
 
+def story_of_a_salvage():
+    """Generation 2 goes on from merge 1 of generation 1, which no checkpoint has."""
+    story, end = Story(), line("salvage", 1, version=2)
+    again = begin(2, 0, 0) | {"salvaged_from": 1, "salvaged_version": 2, "salvaged_merges": 1}
+    story.record = replace(story.record, number=1, merged={"office": Ranges.below(4)})
+    story.logs = {
+        "server-0": [begin(1, 0, 0), end, again],
+        "server-1": [
+            begin(1, 0, 0),
+            *(each for seq in range(3) for each in trip(1, seq, seq)),
+            line("fold", 1, client="office", merge=1, base=0, seqs=[0, 2]),
+            end,
+            again,
+            *(each for seq in (2, 3) for each in trip(2, seq, seq)),
+            line("fold", 2, client="office", merge=2, base=1, seqs=[2, 4]),
+            commit(2, 1, 4, 4, [0, 4]) | {"merges": 2},
+        ],
+    }
+    return story
+
+
+def test_a_checkpoint_has_the_work_of_the_salvage_that_its_generation_began_from():
+    report = story_of_a_salvage().audit()
+    assert not report.violations and not report.has_gaps
+
+    (story := story_of_a_salvage()).logs["server-1"].extend(trip(2, 1, 4))
+    assert story.audit().broken == {"once"}
+    (story := story_of_a_salvage()).remove("server-1", "fold", 1)
+    assert story.audit().broken == {"saved"}
+    (story := story_of_a_salvage()).remove("server-0", "salvage", 1)
+    assert story.audit().has_gaps
+
+
 @pytest.mark.parametrize("was_cut", [True, False])
 def test_a_power_loss_may_take_a_commit_and_the_next_generation_from_the_logs(was_cut):
     story = Story()

@@ -148,21 +148,23 @@ def test_too_few_survivors_for_three_copies_roll_back_at_once(servers, rollbacks
     world = with_unsaved_work(world_of(servers))
     died_at = world.clock.now
     world.tier.crash(members(world)[rank], 100)
-    assert times(run(world, died_at + 10), "accept", generation=2)[0] < died_at + 2
+    run(world, died_at + 10)
+    assert max(times(world, "resume") + times(world, "commit", salvaged=True)) < died_at + 2
     assert world.tier.rollbacks == rollbacks
 
 
 @pytest.mark.parametrize(("fault", "seconds"), [("fill_disk", 2), ("busy_disk", 8)])
 def test_survivors_whose_disks_fail_roll_back_and_train_on(fault, seconds):
-    world = run(world_of(4), 20)
+    world = with_unsaved_work(world_of(4))
+    died_at = world.clock.now
     getattr(world.tier, fault)(members(world)[2], 100)
     world.tier.crash(members(world)[1], 100)
-    assert times(run(world, 40), "resume", rollback=True)[-1] < 20 + seconds
+    assert times(run(world, 40), "resume", rollback=True)[-1] < died_at + seconds
     assert world.tier.rollbacks == world.tier.failures == 1
 
 
 def test_a_late_copy_of_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_number():
-    world = run(world_of(4), 20)
+    world = with_unsaved_work(world_of(4))
     number, slow = world.referee.newest.record.number + 1, members(world)[2]
     world.tier.busy_disk(slow, 15)
     world.tier.crash(members(world)[1], 100)

@@ -63,6 +63,8 @@ class History:
             self.chains[checkpoint.generation].checkpoints.append(checkpoint)
         for chain in self.chains.values():
             self._note_lost_tails(chain)
+            if chain.salvage and chain.checkpoints:
+                self._note_short_logs(chain.salvage)
 
     @property
     def has_every_leader(self) -> bool:
@@ -202,6 +204,13 @@ class History:
                 self.evidence.note_hole(name)
                 chain.whole = False
                 chain.has_leader &= name not in chain.members[:1]
+
+    def _note_short_logs(self, salvage: Salvage) -> None:
+        """Saved work came by way of that merge, so its generation's logs should all reach it."""
+        logged = self.evidence.generations.get(salvage.generation, Generation())
+        for name in logged.resumes:
+            if (name, salvage.version) not in logged.salvaged:
+                self.evidence.note_hole(name)
 
     def _blocks(self) -> Iterator[tuple[Block, dict[str, str], list[tuple[str, Life]]]]:
         """Each shared block, with the servers that sent it by digest, and those who adopted it.
