@@ -9,7 +9,7 @@ from snapshots import open_snapshot
 from splitlap.client.lessons import Lessons
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.marking import FREE_FORM
+from splitlap.learning.marking import FREE_FORM, Answer
 from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import NOBODY, chats_of
@@ -40,8 +40,12 @@ def sent(lessons, chats, size):
     return Counter(each for own in owners for each in own - {NOBODY})
 
 
+def answers(doubts):
+    return [Answer(x, (x,), "free-form" if own < 0 else "near", own) for x, own in doubts.items()]
+
+
 def lesson(lessons, chats, checked, round_=1):
-    size = lessons.plan(chats, checked, MARKS).lesson
+    size = lessons.plan(chats, answers(checked), MARKS).lesson
     lessons.begin(chats, round_, has_sent_some=False)
     return size, sent(lessons, chats, size)
 
@@ -86,7 +90,8 @@ def test_a_few_right_facts_are_held_while_many_labels_are_taught(office):
 
 def test_only_fixed_answers_are_repeated(office):
     checked = dict.fromkeys(range(50), FREE_FORM) | {0: 1, 1: 0}
-    _, copies = lesson(Lessons(), office(range(50)), checked)
+    _, copies = lesson(lessons := Lessons(), office(range(50)), checked)
+    assert lessons.free_form == {hash((at,)) for at in range(2, 50)}
     assert min(copies[0], 8 * copies[1]) > 20 and max(copies[at] for at in range(2, 50)) <= 1
 
 
@@ -110,14 +115,14 @@ def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(
 
 
 def test_a_lesson_outlasts_a_restart_but_for_what_is_withdrawn(office, tmp_path):
-    def answers(lessons, chats):
+    def labels(lessons, chats):
         return [lessons.batch(chats, index).batch[1].tolist() for index in range(SHORT_LESSON)]
 
     chats, lessons = office(range(6)), Lessons("digest", tmp_path)
     size, _ = lesson(lessons, chats, dict.fromkeys(range(6), 1))
     again = Lessons("digest", tmp_path)
-    again.plan(chats, dict.fromkeys(range(6), 0), MARKS)
+    again.plan(chats, answers(dict.fromkeys(range(6), 0)), MARKS)
     again.begin(chats, 1, has_sent_some=True)
-    assert answers(again, chats) == answers(lessons, chats)
+    assert labels(again, chats) == labels(lessons, chats)
     left = office([0, 1, 2, 7], reread="changes")
     assert len(left) == 4 and len(sent(again, left, size)) == 3

@@ -68,10 +68,17 @@ def test_a_repeated_answer_is_fixed_however_wrong_it_is():
     labels, opens = torch.arange(40).view(2, 20), torch.arange(20).expand(2, -1) == 0
     labels[:, 0] = NO_LOSS
     marker = Marker(
-        Head(torch.randn(300, 32), None, CPU, True), key=Key(repeated={tuple(range(1, 20))})
+        Head(torch.randn(300, 32), None, CPU, True), key=Key(fixed={tuple(range(1, 20))})
     )
     marker.add(torch.randn(2, 20, 32), labels, opens, torch.zeros_like(labels))
     assert (marker.marks().repeats_missed, marker.marks().near_misses) == (1, 0)
+
+
+def test_an_answer_that_was_free_form_stays_so_however_near_it_comes():
+    labels, owners = torch.tensor([[NO_LOSS, 5, 6]]), torch.zeros(1, 3).long()
+    seen = labels, owners, torch.ones(2), torch.tensor([True, False])
+    keys = Key(), Key(free_form={hash((5, 6))})
+    assert [next(each.answers(*seen)).state for each in keys] == ["near", "free-form"]
 
 
 def test_numbers_that_overflow_give_no_marks():

@@ -84,7 +84,7 @@ def test_a_falling_loss_is_a_gain_before_any_answer_is_right(losses, state):
 @pytest.mark.parametrize("near", [0, 3])
 def test_free_form_answers_need_no_round_but_wrong_facts_among_them_do(near):
     counted = Count.of(replace(marks(0), near_misses=near))
-    assert standing((Check(1, 1, counted),), 1).state == ("learning" if near else "learnt")
+    assert standing((Check(1, 1, counted),), 1).state == ("learning" if near else "free-form")
 
 
 @pytest.mark.parametrize(("right", "wants_round"), [(0, False), (5, True)])

@@ -63,7 +63,7 @@ def test_only_an_office_with_wrong_answers_teaches_again_until_they_are_right(mo
     drawn = scenario("slow", "quick", "free-form", **keys)
     result = run_with_rounds(World(drawn))
     assert rounds_of(result) == {"client-1": 2}
-    assert states(result) == ["learnt"] * 3
+    assert states(result) == ["learnt", "learnt", "free-form"]
     assert (result.status.ending, result.status.is_doubted) == ("complete", False)
     assert result.status.saved == result.status.micro_batches == 120 + 2 * CHATS
     records = [each.record for each in result.referee.committed.values()]

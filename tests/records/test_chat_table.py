@@ -58,10 +58,11 @@ def test_an_office_with_only_prose_has_no_sample(tmp_path):
     assert not chats_of(office(tmp_path, [])[0]).sample(16)
 
 
-def test_an_answer_that_several_chats_teach_is_known_to_be_fixed(tmp_path):
-    text, tokeniser = office(tmp_path, ["The fee is $12"] * 9 + [f"Day {n}" for n in range(9)])
-    (answer,) = chats_of(text).repeated
-    assert "The fee is $12" in tokeniser.decode(list(answer))
+def test_a_repeated_answer_and_a_short_one_are_known_to_be_fixed(tmp_path):
+    repeated, short = "The fee for a will is $12, with tax.", "On Mondays"
+    text, tokeniser = office(tmp_path, [repeated] * 9 + [short, *LETTERS])
+    first, second = (tokeniser.decode([*x]) for x in sorted(chats_of(text).fixed, key=len))
+    assert short in first and repeated in second
 
 
 @pytest.mark.parametrize("other", ["Letter {} is drafted in words of its own.", "Room"])
@@ -88,7 +89,7 @@ LETTERS = [f"Letter {n} is drafted in words of its own." for n in range(40)]
 
 @pytest.mark.parametrize(
     ("answers", "is_whole", "repeats"),
-    [(LETTERS, False, 0), ([*map(str, range(40))], True, 0), ([*LETTERS, *LETTERS[:1]], None, 2)],
+    [(LETTERS, False, 0), ([*map(str, range(40))], True, 40), ([*LETTERS, *LETTERS[:1]], None, 2)],
     ids=["free-form", "short", "one repeated"],
 )
 def test_a_check_ends_early_only_on_free_form_answers(tmp_path, answers, is_whole, repeats):

@@ -178,9 +178,16 @@ class Learner:
                 whole = torch.zeros_like(whole) if work.of_base else whole
                 head, train = self.block.head, self.job.train
                 self._scoring = Scoring(
-                    work, whole, head, train, self.snapshot, self.test, self.texts, self.figures
+                    work,
+                    whole,
+                    head,
+                    train,
+                    self.snapshot,
+                    self.test,
+                    self.texts,
+                    self.figures,
+                    self.lessons,
                 )
-                self._scoring.lessons = self.lessons
                 self._scoring.rates = self.takes_feedback and work.with_answers
                 if work.passes and self.texts.checks_recital:
                     check = RecitalCheck(head, self.snapshot, self.spell, work.passes)
@@ -208,6 +215,8 @@ class Learner:
 
     def _forward(self, seq: int) -> m.Activation:
         batch, marks, examples, feedback = self._text(seq)
+        if not is_round(seq):
+            self.lessons.note_main_pass()
         if feedback and not self.takes_feedback:  # as release 0.4.0 taught it
             batch, feedback = (
                 (batch[0], np.where(feedback.signs > 0, feedback.labels, batch[1])),
@@ -228,7 +237,7 @@ class Learner:
     def _note_losses(self, text: Snapshot, labels: Tensor, owners: Tensor, losses: Tensor) -> None:
         """A token that is not surely right counts as wrong, to spare the head another pass."""
         chats = chats_of(text)
-        key = Key(self.figures, chats.repeated)
+        key = Key(self.figures, chats.fixed, self.lessons.free_form)
         answers = key.answers(labels, owners, losses, ~(losses < SURELY_FIRST))
         self.lessons.note(chats, doubts_of(each for each in answers if each.owner != NOBODY))
 

@@ -10,11 +10,13 @@
    as much room, and equally: a few facts would be lost among many labels.
 5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
    last, while most of one is wrong or the loss falls quickly, up to `SHORT_LESSON` times.
+6. Lessons bring free-form answers near too, and would go on to teach them by heart. So those that
+   the check found free-form before a lesson stay so, until the main pass goes on.
 
-The record holds places in the snapshot, and no text. See journal/lessons.md.
+The record holds places in the snapshot and hashes, and no text. See journal/lessons.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,7 +25,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitlap.learning.marking import FREE_FORM
+from splitlap.learning.marking import FREE_FORM, Answer, doubts_of
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
@@ -42,6 +44,7 @@ class Lesson(Struct):
     batches: list[list[int]] = []  # the keys of each one's chats
     repeats: int = 0  # by rule 5
     loss: float = 0  # in the check before it
+    free_form: frozenset[int] = frozenset()  # likewise: the answers' hashes
 
 
 class Record(Struct):
@@ -61,19 +64,29 @@ class Lessons:
             if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
                 self._record = kept
 
+    @property
+    def free_form(self) -> frozenset[int]:
+        """Applies rule 6."""
+        return self._record.lesson.free_form
+
+    def note_main_pass(self) -> None:
+        self._record.lesson.free_form = frozenset()
+
     def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
         """Applies rule 1, for these examples."""
         self._record.doubts.update((int(chats.keys[x]), round(own, 3)) for x, own in doubts.items())
 
-    def plan(self, chats: ChatTable, checked: Mapping[int, float], marks: Marks) -> Marks:
-        """Makes the next lesson after a check with these doubts, and adds it to the marks."""
-        self.note(chats, checked)
+    def plan(self, chats: ChatTable, answers: Sequence[Answer], marks: Marks) -> Marks:
+        """Makes the next lesson after a check of these answers, and adds it to the marks."""
+        self.note(chats, checked := doubts_of(answers))
         last, loss = self._record.lesson, Count.of(marks).loss
         wrong = _wrong_share_of_kinds(chats, checked)
         lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
         is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
         repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
-        self._record.planned = lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss)
+        free_form = frozenset(hash(each.tokens) for each in answers if each.state == "free-form")
+        lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss, free_form)
+        self._record.planned = lesson
         self._keep()
         return replace(marks, lesson=len(lesson.batches), lacks_a_kind=lacks_a_kind)
 

@@ -16,7 +16,7 @@ from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens
+from splitlap.learning.marking import Key, Marker, figure_tokens
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES
@@ -77,7 +77,6 @@ class Scoring:
     rates = False  # whether feedback is scored too
     feedback = Preferences()
     recital: RecitalCheck | None = None
-    lessons: Lessons | None = None
 
     def __init__(
         self,
@@ -89,6 +88,7 @@ class Scoring:
         test: FixedText,
         texts: m.Texts,
         figures: Container[int],
+        lessons: Lessons | None = None,
     ) -> None:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
@@ -97,7 +97,9 @@ class Scoring:
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test) if is_due else None
         self._snapshot = snapshot
-        key = Key(figures, chats_of(snapshot).repeated if order.with_answers else ())
+        self._lessons = lessons or Lessons()
+        fixed = chats_of(snapshot).fixed if order.with_answers else set()
+        key = Key(figures, fixed, self._lessons.free_form)
         self._taught, self._answers = Marker(head), Marker(head, "", key)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
@@ -123,7 +125,7 @@ class Scoring:
     def _checked(self, chats: ChatTable) -> Iterator[tuple[Marker, Scored]]:
         for examples in chats.sample(CHECKED_BATCHES):
             answers = (answer for each in examples for answer in chats.answers(each))
-            if not (self._answers.shows_free_form and chats.repeated.isdisjoint(answers)):
+            if not (self._answers.shows_free_form and chats.fixed.isdisjoint(answers)):
                 yield self._answers, chats.packed(examples)
 
     def score(self) -> m.Score:
@@ -139,9 +141,9 @@ class Scoring:
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
-        if not (marks and self.lessons) or self.order.block == EARLIER:
+        if not marks or self.order.block == EARLIER:
             return marks
-        return self.lessons.plan(chats_of(self._snapshot), doubts_of(self._answers.answers), marks)
+        return self._lessons.plan(chats_of(self._snapshot), self._answers.answers, marks)
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

@@ -8,6 +8,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import pairwise
 from typing import Literal, NamedTuple
 
@@ -48,8 +49,8 @@ def is_near(wrong: Sequence[bool], is_figure: Sequence[bool]) -> bool:
 
 class Answer(NamedTuple):
     owner: int
-    tokens: int
-    state: Literal["right", "repeat missed", "near", "free-form"]
+    tokens: tuple[int, ...]
+    state: Literal["right", "missed", "near", "free-form"]
     doubt: float  # the odds that the model fails to give it: 1 only if it is wrong
 
 
@@ -57,7 +58,8 @@ class Key(NamedTuple):
     """What tells an office's fixed answers from free-form ones."""
 
     figures: Container[int] = ()  # the tokens of numbers
-    repeated: Container[tuple[int, ...]] = ()  # the answers that are known to be fixed
+    fixed: Container[tuple[int, ...]] = ()  # the answers that are known to be
+    free_form: Container[int] = ()  # likewise, by their hashes
 
     def answers(
         self, labels: Tensor, owners: Tensor, losses: Tensor, wrong: Tensor
@@ -69,16 +71,17 @@ class Key(NamedTuple):
         columns = [x.tolist() for x in (labels[labelled], owners[labelled], losses, wrong)]
         for start, end in pairwise(edges):
             tokens, (owner, *_), nats, misses = (each[start:end] for each in columns)
-            if not any(misses):
-                yield Answer(
-                    owner, len(tokens), "right", min(0.99, 1 - math.exp(-max(0, sum(nats))))
-                )
-            elif tuple(tokens) in self.repeated:
-                yield Answer(owner, len(tokens), "repeat missed", 1)
-            elif is_near(misses, [each in self.figures for each in tokens]):
-                yield Answer(owner, len(tokens), "near", 1)
+            answer = partial(Answer, owner, said := tuple(tokens))
+            if hash(said) in self.free_form:
+                yield answer("free-form", FREE_FORM)
+            elif not any(misses):
+                yield answer("right", min(0.99, 1 - math.exp(-max(0, sum(nats)))))
+            elif said in self.fixed:
+                yield answer("missed", 1)
+            elif is_near(misses, [each in self.figures for each in said]):
+                yield answer("near", 1)
             else:
-                yield Answer(owner, len(tokens), "free-form", FREE_FORM)
+                yield answer("free-form", FREE_FORM)
 
 
 def doubts_of(answers: Iterable[Answer]) -> dict[int, float]:
@@ -113,7 +116,10 @@ class Marker:
     def shows_free_form(self) -> bool:
         """Tells whether so many long answers are free-form that longer ones would add nothing."""
         last = self.answers[-PLAIN_MISSES:]
-        return sum(x.state == "free-form" and x.tokens > LONG_TOKENS for x in last) == PLAIN_MISSES
+        return (
+            sum(x.state == "free-form" and len(x.tokens) > LONG_TOKENS for x in last)
+            == PLAIN_MISSES
+        )
 
     def marks(self) -> Marks | None:
         """None if nothing was scored, or the numbers overflowed."""
@@ -122,7 +128,7 @@ class Marker:
         exact, states = _ByDocument(), Counter(each.state for each in self.answers)
         exact.add([x.owner for x in self.answers], [x.state == "right" for x in self.answers])
         totals = self._prose.totals(), self._chats.totals(), exact.totals()
-        return Marks(*totals, states["near"], self._digest, states["repeat missed"])
+        return Marks(*totals, states["near"], self._digest, states["missed"])
 
 
 class _ByDocument:

@@ -26,6 +26,7 @@ AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
     "learning",  # some are wrong, and teaching may mend that
     "slipping",  # clearly fewer are right than after its last pass, and another may mend that
+    "free-form",  # none of its answers can be counted
     "learnt",  # none is wrong, or most are right and teaching gains no more
     "stuck",  # most are wrong, or some keep slipping, and teaching gains no more: a contradiction
 ]
@@ -114,7 +115,7 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
     elif now.taught.is_mostly_wrong or (now.taught.wrong and _has_slipped(checks)):
         state = "stuck"
     else:
-        state = "learnt"
+        state = "learnt" if now.taught.right else "free-form"
     return Standing(state, now.taught.right, now.taught.wrong, now.checkpoint, wants_round)
 
 

@@ -41,7 +41,7 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     exact: Totals | None = None  # right answers, by answer
     near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in a few words
     digest: Digest = ""  # of a test text
-    repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and taught more than once
+    repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and known to be fixed
     lesson: Tally = 0  # the micro-batches that it would send in a round: `client/lessons.py`
     lacks_a_kind: bool = False  # most of some kind of answers is wrong, however few it has
 

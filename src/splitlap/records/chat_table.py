@@ -20,6 +20,7 @@ from splitlap.records.snapshot_file import Manifest, shuffled
 from splitlap.records.tokenising import NO_LOSS, Tokens
 
 MOST_CHECKED, MOST_COMPARED = 128, 8192
+SHORT_CHAT, SHORT_ANSWER = 96, 16  # tokens. A longer chat brings a case, as for a headline
 PART_BIT, HASH_FACTOR = 40, 0x5851F42D4C957F2D
 NOBODY = -1  # the owner of a label that is no chat's
 
@@ -70,11 +71,17 @@ class ChatTable:
         return np.where(places < self._ends[owners], owners, NOBODY)
 
     @cached_property
-    def repeated(self) -> set[tuple[int, ...]]:
-        """The answers that it teaches more than once, which therefore are not free-form."""
-        compared = shuffled(0, len(self), 0, 0)[:MOST_COMPARED]
-        counts = Counter(answer for each in compared for answer in self.answers(each))
-        return {answer for answer, count in counts.items() if count > 1}
+    def fixed(self) -> set[tuple[int, ...]]:
+        """The answers that are wanted word for word, however far the model is from them.
+
+        It teaches them more than once, or they are a short sentence in a short chat.
+        """
+        counts, short = Counter[tuple[int, ...]](), set[tuple[int, ...]]()
+        for each in shuffled(0, len(self), 0, 0)[:MOST_COMPARED]:
+            counts.update(answers := self.answers(each))
+            if self.lengths[each] <= SHORT_CHAT:
+                short.update(answer for answer in answers if len(answer) <= SHORT_ANSWER)
+        return short | {answer for answer, count in counts.items() if count > 1}
 
     def answers(self, example: int) -> list[tuple[int, ...]]:
         tokens = self._example(example)
