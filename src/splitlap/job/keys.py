@@ -127,7 +127,7 @@ class Model(Section, frozen=True, dict=True):
     name: str
     """A Hugging Face hub name or a folder. It is the only key that every job needs."""
     revision: str | None = None
-    """The base model's commit on the hub. Unset, it is the current one."""
+    """The base model's commit on the hub. Unset, it is the current one. It cannot change later."""
     client_layers: Count | Literal["auto"] | None = None
     """Layers that the offices run, usually 2. More spare the servers, and learn less from a token.
     `auto` picks what reaches a good model soonest."""
