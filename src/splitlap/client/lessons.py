@@ -5,16 +5,18 @@
 2. A chat's chance to be in the lesson is `COMPANY` times its doubt. So wherever labels are noisy,
    the right ones still outnumber the wrong.
 3. Any doubt may be out of date. So none is below the share of its kind that the check found wrong.
-4. An answer is learnt by the steps that have it. So a lesson that is too small for `SHORT_LESSON`
-   micro-batches repeats its fixed answers until it fills them. The worst kinds may fill as many by
-   themselves, so that a few facts are not lost among many labels.
+4. An answer is learnt by the steps that have it. So the worst kinds repeat their fixed answers
+   until they fill `SHORT_LESSON` micro-batches. Nothing else holds the other kinds, so those share
+   as much room, and equally: a few facts would be lost among many labels.
 5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
    last, while most of one is wrong or the loss falls quickly, up to `SHORT_LESSON` times.
+6. Lessons bring free-form answers near too, and would go on to teach them by heart. So those that
+   the check found free-form before a lesson stay so, until the main pass goes on.
 
-The record holds places in the snapshot, and no text. See journal/lessons.md.
+The record holds places in the snapshot and hashes, and no text. See journal/lessons.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,7 +25,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitlap.learning.marking import FREE_FORM
+from splitlap.learning.marking import FREE_FORM, Answer, doubts_of
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
@@ -42,6 +44,7 @@ class Lesson(Struct):
     batches: list[list[int]] = []  # the keys of each one's chats
     repeats: int = 0  # by rule 5
     loss: float = 0  # in the check before it
+    free_form: frozenset[int] = frozenset()  # likewise: the answers' hashes
 
 
 class Record(Struct):
@@ -61,19 +64,29 @@ class Lessons:
             if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
                 self._record = kept
 
+    @property
+    def free_form(self) -> frozenset[int]:
+        """Applies rule 6."""
+        return self._record.lesson.free_form
+
+    def note_main_pass(self) -> None:
+        self._record.lesson.free_form = frozenset()
+
     def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
         """Applies rule 1, for these examples."""
         self._record.doubts.update((int(chats.keys[x]), round(own, 3)) for x, own in doubts.items())
 
-    def plan(self, chats: ChatTable, checked: Mapping[int, float], marks: Marks) -> Marks:
-        """Makes the next lesson after a check with these doubts, and adds it to the marks."""
-        self.note(chats, checked)
+    def plan(self, chats: ChatTable, answers: Sequence[Answer], marks: Marks) -> Marks:
+        """Makes the next lesson after a check of these answers, and adds it to the marks."""
+        self.note(chats, checked := doubts_of(answers))
         last, loss = self._record.lesson, Count.of(marks).loss
         wrong = _wrong_share_of_kinds(chats, checked)
         lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
         is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
         repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
-        self._record.planned = lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss)
+        free_form = frozenset(hash(each.tokens) for each in answers if each.state == "free-form")
+        lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss, free_form)
+        self._record.planned = lesson
         self._keep()
         return replace(marks, lesson=len(lesson.batches), lacks_a_kind=lacks_a_kind)
 
@@ -100,10 +113,11 @@ class Lessons:
         is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
         is_worst = is_fixed & (2 * wrong > wrong.max(initial=0))
         room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width
-        of_all = (room - sizes[~is_fixed].sum()) / max(1e-9, sizes[is_fixed].sum())
-        of_worst = room / max(1e-9, sizes[is_worst].sum())
-        chances[is_worst] *= max(repeats, of_worst)
-        chances[is_fixed & ~is_worst] *= max(1, of_all)
+        chances[is_worst] *= max(repeats, room / max(1e-9, sizes[is_worst].sum()))
+        others = is_fixed & ~is_worst
+        of_kinds = np.bincount(chats.kinds[others], sizes[others])
+        each = room / max(1, np.count_nonzero(of_kinds))
+        chances[others] *= np.maximum(1, each / of_kinds[chats.kinds[others]])
         chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
 
         draws = np.random.default_rng(self._record.round)
@@ -111,7 +125,10 @@ class Lessons:
         examples = np.repeat(np.arange(len(chats)), copies)
         nth = np.arange(len(examples)) - (copies.cumsum() - copies)[examples]
         times = (nth + draws.random(len(chats))[examples]) / copies[examples]
-        batches = chats.in_batches(examples[np.argsort(times)].tolist(), SHORT_LESSON)
+        order = examples[np.argsort(times)].tolist()
+        batches = chats.in_batches(order)
+        if len(batches) < FILLED * SHORT_LESSON:
+            batches = chats.in_batches(order, SHORT_LESSON)
         return [chats.keys[each].tolist() for each in batches]
 
     def _keep(self) -> None:
