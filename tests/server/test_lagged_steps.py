@@ -2,8 +2,11 @@
 
 from collections import deque
 from dataclasses import replace
+import weakref
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 from tier_helpers import on_tier
@@ -27,8 +30,8 @@ def step_length(lags, optimizer="soap"):
     def work(collective):
         replica = Replica(LAYOUT, job, collective, torch.zeros(LAYOUT.size), None)
         joined = Accumulate(1, 1, [], 0, lag=lags[collective.rank])
-        member = SimpleNamespace(replica=replica, _sum=OpenSum(None, LAYOUT.size))
-        Member._accumulate(member, SimpleNamespace(gradient=GRADIENT), joined)
+        replica.accumulate(GRADIENT, 0, 0)
+        Member._count(SimpleNamespace(replica=replica), joined)
         return float(replica.step(len(lags), 0).norm())
 
     (length,) = set(on_tier(len(lags), work))
@@ -106,3 +109,18 @@ def test_adams_step_is_no_longer_for_a_version_of_several_batches():
         for size in (1, 4)
     )
     torch.testing.assert_close(long, usual, rtol=1e-3, atol=0)
+
+
+def test_gradients_that_come_during_a_step_are_summed_at_once_and_let_go():
+    member = Member.__new__(Member)
+    member.shard = SimpleNamespace(pipeline=SimpleNamespace(version=1, weights_version=0))
+    member.lanes, member._sum = SimpleNamespace(apart=None), OpenSum(None, 3)
+    member._beside_step, alive = None, []
+    with ThreadPoolExecutor(1) as member._folder:
+        for power, weight in enumerate([1, 1, 0.5, 1]):
+            values = np.full(5, 10.0**power)
+            alive.append(weakref.ref(values))
+            member._add(SimpleNamespace(gradient=torch.from_numpy(values)), weight)
+    del values
+    assert member._beside_step.result().tolist() == [1061] * 3
+    assert sum(each() is not None for each in alive) == 1

@@ -13,7 +13,7 @@ from torch import Tensor
 from torch.nn.functional import pad
 
 from splitlap.job import Job
-from splitlap.learning.kernels.buffers import empty
+from splitlap.learning.kernels.buffers import empty_beside
 from splitlap.learning.kernels.builds import PORTABLE
 from splitlap.learning.kernels.loader import compiled
 from splitlap.server.checksums import BUCKETS, change, checksum, with_length
@@ -76,7 +76,7 @@ class InBytes(Crossing):
         return _coded(piece)[0]
 
     def changed(self, weights: Tensor, changes: Tensor) -> Tensor:
-        result = empty(len(weights)) if weights.is_cpu else torch.empty_like(weights)
+        result = empty_beside(weights, len(weights))
         parts = weights.split(self.sizes), changes.split(self.lengths), result.split(self.sizes)
         for old, sent, new in zip(*parts, strict=True):
             _add(old, sent, new)

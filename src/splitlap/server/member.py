@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from splitlap import parts
+from splitlap.learning.kernels.buffers import empty_beside
 from splitlap.learning.layout import Learnt
 from splitlap.learning.screening import RECENT_TRIPS, Calmest, ContributionScreen
 from splitlap.learning.threads import executor
@@ -48,7 +49,7 @@ from splitlap.server.release import Release
 from splitlap.server.replica import Replica
 from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
-from splitlap.server.worker import Done, Item, Sizes, Task
+from splitlap.server.worker import Done, Item, Sizes, Task, added
 from splitlap.storage.contents import Contents, in_room
 from splitlap.storage.events import EventLog
 from splitlap.storage.room import Room
@@ -137,6 +138,7 @@ class Member:
         self._done: Done | None = None  # the last pass
         firsts = {"server": start.record.version, "client": start.record.merges + 1}
         self._steps = {side: itertools.count(first) for side, first in firsts.items()}
+        self._beside_step: Future[Tensor | None] | None = None  # a part of the open version's sum
         self._version_terms: list[Term] = []
         self._merge_terms: list[Term] = []  # for the thread that folds
         self._merge = PartialMerge.empty(self._learnt_size, begin.job)
@@ -564,14 +566,33 @@ class Member:
             self._merge.ages.append(self._served_ages[joined.lag])
         if joined.is_lent:
             return  # its lender adds it, in `_settle`
-        self._run(self._tier, None, self._accumulate, done, joined)
+        self._add(done)
+        self._run(self._tier, None, self._count, joined)
         if self._has_shared_part(done):
             merge = self._merge, self._merge_terms
             self._run(self._folder, None, self._fold_own, *merge, done, joined)
 
-    def _accumulate(self, done: Done, joined: s.Accumulate) -> None:
-        own, lags = self._sum.add(done), joined.count * joined.lag
-        self.replica.accumulate(own, joined.tokens, joined.count, lags, padding=joined.padding)
+    def _add(self, done: Done, weight: float = 1) -> None:
+        """Sums those that come during a step apart, or each would wait for it in memory."""
+        pipeline = self.shard.pipeline
+        if self.lanes.apart or pipeline.version == pipeline.weights_version:
+            self._run(self._tier, None, self._accumulate, done, weight)
+        else:
+            self._beside_step = self._folder.submit(
+                self._sum_apart, self._beside_step, done, weight
+            )
+
+    def _accumulate(self, done: Done, weight: float = 1) -> None:
+        self.replica.accumulate(self._sum.add(done, weight), 0, 0)
+
+    def _sum_apart(
+        self, so_far: "Future[Tensor | None] | None", done: Done, weight: float
+    ) -> Tensor | None:
+        return added(so_far.result() if so_far else None, self._sum.add(done, weight))
+
+    def _count(self, joined: s.Accumulate) -> None:
+        lags = joined.count * joined.lag
+        self.replica.accumulate(None, joined.tokens, joined.count, lags, padding=joined.padding)
 
     # Passes that are no trip's.
 
@@ -607,13 +628,10 @@ class Member:
         assert done is not None
         self._version_terms.append(Term(joined.weight * done.checksum, anchors=1))
 
-        def add_above() -> None:
-            self.replica.accumulate(self._sum.add(done, joined.weight), 0, 0)
-
         def add_below(merge: PartialMerge, terms: list[Term]) -> None:
             self._fold_served(merge, terms, joined.weight * self._sum.below(done), [])
 
-        self._run(self._tier, None, add_above)
+        self._add(done, joined.weight)
         if self._has_shared_part(done):
             self._merge.ages.append(self._served_ages[joined.lag])
             self._run(self._folder, None, add_below, self._merge, self._merge_terms)
@@ -630,7 +648,8 @@ class Member:
         with self.replica.stopwatch.timing("loans"):
             theirs = exchange(self.replica._collective, ours)
         for done, joined in self.shard.lending.gradients(theirs):
-            self._accumulate(done, joined)
+            self._accumulate(done)
+            self._count(joined)
             if self._has_shared_part(done):
                 self._folder.submit(self._fold_own, merge, terms, done, joined).result()
         return theirs
@@ -638,6 +657,9 @@ class Member:
     def _step(self, step: s.Step) -> None:
         """Steps the server block on one thread, and merges the shared block on another."""
         close, train, model = step.close, self.job.train, self.job.model
+        if apart := self._beside_step:
+            self._beside_step = None
+            self._run(self._tier, None, lambda: self.replica.accumulate(apart.result(), 0, 0))
         if step.settlements:
             merge, settled = (self._merge, self._merge_terms), self.shard.lending.settled
             self._run(self._tier, settled, self._settle, step.settlements, *merge)
@@ -698,9 +720,13 @@ class Member:
     def _next_for_passes(self, stepped_from: Future[Tensor], shared: Future[Tensor]) -> Tensor:
         """Returns the new weights, and adds the last step once more if their gradients may lag."""
         before, weights = stepped_from.result(), self.replica.weights
-        predicted = before.lerp(weights, 2) if self.shard.pipeline.max_lag else weights
-        has_both = self.job.model.serves_shared_block
-        return self._for_passes(shared.result(), predicted) if has_both else predicted
+        client = shared.result() if self.job.model.serves_shared_block else weights[:0]
+        if not self.shard.pipeline.max_lag:
+            return self._for_passes(client, weights)
+        both = empty_beside(weights, len(client) + len(weights))
+        both[: len(client)] = client
+        torch.lerp(before, weights, 2, out=both[len(client) :])
+        return both
 
     def _log_step(self, side: str, terms: list[Term], replica: Replica) -> None:
         fields = step_event(
@@ -710,8 +736,10 @@ class Member:
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
-        has_both = self.job.model.serves_shared_block
-        return torch.cat([client.to(server.device), server]) if has_both else server
+        if not self.job.model.serves_shared_block:
+            return server
+        both = empty_beside(server, len(client) + len(server))
+        return torch.cat([client.to(server.device), server], out=both)
 
     def _learning_at(self, client: str) -> int:
         """Counts that office's layers that learn."""

@@ -66,3 +66,8 @@ def mapped(size: int) -> mmap.mmap:
 
 
 empty = Buffers().empty
+
+
+def empty_beside(other: Tensor, size: int) -> Tensor:
+    """Returns a flat one of that tensor's type, on its device."""
+    return empty(size, dtype=other.dtype) if other.is_cpu else other.new_empty(size)
