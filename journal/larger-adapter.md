@@ -70,3 +70,9 @@ One slice at rank 128, on links of a gigabit, with four of the servers losing ne
 
 We had taken that gathering for 6 s, and for running beside the steps. It ran on their thread, and only the lag hid it. A server now copies its own part there, and the parts cross on the merges' connections. That was not timed on real servers.
 A regrouping took 40 to 55 s, much of it to save and fetch 1.2 GB. Leaving the momentum and the Gram matrices out of a checkpoint would save a quarter of its bytes, and was not built.
+
+## Gradients that wait for a step
+
+At rank 128, a server of [a tier of four](idle-cores.md) took 16 to 18 GiB with no checkpoint in memory. A pass's gradient is as large as the adapter, and was added on the thread that steps. So all that came during a step waited.
+In [the first full table's run](where-the-time-goes.md) that was 4 in a typical step, and 7 to 16 in each server's worst. At 0.43 GB each, the pool of buffers then keeps 3 to 7 GB for good.
+They are now summed on another thread as they come, so one waits. A version's weights for passes also come from that pool, and are written once and not twice.

@@ -30,7 +30,7 @@ SEEDS = (1,)
 CHAT_SHARE, ONLY_CHATS_EVERY, LEAVING_EVERY = 0.03, 20, 4
 QUESTION_SHARE, ANSWER_SHARE = 0.14, 0.06  # of the piece of text that a chat is made from
 FACTS_EVERY, FACTS = 50, 12  # offices, of which one has so many short answers that want a round
-DEATH_AT, LEAVING_AT, AWAY = 0.3, 0.7, 0.2  # of `whole`'s slice
+DEATH_AT, LEAVING_AT, AWAY = 0.3, 0.6, 0.2  # of `whole`'s slice
 ARMS = {
     "async": (),
     "lockstep": ("train.mode=sync",),

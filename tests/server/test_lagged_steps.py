@@ -1,9 +1,9 @@
 """Part of a step of the server block is deferred when its gradients lag."""
 
-from collections import deque
-from dataclasses import replace
 import weakref
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
