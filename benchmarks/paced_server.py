@@ -19,6 +19,8 @@ from splitlap.protocol.leader import crew
 from splitlap.server import tier, worker
 from splitlap.server.member import Member
 
+PASSES = {"anchor": 2.6, "target": 0.7}  # as in `paced_tier.py`, where a trip is two
+
 
 def serve(paces: Path, words: list[str]) -> int:
     run, step = worker.Worker.run, Member._step_server
@@ -26,6 +28,7 @@ def serve(paces: Path, words: list[str]) -> int:
     def paced_run(self: worker.Worker, task: worker.Task, weights: Tensor) -> worker.Done:
         began, done = time.monotonic(), run(self, task, weights)
         seconds = float(paces.read_text().split()[0]) * len(task.items)
+        seconds *= PASSES.get(task.kind, 1)
         time.sleep(max(0, began + seconds - time.monotonic()))
         return replace(done, seconds=time.monotonic() - began)
 
