@@ -8,11 +8,23 @@ from tier_helpers import on_tier
 from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.layout import Layout
 from splitlap.learning.rare_steps import SUM
+from splitlap.protocol.failover_messages import Offer, Salvage
+from splitlap.protocol.ledger import Account, Record
+from splitlap.server.collective import Collective
 from splitlap.server.peers import Begin
 from splitlap.server.replica import WAITING, Replica
-from splitlap.server.salvaging import earlier_moments, last_origin, origin_of
+from splitlap.server.salvaging import (
+    AtMerge,
+    Salvaged,
+    earlier_moments,
+    last_origin,
+    origin_of,
+    shared_out,
+)
 from splitlap.storage.commit import Commit
+from splitlap.storage.contents import Contents
 from splitlap.storage.events import LOG_NAME, keep_stranded, read_together
+from splitlap.storage.room import Room
 
 pytestmark = pytest.mark.timeout(120, method="thread")
 
@@ -69,6 +81,36 @@ def test_a_checkpoints_momentum_does_not_move_the_weights_again(lag):
         return moved
 
     assert on_tier(1, work) == [[True, False]]
+
+
+@pytest.mark.parametrize("moments", ["the checkpoint's", "later", "the merge's own"])
+def test_members_that_lack_a_salvage_get_it_and_all_seal_the_same_checkpoint(tmp_path, moments):
+    replica, states = (
+        Replica(LAYOUT, JOB, Collective.alone("cpu"), torch.zeros(LAYOUT.size), None),
+        [],
+    )
+    for _ in range(3):
+        replica.accumulate(torch.randn(LAYOUT.size), 128, 1)
+        replica.step(1, 0)
+        states.append(replica.optimizer_state())
+    base = Contents(
+        Record(number=1), JOB, *torch.randn(2, LAYOUT.size), states[0], (LAYOUT, LAYOUT)
+    )
+    gathered = states[["the checkpoint's", "later", "the merge's own"].index(moments)], states[0]
+    unstepped = None if gathered[0] is states[2] else (replica.unstepped_state(), {})
+    at = AtMerge(JOB, *torch.randn(3, LAYOUT.size), gathered, unstepped)
+    own = Salvaged(Record(number=1, version=3, accounts={"a": Account("", 9)}), at)
+    salvage = Salvage(Offer(3, "", None, 4), ("b", "d"), False)
+    begin = Begin(2, JOB, dict.fromkeys("abcde", ""), None, False, salvage=salvage)
+
+    def sealed(collective):
+        room, has_it = Room(tmp_path), "abcde"[collective.rank] in salvage.holders
+        got = shared_out(own if has_it else None, begin, base, collective, room)
+        return got.after(base).sealed(Commit().timeline, room)[0], got.at.digests
+
+    assert set(on_tier(5, sealed)) == {
+        (own.after(base).sealed(Commit().timeline, Room(tmp_path))[0], at.digests)
+    }
 
 
 def test_a_recovery_or_another_generation_of_that_number_ends_a_merges_offer():

@@ -110,7 +110,7 @@ def to_file(tensors: Mapping[str, Tensor], allocate: Allocate = on_heap) -> byte
     file = allocate(8 + len(header) + end)
     file.write(len(header).to_bytes(8, "little") + header)
     for name in entries:
-        data = tensors[name].cpu().numpy().reshape(-1).view(np.uint8).data
+        data = tensors[name].cpu().contiguous().numpy().reshape(-1).view(np.uint8).data
         for start in range(0, len(data), _PIECE_BYTES):
             file.write(data[start : start + _PIECE_BYTES])
     return file.getvalue()
