@@ -21,6 +21,7 @@ from splitlap.server.salvaging import (
     origin_of,
     shared_out,
 )
+from splitlap.storage.checkpoints import TENSORS
 from splitlap.storage.commit import Commit
 from splitlap.storage.contents import Contents
 from splitlap.storage.events import LOG_NAME, keep_stranded, read_together
@@ -103,14 +104,16 @@ def test_members_that_lack_a_salvage_get_it_and_all_seal_the_same_checkpoint(tmp
     salvage = Salvage(Offer(3, "", None, 4), ("b", "d"), False)
     begin = Begin(2, JOB, dict.fromkeys("abcde", ""), None, False, salvage=salvage)
 
-    def sealed(collective):
-        room, has_it = Room(tmp_path), "abcde"[collective.rank] in salvage.holders
-        got = shared_out(own if has_it else None, begin, base, collective, room)
-        return got.after(base).sealed(Commit().timeline, room)[0], got.at.digests
+    def sealed(salvaged):
+        files = salvaged.after(base).to_files()
+        tensors = [data for name, data in files.items() if name.endswith(TENSORS)]
+        return salvaged.record, salvaged.at.digests, tensors
 
-    assert set(on_tier(5, sealed)) == {
-        (own.after(base).sealed(Commit().timeline, Room(tmp_path))[0], at.digests)
-    }
+    def share(collective):
+        has_it = "abcde"[collective.rank] in salvage.holders
+        return sealed(shared_out(own if has_it else None, begin, base, collective, Room(tmp_path)))
+
+    assert on_tier(5, share) == [sealed(own)] * 5
 
 
 def test_a_recovery_or_another_generation_of_that_number_ends_a_merges_offer():
