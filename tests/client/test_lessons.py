@@ -10,6 +10,7 @@ from splitlap.client.lessons import Lessons
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
 from splitlap.learning.marking import FREE_FORM, Answer
+from splitlap.protocol.answers import Count
 from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.records.chat_table import NOBODY, chats_of
@@ -86,6 +87,15 @@ def test_a_few_right_facts_are_held_while_many_labels_are_taught(office):
     checked = {at: float(at not in facts and at % 40 == 0) for at in range(len(chats))}
     _, copies = lesson(Lessons(), chats, checked)
     assert min(copies[at] for at in facts) > SHORT_LESSON / 2
+
+
+def test_the_chats_that_were_last_wrong_are_checked_beyond_the_sample(office):
+    chats, lessons = office(range(300)), Lessons()
+    for doubts in {7: 1, 8: 1, 9: 1, 10: 1}, {8: 0.1, 7: 1}:
+        lessons.note(chats, doubts)
+    assert lessons.suspects(chats, but={9}) == [7, 10]
+    counted = Count.of(Marks(None, MARKS.chats, Totals(40, 40, 0, 0, 1), others_missed=64))
+    assert counted.wrong and not counted.is_mostly_wrong
 
 
 def test_only_fixed_answers_are_repeated(office):

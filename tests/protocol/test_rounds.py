@@ -3,6 +3,7 @@
 import dataclasses
 
 import pytest
+from msgspec.structs import replace
 from test_protocol_scenarios import events, train
 
 from simulator import office
@@ -165,6 +166,24 @@ def test_the_pupils_of_a_round_stay_for_an_office_whose_answers_they_undid(monke
     calls = events(result := run_with_rounds(world), "round")
     assert rounds_of(result) == {"client-1": 3, "client-2": 1}
     assert calls[-1]["generation"] == calls[-2]["generation"]
+
+
+def test_rounds_that_only_do_harm_leave_the_model_from_before_them(monkeypatch):
+    def score(computer):
+        rounds = sum(is_round(seq) for _, seq in computer._scoring.keys)
+        own = honest(computer)
+        return replace(own, loss=own.loss + own.tokens * 0.3 * rounds / (2 * CHATS))
+
+    honest = office.Learner._score
+    monkeypatch.setattr(office.Learner, "_score", score)
+    drawn = scenario("contradicted")
+    offices = tuple(dataclasses.replace(each, held_out=1) for each in drawn.offices)
+    result = run_with_rounds(World(dataclasses.replace(drawn, offices=offices)))
+    status = result.status
+    assert (status.ending, status.is_doubted) == ("complete", False)
+    *_, before, after = status.losses
+    assert after.loss > before.loss + 0.2
+    assert result.referee.committed[before.checkpoint].record.saved == 80 < status.saved
 
 
 def test_a_pupil_whose_hours_end_goes_on_with_its_one_round():

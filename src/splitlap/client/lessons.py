@@ -16,8 +16,9 @@
 The record holds places in the snapshot and hashes, and no text. See journal/lessons.md.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -35,6 +36,7 @@ from splitlap.storage.files import encode_sealed, read_sealed, write_file
 LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
 LEAST_DOUBT = 1e-3
+MOST_SUSPECTS = 64
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
 
 Shares = NDArray[np.float64]
@@ -49,7 +51,7 @@ class Lesson(Struct):
 
 class Record(Struct):
     snapshot: str = ""  # its digest
-    doubts: dict[int, float] = {}  # by key
+    doubts: dict[int, float] = {}  # by key, in the order in which they were seen
     planned: Lesson | None = None  # at the last check
     round: int = 0  # the last that it began
     lesson: Lesson = field(default_factory=Lesson)  # of that round. A number keeps its meaning
@@ -74,7 +76,15 @@ class Lessons:
 
     def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
         """Applies rule 1, for these examples."""
-        self._record.doubts.update((int(chats.keys[x]), round(own, 3)) for x, own in doubts.items())
+        for example, doubt in doubts.items():
+            self._record.doubts.pop(key := int(chats.keys[example]), None)
+            self._record.doubts[key] = round(doubt, 3)
+
+    def suspects(self, chats: ChatTable, but: Container[int]) -> list[int]:
+        """Lists examples with a known fixed answer that were wrong when last seen, latest first."""
+        wrong = chats.find([key for key, own in reversed(self._record.doubts.items()) if own == 1])
+        others = islice((each for each in wrong if each not in but), MOST_SUSPECTS)
+        return [each for each in others if not chats.fixed.isdisjoint(chats.answers(each))]
 
     def plan(self, chats: ChatTable, answers: Sequence[Answer], marks: Marks) -> Marks:
         """Makes the next lesson after a check of these answers, and adds it to the marks."""

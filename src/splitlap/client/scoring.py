@@ -6,6 +6,7 @@ One that scores no held-out text scores a micro-batch that it teaches, which can
 import hashlib
 from collections.abc import Callable, Container, Iterator
 from functools import cache
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,10 +17,10 @@ from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Key, Marker, figure_tokens
+from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
-from splitlap.protocol.answers import CHECKED_BATCHES
+from splitlap.protocol.answers import CHECKED_BATCHES, Count
 from splitlap.protocol.ledger import EARLIER, place
 from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
 from splitlap.records.dataset import (
@@ -34,6 +35,7 @@ from splitlap.records.dataset import (
 )
 
 WORST_LOSS = 1e15
+SAMPLED_BATCHES = CHECKED_BATCHES - 4  # the rest are for suspects
 
 
 def texts_to_score(train: Train, snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
@@ -53,7 +55,8 @@ def speller_of(model_folder: Path) -> Callable[[int], str | None]:
 
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     """A large folder's chats and feedback may come with any of its parts."""
-    chats = len(chats_of(snapshot).sample(CHECKED_BATCHES))
+    sample = chats_of(snapshot).sample(SAMPLED_BATCHES)
+    chats = len(sample) if sum(map(len, sample)) == len(chats_of(snapshot)) else CHECKED_BATCHES
     return replace(texts, chat_batches=chats, feedback_batches=snapshot.held_out_feedback)
 
 
@@ -101,6 +104,7 @@ class Scoring:
         fixed = chats_of(snapshot).fixed if order.with_answers else set()
         key = Key(figures, fixed, self._lessons.free_form)
         self._taught, self._answers = Marker(head), Marker(head, "", key)
+        self._suspects = Marker(head, "", key)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         self.batches = self._batches(train, snapshot, test)
 
@@ -123,10 +127,15 @@ class Scoring:
             yield from self.recital.batches()
 
     def _checked(self, chats: ChatTable) -> Iterator[tuple[Marker, Scored]]:
-        for examples in chats.sample(CHECKED_BATCHES):
+        """If its sample has nothing wrong, it goes on with the chats that last were."""
+        for examples in (sample := chats.sample(SAMPLED_BATCHES)):
             answers = (answer for each in examples for answer in chats.answers(each))
             if not (self._answers.shows_free_form and chats.fixed.isdisjoint(answers)):
                 yield self._answers, chats.packed(examples)
+        if not Count.of(self._answers.marks()).wrong:
+            suspects = self._lessons.suspects(chats, but={*chain(*sample)})
+            for examples in chats.in_batches(suspects)[: CHECKED_BATCHES - SAMPLED_BATCHES]:
+                yield self._suspects, chats.packed(examples)
 
     def score(self) -> m.Score:
         held_out, tokens = self._held_out, self._taught.tokens
@@ -143,7 +152,10 @@ class Scoring:
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
         if not marks or self.order.block == EARLIER:
             return marks
-        return self._lessons.plan(chats_of(self._snapshot), self._answers.answers, marks)
+        chats, suspects = chats_of(self._snapshot), self._suspects.answers
+        self._lessons.note(chats, doubts_of(suspects))
+        marks = replace(marks, others_missed=sum(each.state == "missed" for each in suspects))
+        return self._lessons.plan(chats, self._answers.answers, marks)
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

@@ -48,6 +48,7 @@ class Count(Struct, frozen=True, array_like=True):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
         wrong = min(marks.exact.n - right, marks.repeats_missed + marks.near_misses)
+        wrong += min(marks.others_missed, right // 2)  # which cannot show that most are
         loss = round(marks.chats.mean, 4)
         return cls(marks.exact.n, right, wrong, loss, marks.lesson, marks.lacks_a_kind)
 
@@ -134,7 +135,8 @@ def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
     """Compares the best checks of its passes. To win back what others have undone is no gain."""
     if not (earlier and now.has_wrong):
         return True
-    if 2 * (now.right - earlier[-1].right) >= sqrt(max(1, now.taught.wrong)):
+    mended = max(now.right - earlier[-1].right, earlier[-1].taught.wrong - now.taught.wrong)
+    if 2 * mended >= sqrt(max(1, now.taught.wrong)):
         return True
     # The loss falls before any answer comes right.
     fall = SLOW_FALL if now.taught.has_far_to_go else QUICK_FALL

@@ -96,7 +96,10 @@ def _doubts(
         doubts["forgotten"] = history.unbalanced[0]
     if model is last and history.lacks_scores(last):
         doubts["unscored"] = ()
-    if mendable := history.mendable(model.same_as or number):
+    wanting = (
+        x for x, own in history.standings(last.same_as or last.number).items() if own.wants_round
+    )
+    if mendable := sorted({*history.mendable(model.same_as or number)}.intersection(wanting)):
         doubts["unlearnt"] = mendable
     if reciting := recited(history.marks, number):
         doubts["recites"] = [f"{name} ({in_figures(own)})" for name, own in reciting.items()]

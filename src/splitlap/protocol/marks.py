@@ -44,6 +44,7 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and known to be fixed
     lesson: Tally = 0  # the micro-batches that it would send in a round: `client/lessons.py`
     lacks_a_kind: bool = False  # most of some kind of answers is wrong, however few it has
+    others_missed: Tally = 0  # fixed answers beyond this text that were found wrong
 
     @property
     def is_mostly_chats(self) -> bool:

@@ -37,6 +37,7 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
     lessons: dict[str, tuple[int, ...]] = {}  # the size of each one's, finished or not
     sizes: dict[str, int] = {}  # the micro-batches that each had to send, at its last call
     pupils: tuple[str, ...] = ()  # of the round that is open. With none, the main pass is
+    began_at: int = 0  # the checkpoint that first had the weights that the main pass last left
     ended_at: int = 0  # the checkpoint that first had the weights that the last round left
     marks: int = 0  # of those at which a job with a lag looks for pupils, the ones behind it
     # Offices that are paused as faulty: why, the seconds for which each is still awaited, and its

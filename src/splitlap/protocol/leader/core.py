@@ -359,7 +359,10 @@ class Leader(Core):
                 self.directory.claim(*self._claims.pop(0), now)
             return
         self._move_clients()
-        if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
+        is_midway = self.measures.is_in_round  # at a high rate, so its loss says little
+        if now >= self.evaluator.due_at and not (
+            is_midway or self._request or self.measures.ending()
+        ):
             self.evaluator.score(record, now)
         self.log("commit", **commit_fields(record))
 
@@ -854,6 +857,9 @@ class Leader(Core):
         if then is Next.CHECK:
             return
         if then is Next.ROUND:
+            is_first = not self.rounds.pupils and ending != "regroup"
+            if is_first and not self._request and self.evaluator.score(record, self.now):
+                return  # so that this can be the best, if the rounds do only harm
             ending = self._request or "regroup"
         if ending != "regroup":
             if self._awaits_offices() or self.evaluator.score_last(record, self.now):
@@ -866,7 +872,8 @@ class Leader(Core):
                 ending = self._request
         if ending == "complete" and self.rounds.lacks_a_pupil:
             ending = "incomplete"
-        if self.handover.is_ruin and ending not in ("regroup", "stopped"):
+        is_ruin = self.handover.is_ruin and not self.rounds.came_after(self.handover.number)
+        if is_ruin and ending not in ("regroup", "stopped"):
             self.evaluator.note_ruin()
             ending = "diverged"
         self._finish(ending)

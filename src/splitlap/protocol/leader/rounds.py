@@ -127,6 +127,10 @@ class Rounds:
         standings = self._evaluator.standings()
         return any(standings[office].is_clearly_unlearnt for office in self._wanting())
 
+    def came_after(self, checkpoint: int) -> bool:
+        """Tells whether that one lacks only rounds. If they did harm, the job is none the worse."""
+        return bool(self.pupils) and checkpoint >= self._book.began_at
+
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
         is_for_rounds = bool(self.pupils or self._called) and not has_diverged
@@ -139,6 +143,8 @@ class Rounds:
             self._keep(self._book.calling(lessons, rests))
         if self._called:
             self._pass_marks()
+        if self._called and not self.pupils:
+            self._keep(replace(self._book, began_at=self._measures.record.weights_from))
         self._keep(replace(self._book, suspects=self._suspects() if is_for_rounds else {}))
 
     def _suspects(self) -> dict[str, tuple[str, float, int]]:
