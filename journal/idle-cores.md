@@ -11,13 +11,13 @@ At rank 128 the four servers' cores were 10 to 15% idle. Threads' states and the
 
 - For 7 to 11% of the time, at most three of a server's eight computing threads could run. Those stalls were short, some six a second, and in them about two of the four lanes slept on the GIL's locks.
 - The GIL was held for 32 to 35% of the time. Holds of over 2 ms were only 2% of it: binding a pass's weights, freeing a version's, and waits inside the allocator.
-- In half of the stalls the GIL was free, and its last holder had often gone to sleep. So the time is lost in handing it over, which a lane does at every call of a kernel: a server makes a thousand a second.
+- In half of the stalls the GIL was free, and its last holder had often gone to sleep. So the time is lost in handing it over, which a lane does at every call of a kernel or of torch.
 
 ## What did not help
 
-Each was switched on in the running servers for 0.7 s at a time, in turn, 20 or 32 times. Means of the four servers. The kernels' calls have a standard error of about 25.
+Each was switched on in the running servers for 0.7 s at a time, in turn, 20 or 32 times. Means of the four servers. The kernels' loops have a standard error of about 25.
 
-| | idle | kernels' calls a second |
+| | idle | kernels' loops a second |
 |---|---|---|
 | As it is, in the first series; in the second | 12.2%; 13.8% | 997 |
 | Helpers under SCHED_IDLE, so that a waking thread never queues behind one | 11.3% | |
@@ -32,5 +32,5 @@ Keeping the cores from halting with idle spinners halved the pace, since the cre
 
 ## What stands in the way
 
-Only fewer hand-overs can mend it: a whole layer in one call, in place of about 20, or a process for each lane with the weights and the crew in shared memory. Neither was built.
+Only fewer hand-overs can mend it: a whole layer in one call, or a process for each lane with the weights and the crew in shared memory. Neither was built.
 These cores are threads, and an idle one leaves its sibling more. So the gain is less than the idle share, and was not measured.

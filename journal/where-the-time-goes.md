@@ -71,3 +71,7 @@ No phase spent 0.5% on the disk.
 - Overlap is worth 2.0 times lockstep.
 - An office hashed the base model three times, which was 45% of its time to start.
 - A server took 12 to 13.7 GiB.
+
+## The second question
+
+Regroupings no longer save a checkpoint, rounds send only what is wrong, and the start, the step and a server's memory have changed. The benchmark also has the rank of a real billion tokens, 128. What is the table now? It needs the same machines.
