@@ -8,6 +8,8 @@ with the keys derived for a billion tokens. It is run again in lockstep. It need
 four with `--narrow`. It says where the time goes, in one of three parts of that job: its `middle`,
 its `start`, when small offices run ahead and overload the tier, or the `whole` of it in miniature.
 
+With SPLITLAP_LANE_PROCESS=1 in the environment, each server's lane has a process of its own.
+
 Offices are the real client, but replay one trip. The model has phi-1_5's width and three layers, so
 the server block is a twenty-third of the real one, in exchanges and in checkpoints.
 """

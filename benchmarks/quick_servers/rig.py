@@ -138,7 +138,7 @@ class _Rig:
     def _start(self, name: str, module: str, cores: list[int], *words: object) -> psutil.Popen:
         log = self._cleanup.enter_context((self._home / f"{name}.log").open("a"))
         command = [sys.executable, "-m", f"benchmarks.quick_servers.{module}", self._home, *words]
-        environment = {"SPLITLAP_LANE_PROCESS": "1", **os.environ, **allocator_environment()}
+        environment = {**os.environ, **allocator_environment()}
         environment["OMP_NUM_THREADS"] = "1"
         if module == "offices":
             environment["CUDA_VISIBLE_DEVICES"] = ""

@@ -76,12 +76,17 @@ def do_no_arithmetic(folder: Path, makes_calls: bool, step_seconds: float) -> No
     for limits in worker.PASS_VALUES, worker.LARGEST_PASS:
         limits["cpu"] = limits["cuda"]
     lanes.count_lanes = lambda *_: 1
-    lanes.Lanes.__init__ = _on_one_core(lanes.Lanes.__init__)
+    lanes.Lanes.__init__ = _as_on_a_gpu(lanes.Lanes.__init__)
 
 
-def _on_one_core(real: Callable[..., None]) -> Callable[..., None]:
-    """A GPU's lane has one thread."""
-    return lambda self, device, cores, *more: real(self, device, 1, *more)
+def _as_on_a_gpu(real: Callable[..., None]) -> Callable[..., None]:
+    """A GPU's lane has one thread, and takes turns with the loop unless it has a process."""
+
+    def init(self: lanes.Lanes, device: str, cores: int, is_apart: bool) -> None:
+        real(self, device, 1, is_apart)
+        self.takes_turns = not is_apart
+
+    return init
 
 
 def ignore_verdicts() -> None:

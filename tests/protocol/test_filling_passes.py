@@ -52,9 +52,12 @@ def test_a_pass_fills_while_one_of_its_kind_runs(monkeypatch):
     assert fmean(size for size, _ in queued) > fmean(size for size, _ in side_by_side)
 
 
+@pytest.mark.parametrize("lanes", [1, 2])
 @pytest.mark.parametrize("drawn", [draw, draw_with_lag, draw_with_loans])
-def test_every_promise_holds_where_passes_queue(drawn):
+def test_every_promise_holds_where_passes_queue(drawn, lanes):
     for scenario in map(drawn, range(12)):
         check(
-            replace(scenario, costs=replace(scenario.costs, pass_size=4, lanes=2, is_queued=True))
+            replace(
+                scenario, costs=replace(scenario.costs, pass_size=4, lanes=lanes, is_queued=True)
+            )
         )

@@ -40,6 +40,27 @@ def test_a_backward_pass_that_drags_on_lets_the_loop_run_again(one_core, monkeyp
     assert asyncio.run(serve()) is done
 
 
+def test_a_gpus_pass_has_the_interpreter_to_itself_and_then_the_loop_has(one_core, monkeypatch):
+    one_core.takes_turns, turns, seen = True, [], []
+    monkeypatch.setattr(lanes, "LONGEST_LULL_SECONDS", 30)
+    monkeypatch.setattr(lanes, "IDLE_TURN_SECONDS", 30)
+
+    def run(*_):
+        seen.append(len(turns))
+        threading.Event().wait(0.02)
+        seen.append(len(turns))
+        return Done([])
+
+    async def serve():
+        running = one_core.run(Task("forward", [Item(b"")]), torch.empty(0))
+        while not running.done():
+            turns.append(await asyncio.sleep(0))
+
+    monkeypatch.setattr(Lane, "run", run)
+    asyncio.run(serve())
+    assert 0 < seen[0] == seen[1] <= len(turns) - lanes.TURNS_TO_SEND
+
+
 def test_a_pass_that_hangs_ends_its_server(one_core, monkeypatch):
     task, freed = Task("forward", [Item(b"")]), threading.Event()
     monkeypatch.setattr(lanes, "LOOK_SECONDS", 0.001)

@@ -3,7 +3,7 @@
 Threads that share a pass wait for each other at every operation, so the fewer the better. But lanes
 that have no work leave their cores to the others. A narrow model's lanes would queue for the
 interpreter, so it gets a process on each core. A GPU's would queue for it with the event loop, so
-it can have one process, in which one pass runs while the next waits.
+they take whole turns. Or it has one process, in which one pass runs while the next waits.
 """
 
 import asyncio
@@ -46,6 +46,7 @@ PACE_SECONDS = 2.0
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
+IDLE_TURN_SECONDS = 2e-4  # of the loop, which has then found nothing to do
 # So that a server which fills its pipeline, or scores, does not look slow.
 SHARE_OF_TRIP = {"forward": 0.25, "backward": 0.75, "held out": 0.25, "anchor": 1, "target": 0.25}
 SHARE_WITH_GRAPH = 0.5  # of either pass
@@ -55,7 +56,8 @@ LONGEST_FADE = 0.9  # with each pass, or one that spanned a pause would excuse e
 LEAST_HUNG_SECONDS, FIRST_HUNG_SECONDS = 20.0, 900.0
 LOOK_SECONDS = 1.0
 LOAD, FETCH = "loading", "summing"  # as kinds of pass
-QUEUED_PASSES, QUEUED_PASS_SIZE = 2, 4  # in a lane's own process, the second times the usual
+QUEUED_PASSES = 2  # in a lane's own process
+QUEUED_PASS_SIZE = 8  # times the usual
 
 
 class PassHung(LaneLost):
@@ -63,7 +65,7 @@ class PassHung(LaneLost):
 
 
 def wants_lane_process() -> bool:
-    """It gains a GPU's server several times the trips, since the event loop has the GIL to itself.
+    """It gains a GPU's server over half as many trips again, as the loop has the GIL to itself.
 
     It is off because it has run only on a mock of CUDA. Turn it on once `benchmarks.gpu_speed` has
     passed with it: journal/quick-servers.md.
@@ -196,6 +198,7 @@ class Lanes:
         """Forks, so make it before any thread starts. `is_apart`: all passes run in one child."""
         self._device, self._cores = device, cores
         self._shares_core = device == "cpu" and len(os.sched_getaffinity(0)) == 1  # with the loop
+        self.takes_turns = device != "cpu" and not is_apart  # with the loop
         self._processes: list[LaneProcess] = []
         self.apart: LaneProcess | None = None
         if is_apart:
@@ -246,7 +249,7 @@ class Lanes:
 
     def fitted(self, costs: Costs) -> Costs:
         """A pass that waits for its turn may as well fill, unless it keeps its one trip's graph."""
-        if not self.apart:
+        if not (self.apart or self.takes_turns):
             return costs
         size = 1 if costs.pass_size == 1 else QUEUED_PASS_SIZE * costs.pass_size
         return replace(costs, pass_size=size, is_queued=True)
@@ -286,6 +289,8 @@ class Lanes:
             self._recent_seconds = self._recent_trips = self.seconds_per_micro_batch = 0.0
 
     def run(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
+        if self.takes_turns:
+            return asyncio.create_task(self._run_in_turn(task, weights))
         expected = self.seconds_per_micro_batch * len(task.items) * SHARE_OF_TRIP[task.kind]
         if self._shares_core and task.kind == "backward" and expected < LONGEST_LULL_SECONDS:
             return asyncio.create_task(self._run_undisturbed(task, weights))
@@ -295,10 +300,16 @@ class Lanes:
         """Starts a pass from any thread."""
         return self._threads.submit(self._run, task, weights)
 
+    async def _run_in_turn(self, task: Task, weights: Tensor) -> Done:
+        """The loop then reads all that came during the pass, so that the next is full."""
+        done = await self._run_undisturbed(task, weights)
+        await _catch_up()
+        return done
+
     async def _run_undisturbed(self, task: Task, weights: Tensor) -> Done:
         """Holds the loop, which then reads in one batch what would have woken it many times.
 
-        Only for a backward pass: the version cannot close before it ends, so nothing is urgent.
+        A processor does so only for a backward pass, before whose end no version can close.
         """
         for _ in range(TURNS_TO_SEND):
             await asyncio.sleep(0)
@@ -408,6 +419,15 @@ class Lanes:
             self._recent_trips = fade * self._recent_trips + trips
             if trips:
                 self.seconds_per_micro_batch = self._recent_seconds / self._recent_trips
+
+
+async def _catch_up() -> None:
+    """Lets the loop run until it is idle, or for as long as a pass may hold it."""
+    until, idle_turns = time.monotonic() + LONGEST_LULL_SECONDS, 0
+    while idle_turns < TURNS_TO_SEND and time.monotonic() < until:
+        before = time.thread_time()
+        await asyncio.sleep(0)
+        idle_turns = idle_turns + 1 if time.thread_time() - before < IDLE_TURN_SECONDS else 0
 
 
 def _yield_to_other_threads() -> None:

@@ -711,7 +711,9 @@ class Member:
         # Every backward pass waits for this step, and the step for nothing but the GIL.
         is_urgent = len(self._begin.members) == 1 and not self.shard.pipeline.max_lag
         with (
-            self.poller.held(STEP_LULL_SECONDS) if is_urgent and self.lanes.apart else nullcontext()
+            self.poller.held(STEP_LULL_SECONDS)
+            if is_urgent and self.costs.is_queued
+            else nullcontext()
         ):
             self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)

@@ -191,8 +191,9 @@ class Collection:
             session.asked_in != self.merges and self._is_last_call(session)
         ):
             return True
-        oldest = min(each.base.merges for each in session.uncollected.values())
-        return self.merges - oldest >= ledger.oldest_before_merge(self.train.bound)
+        old = self.merges - ledger.oldest_before_merge(self.train.bound)
+        may_have_old = any(base <= old for base in session.bases)  # which are far fewer
+        return may_have_old and any(x.base.merges <= old for x in session.uncollected.values())
 
     def _is_last_call(self, session: Session) -> bool:
         period = self.train.merge_every or 1

@@ -5,13 +5,14 @@ the weights that its gradient is computed on: those of its kept graph, or of its
 `max_lag` of 0 every gradient is exact, and no backward pass runs beside a step. With more, passes
 go on while versions close and are stepped, and a gradient joins whichever is open when it is done.
 
-A GPU's pass costs its host the same whatever its size. So where passes queue for one, a pass that
-is not full waits for the last of its kind to end, and fills meanwhile.
+A GPU's pass costs its host the same whatever its size. So where passes queue for one, the kinds
+take turns, and a pass that is not full waits for the last of its kind to end. Each fills meanwhile.
 """
 
 from bisect import bisect_left, insort
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from heapq import nlargest
 from itertools import count, takewhile
 from math import ceil
@@ -66,6 +67,7 @@ class Pipeline:
         self.slowest_seconds = 0.0  # that any office has taken to answer
         self._parked = 0
         self._places = count()
+        self._last_kind = "forward"
 
     def follow(self, plan: Plan) -> None:
         self.is_slow = plan.most_credit == 0
@@ -230,9 +232,15 @@ class Pipeline:
         now: float,
         may_run: Callable[[Trip], bool] | None = None,
     ) -> Pass | None:
-        """Starts a backward pass, or with none to do a forward one."""
-        backward = self._backward(running, may_run)
-        return backward or self._run_ahead(most_forwarded, spare, running, now)
+        """Starts a backward pass, or with none to do a forward one. Queued passes alternate."""
+        backward = partial(self._backward, running, may_run)
+        forward = partial(self._run_ahead, most_forwarded, spare, running, now)
+        if self.costs.is_queued and self._last_kind == "backward":
+            task = forward() or backward()
+        else:
+            task = backward() or forward()
+        self._last_kind = task.kind if task else self._last_kind
+        return task
 
     def next_pass_with_graphs(
         self,
