@@ -2,7 +2,8 @@
 
     python -m benchmarks.studies.passes microsoft/phi-1_5 --corpus CORPUS --rank 64
 
-Without a corpus the tokens are random, which suits a model with random weights.
+Without a corpus the tokens are random, which suits a model with random weights. A server's trip and
+an anchor are also given over their limit: their multiply-adds at the core's peak for int8.
 """
 
 import argparse
@@ -18,12 +19,14 @@ from msgspec.structs import replace
 from tokenizers import Tokenizer
 from torch import Tensor
 
+from benchmarks.apart.limit import multiply_adds_a_trip, peak_multiply_adds
 from benchmarks.corpora import texts
 from splitlap.job import Job, Model, Train, Wire
 from splitlap.learning.blocks import NO_LOSS, ClientBlock, ServerBlock
 from splitlap.learning.model import initial_weights
 from splitlap.learning.model_files import resolve_model
 from splitlap.learning.threads import keep_freed_memory, use_cores
+from splitlap.planning.recipe import FINE_BITS
 from splitlap.server.worker import Item, Task, Worker
 from splitlap.wire.codec import output_kind
 
@@ -60,6 +63,17 @@ class Rig:
         (outcome,) = self.worker.run(Task(kind, [item], **more), self.weights).outcomes
         assert not outcome.refusal, outcome.refusal
         return outcome
+
+    def multiply_adds(self, text: Text) -> dict[str, float]:
+        """A draft costs the head once for each token with a loss, and an anchor twice."""
+        block, row = self.worker.block, self.office.vocabulary * self.office.width
+        layers = multiply_adds_a_trip(block.folder, self.job) - TOKENS * row
+        head = row * int((text.labels != NO_LOSS).sum())
+        one_more = layers / (block.model_layers - self.job.model.cut)
+        return {
+            "trip": layers + head * self.worker.sends_drafts(),
+            "anchor": layers + one_more + 2 * head,
+        }
 
     def stages(self, text: Text) -> dict[str, Callable[[], object]]:
         codec, office, frozen = self.codec, self.office, self.job.model.frozen_layers
@@ -105,14 +119,14 @@ def main() -> None:
     parser.add_argument("model")
     parser.add_argument("--corpus", type=Path)
     parser.add_argument("--rank", type=int, default=64)
-    parser.add_argument("--bits", type=int, nargs=4)
+    parser.add_argument("--drafted", action="store_true", help="or offices sweep the head")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--only", nargs="*", help='such as "chats: trip"')
     given = parser.parse_args()
     use_cores(1), keep_freed_memory(), torch.manual_seed(0)
     model = Model(given.model, client_layers=2, freezes_first=True, lora_rank=given.rank)
     train = Train(sequence_length=TOKENS, batch=128, optimizer="soap", schedule="linear")
-    wire = Wire(bits=given.bits and tuple(given.bits))
+    wire = Wire() if given.drafted else Wire(bits=(4, FINE_BITS, 4, 2), drafted=())
     rig = Rig(folder := resolve_model(given.model), Job(model, train=train, wire=wire))
     tokens = torch.randint(rig.office.vocabulary, (TOKENS + 1,))
     if given.corpus:
@@ -124,7 +138,10 @@ def main() -> None:
         for name, stage in rig.stages(text).items():
             if not given.only or f"{kind}: {name}" in given.only:
                 times = [milliseconds(stage) for _ in range(given.repeats)]
-                print(f"{kind}: {name} {min(times):.0f} ms (at most {max(times):.0f})", flush=True)
+                line = f"{kind}: {name} {min(times):.0f} ms (at most {max(times):.0f})"
+                if (work := rig.multiply_adds(text).get(name)) and (peak := peak_multiply_adds()):
+                    line += f", {min(times) / 1000 * peak / work:.2f} times its limit"
+                print(line, flush=True)
 
 
 if __name__ == "__main__":

@@ -55,6 +55,7 @@ QUIET_TOKENS = 1024  # a smaller batch is too noisy for the whole rate
 NOISE_POWER = 0.75  # of its tokens, by which the rate falls
 CALM_TOKENS, CALM_POWER = 4096, 0.25  # a larger batch bears a higher rate, by that power
 RATE, RATE_RANK, RATE_VERSIONS = 3e-3, 32, 128  # the best rate at that rank and those versions
+FULL_RANK = 1 / 4  # of the width. A higher rank wants no lower a rate
 SMALL_WEIGHTS = 0.04  # their root mean square. See journal/steps-of-few-tokens.md
 UNDECAYED_BOOST = 4  # a rate this many times too low leaves no noise for a decay to take out
 UNCORRECTED_AGE = 2  # versions: older gradients diverge at the whole rate, if nothing mends them
@@ -270,12 +271,12 @@ def _rate_when_fresh(job: Job, facts: Facts) -> float:
         return job.rate
     longer = max(1, _versions(job, facts) / RATE_VERSIONS)
     batch_noise = noise((job.train.batch or 1) * trip_tokens(job))
-    return float(RATE * _calm(job) / longer ** (1 / 3) / _reach(job) / batch_noise)
+    return float(RATE * _calm(job) / longer ** (1 / 3) / _reach(job, facts) / batch_noise)
 
 
-def _reach(job: Job) -> float:
-    """Returns how many times further a step of one rate moves the model, for its rank."""
-    return sqrt(max(1, job.model.rank / RATE_RANK))
+def _reach(job: Job, facts: Facts) -> float:
+    """Returns how many times lower a rate the job's rank wants. See journal/rank.md."""
+    return sqrt(max(1, min(job.model.rank, FULL_RANK * facts.width) / RATE_RANK))
 
 
 def _calm(job: Job) -> float:
@@ -296,7 +297,7 @@ def _max_lag(job: Job, facts: Facts) -> int:
     if job.train.max_seconds and Pace(job, facts).tier_rate() == inf:
         versions = min(versions, job.train.max_seconds / UNTIMED_VERSION_SECONDS)
     rate = (job.train.server_learning_rate or job.rate) * (job.train.steady_boost or 1)
-    borne = max(LAGGED_RATE / rate / _reach(job), min(AMPLE_LAG, versions / AMPLE_VERSIONS))
+    borne = max(LAGGED_RATE / rate / _reach(job, facts), min(AMPLE_LAG, versions / AMPLE_VERSIONS))
     lag = int(min(STALENESS, borne, versions / LAGGED_VERSIONS))
     return lag if pays and job.model.adapter == "lora" and len(facts.servers) > 1 else 0
 
