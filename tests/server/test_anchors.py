@@ -124,6 +124,17 @@ def test_every_office_has_an_equal_share_where_an_eighth_would_leave_some_out():
     assert [len(each.anchors) for each in server.kept.samples.values()] == [2] * 40
 
 
+@pytest.mark.parametrize(("chats", "in_merge"), [((), 4), (range(9), 1)])
+def test_a_chats_anchor_weighs_no_more_than_a_trip_in_a_merge(chats, in_merge):
+    server = Server(chats=chats)
+    for office in "abcd":
+        server.teach(office, 0)
+    server.close("abcd", anchors=1)
+    server.run()
+    (joined,) = (x for x in server.core.take_effects() if isinstance(x, JoinAnchor))
+    assert (joined.weight, joined.weight_in_merge) == pytest.approx((4, in_merge))
+
+
 def test_anchors_go_once_withdrawn_and_a_pass_that_was_under_way_joins_nothing():
     server = Server()
     server.teach("a", 0)

@@ -611,7 +611,7 @@ class Member:
             self.replica.accumulate(self._sum.add(done, joined.weight), 0, 0)
 
         def add_below(merge: PartialMerge, terms: list[Term]) -> None:
-            self._fold_served(merge, terms, joined.weight * self._sum.below(done), [])
+            self._fold_served(merge, terms, joined.weight_in_merge * self._sum.below(done), [])
 
         self._run(self._tier, None, add_above)
         if self._has_shared_part(done):

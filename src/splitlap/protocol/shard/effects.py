@@ -66,6 +66,7 @@ class JoinAnchor(Effect):
 
     weight: float
     lag: int
+    weight_in_merge: float
 
 
 @dataclass(slots=True)

@@ -131,7 +131,9 @@ class StandIns:
             self.core.log("drop_anchors", client=office, anchors=1, reason=reason)
             return
         self._drifts[office] = (self._drifts.get(office, length**2) + length**2) / 2
-        self.core.emit(JoinAnchor(task.weight, version - task.version))
+        # A learnt answer's target is nearly its label, so a heavy one could be read from a merge.
+        in_merge = min(1, task.weight) if anchor.is_chat else task.weight
+        self.core.emit(JoinAnchor(task.weight, version - task.version, in_merge))
         self.core.log(
             "anchor",
             client=office,
