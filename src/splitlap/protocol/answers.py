@@ -26,6 +26,7 @@ AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
     "learning",  # some are wrong, and teaching may mend that
     "slipping",  # clearly fewer are right than after its last pass, and another may mend that
+    "free-form",  # none of its answers can be counted
     "learnt",  # none is wrong, or most are right and teaching gains no more
     "stuck",  # most are wrong, or some keep slipping, and teaching gains no more: a contradiction
 ]
@@ -47,6 +48,7 @@ class Count(Struct, frozen=True, array_like=True):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
         wrong = min(marks.exact.n - right, marks.repeats_missed + marks.near_misses)
+        wrong += min(marks.others_missed, right // 2)  # which cannot show that most are
         loss = round(marks.chats.mean, 4)
         return cls(marks.exact.n, right, wrong, loss, marks.lesson, marks.lacks_a_kind)
 
@@ -114,7 +116,7 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
     elif now.taught.is_mostly_wrong or (now.taught.wrong and _has_slipped(checks)):
         state = "stuck"
     else:
-        state = "learnt"
+        state = "learnt" if now.taught.right else "free-form"
     return Standing(state, now.taught.right, now.taught.wrong, now.checkpoint, wants_round)
 
 
@@ -133,7 +135,8 @@ def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
     """Compares the best checks of its passes. To win back what others have undone is no gain."""
     if not (earlier and now.has_wrong):
         return True
-    if 2 * (now.right - earlier[-1].right) >= sqrt(max(1, now.taught.wrong)):
+    mended = max(now.right - earlier[-1].right, earlier[-1].taught.wrong - now.taught.wrong)
+    if 2 * mended >= sqrt(max(1, now.taught.wrong)):
         return True
     # The loss falls before any answer comes right.
     fall = SLOW_FALL if now.taught.has_far_to_go else QUICK_FALL
