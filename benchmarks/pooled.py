@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from splitlap.job import DERIVED, Job, filled
@@ -30,7 +31,8 @@ OF_THE_LINKS = ("wire.bits", "train.window", "train.max_staleness", "train.merge
 def recipe_of(run: Path) -> dict[str, Any]:
     """What a run chose for the keys that its job left unset, and that pooled training has too."""
     job = load_checkpoint(run).job
-    return {key: attrgetter(key)(job) for key in DERIVED if key not in OF_THE_LINKS}
+    chosen = {key: attrgetter(key)(job) for key in DERIVED if key not in OF_THE_LINKS}
+    return {key: value for key, value in chosen.items() if value is not UNSET}
 
 
 def train_pooled(job: Job, folder: Path, recipe: dict[str, Any] | None = None) -> int:

@@ -122,9 +122,10 @@ class Bench:
         passes, graph_bytes, graph_trip, alone, lanes, server_bytes = server
         trim_heap()
         above = describe(model, job).server
-        step_work, step_wire = self._step(job, above, shared_width=None)
+        step = self._step(job, above, shared_width=None)
+        step_work = self._work_of_version(job, above)
         learnt = Learnt(block.layout, job).layout
-        merge = sum(self._step(job, learnt, shared_width=block.width))
+        merge = self._step(job, learnt, shared_width=block.width)
         news = torch.full((learnt.size,), 1e-3)
         merge += usual_seconds(lambda: codec.encode_news(news, 2 * news))
         use_cores(office_cores.timed)
@@ -142,7 +143,7 @@ class Bench:
             *passes,
             graph_bytes,
             graph_trip,
-            step_work + step_wire,
+            step,
             step_work / len(self._cores),
             job.local.tier_rtt_ms / 2000,
             merge,
@@ -216,15 +217,37 @@ class Bench:
         timings = await asyncio.gather(*(keep_busy() for _ in busy))
         return np.concatenate(timings).mean(0).tolist(), graph_bytes
 
-    def _step(self, job: Job, layout: Layout, shared_width: int | None) -> tuple[float, float]:
+    def _step(self, job: Job, layout: Layout, shared_width: int | None) -> float:
         """The seconds in which each server updates its tensors, and exchanges the others twice."""
         local, wire = job.local, 0.0
         if local.servers > 1:
             carrying = 8 * _exchange_bytes(job, layout) / (local.tier_mbps * 1e6)
             wire = carrying + TIER_TRIPS_A_STEP * local.tier_rtt_ms / 1e3
+        return wire + (0 if self._stated else self._updating(job, layout, shared_width))
+
+    def _work_of_version(self, job: Job, layout: Layout) -> float:
+        """Returns the seconds of one core that a version takes from a server's passes.
+
+        Beside its own tensors' update, it sums, codes and renews the whole block.
+        """
         if self._stated:
-            return 0, wire
-        own = max(owners(layout, local.servers), key=len)
+            return 0
+        if self._device != "cpu":
+            return self._updating(job, layout, None)
+        servers, weights = job.local.servers, torch.full((layout.size,), 1e-3)
+        crossing, total = crossing_for(job, _even_parts(layout, servers), True), weights.clone()
+
+        def renew() -> None:
+            changes = torch.cat([*crossing.pieces(total)[0]])
+            torch.cat([weights.lerp(crossing.changed(weights, changes), 2)])
+
+        with _pinned(self._cores[:1]):
+            summing = usual_seconds(lambda: total.add_(weights)) * (job.train.batch or 1) / servers
+            sending = 2 * HANDLING_SECONDS_A_BYTE * _exchange_bytes(job, layout)
+            return summing + sending + usual_seconds(renew) + self._updating(job, layout, None)
+
+    def _updating(self, job: Job, layout: Layout, shared_width: int | None) -> float:
+        own = max(owners(layout, job.local.servers), key=len)
         part = Layout(layout.names[own.start : own.stop], layout.shapes[own.start : own.stop])
         gradient = torch.randn(part.size, generator=torch.Generator()).to(self._device)
         alone = Collective.alone(self._device)
@@ -236,12 +259,15 @@ class Bench:
 
         for _ in range(YOUNG_STEPS):
             step()
-        return usual_seconds(step), wire
+        return usual_seconds(step)
+
+
+def _even_parts(layout: Layout, servers: int) -> list[int]:
+    return [(layout.size + each) // servers for each in range(servers)]
 
 
 def _exchange_bytes(job: Job, layout: Layout) -> int:
-    servers = job.local.servers
-    crossing = crossing_for(job, [layout.size // servers + 1] * servers, may_use_bytes=True)
+    crossing = crossing_for(job, _even_parts(layout, job.local.servers), may_use_bytes=True)
     return 2 * sum(crossing.lengths[1:]) * crossing.dtype.itemsize
 
 
