@@ -12,8 +12,8 @@ In one direction of curvature λ, a step of rate η is stable while ηλ is unde
 | the bound on ηλ | no lag | the real job's lags, a mean of 0.86 | every lag 2 | every lag 3 |
 |---|---|---|---|---|
 | The whole step at once | 8.1 | 1.7 | 0.7 | 0.5 |
-| Under the cap | | 4.2 | 4.1 | 4.3 |
-| **Part at once, and the rest over 30 steps** | | about 4.3 | about 2.5 | about 1.5 |
+| Under the cap | | 4.2 | 3.8 | 3.9 |
+| **Part at once, and the rest over 30 steps** | | 4.1 | 2.4 | 1.3 |
 
 So a lag of under one version costs four fifths of the room. More damping had not helped, which says that the steep direction is in no one tile of SOAP's: all tensors move the output the same way at once, each by a little.
 
@@ -29,9 +29,9 @@ Gains in nats, one seed each, at a mean lag of 0.86. "The cap" has the main job'
 | pythia-14m | 128 | 1.5M | 310 | 0.859 | 0.809 | 0.850 | 0.849 |
 | pythia-70m | 8 | 0.43M | 152 | 0.613 | 0.526 | | 0.592 |
 | pythia-70m | 128 | 0.2M | 48 | 0.606 | 0.542 | 0.592 | 0.583 |
-| SmolLM2-135M | 128 | 0.2M | 48 | SMOLNOLAG | 0.112 | | 0.134 |
+| SmolLM2-135M | 128 | 0.2M | 48 | running | 0.112 | | 0.134 |
 | pythia-14m, at 32,768 tokens a version | 128 | 2.1M | 64 | 0.843 | 0.482 | 0.783 | 0.804 |
-| phi-1_5 | 128 | 0.2M | 48 | | | | PHIGAIN |
+| phi-1_5 | 128 | 0.2M | 48 | | | | running |
 
 **Why not just drop the cap?** It gains as much in these runs, but it swings, and nothing says how far it would in a larger model. Mean training losses of each four versions, on the same rows:
 
@@ -47,7 +47,7 @@ Gains in nats, one seed each, at a mean lag of 0.86. "The cap" has the main job'
 | Rank 128, no cap to speak of | 3.47 3.25 3.24 3.20 **3.21**, and stopped | |
 | Rank 128, the cap | 3.50 3.33 3.31 3.21 3.14 3.17 3.10, and stopped | |
 | Rank 64, the cap as it first was | 3.50 3.32 3.29 3.20 3.14 3.17 3.10 3.11 3.04 3.04 2.99 3.02 | 0.505 |
-| **Rank 128, deferred** | PHICURVE | PHIGAIN |
+| **Rank 128, deferred** | running | running |
 
 The first three are [the earlier runs](rank.md#the-lag) of the same command.
 
