@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-from pathlib import Path
 
 import torch
 from msgspec.structs import replace
@@ -17,9 +16,8 @@ from splitlap.job import with_rank
 from splitlap.learning.export import export
 from splitlap.learning.model import describe
 from splitlap.learning.threads import use_cores
-from splitlap.records.dataset import ACCEPTED, Manifest, own_split
+from splitlap.records.dataset import accepted_digests
 from splitlap.storage.contents import read_weights
-from splitlap.storage.files import read_sealed
 from splitlap.storage.jobs import job_folder
 from splitlap.wire.transfer import FILES_FOLDER
 
@@ -66,7 +64,7 @@ def run(arguments: argparse.Namespace) -> int:
         weights.steps,
         weights.older_split,
         with_base=base.parent.name == FILES_FOLDER,  # an office that leaves deletes its state
-        snapshots=_own_snapshot(job_folder(options.folder, settings.id)),
+        snapshots=accepted_digests(job_folder(options.folder, settings.id)),
         trained_on=settings.model,
         unlearnt=weights.unlearnt,
         earlier=weights.earlier,
@@ -74,13 +72,3 @@ def run(arguments: argparse.Namespace) -> int:
     )
     print(f"Wrote the model, as of checkpoint {weights.checkpoint}, to {arguments.out}.")
     return 0
-
-
-def _own_snapshot(job_dir: Path) -> tuple[str, ...]:
-    """The digests of the text that the servers accepted, unless it has been reread."""
-    try:
-        manifest = read_sealed(job_dir / ACCEPTED, Manifest)
-    except (OSError, ValueError):
-        return ()
-    was_reread = len(manifest.rereads) > manifest.parts.digests
-    return () if was_reread else tuple(filter(None, (manifest.digest, own_split(manifest))))

@@ -5,10 +5,8 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
-from splitlap.errors import UserError
-from splitlap.records.dataset import require_apart, require_none_excluded, withheld
-from splitlap.records.documents import Exclusions, Privacy, kept_words, listed_names
-from splitlap.storage.lookout import hangs
+from splitlap.records.dataset import require_usable
+from splitlap.records.documents import Privacy
 
 
 def add_text_arguments(parser: argparse.ArgumentParser) -> None:
@@ -51,29 +49,14 @@ def text_options(arguments: argparse.Namespace, away: Collection[Path] = ()) -> 
 
 
 def chosen_privacy(arguments: argparse.Namespace, away: Collection[Path] = ()) -> Privacy:
-    """The paths that are `away` for now are checked when they are read."""
-    exclude, test_data = tuple(arguments.exclude), arguments.test_data
     privacy = Privacy(
         arguments.keep_names,
         arguments.names,
         arguments.detector,
-        exclude,
-        test_data,
+        tuple(arguments.exclude),
+        arguments.test_data,
         arguments.keep_words,
         arguments.skip_doubtful,
     )
-    if privacy.names not in (None, *away) and not listed_names(privacy):  # before any slow work
-        raise UserError(f"--names {privacy.names} lists nobody. Fill it, or leave the option out.")
-    if privacy.keep_words not in (None, *away) and not kept_words(privacy):
-        raise UserError(
-            f"--keep-words {privacy.keep_words} lists no word. Fill it, or leave the option out."
-        )
-    if answers := not (arguments.data in away and hangs(arguments.data)):
-        Exclusions(arguments.data, exclude, to_read=False)  # refuses bad patterns
-    if test_data:
-        require_apart(test_data, arguments.data)
-    if test_data and test_data not in away:
-        if answers or exclude:
-            require_none_excluded(test_data, arguments.data, exclude)
-        withheld(privacy, arguments.column)
+    require_usable(privacy, arguments.data, arguments.column, away)
     return privacy

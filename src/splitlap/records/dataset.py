@@ -7,6 +7,7 @@ text that is excluded while a job runs, and for a corpus that a local run deals.
 from splitlap.records.batches import IGNORED_LABEL, Batch, Decoded, Feedback, Snapshot
 from splitlap.records.chat_table import NOBODY, ChatTable, chats_of
 from splitlap.records.chats import NO_LOSS
+from splitlap.records.checking import require_usable
 from splitlap.records.dealing import (
     DEFAULT_CLIENTS,
     Deal,
@@ -31,7 +32,7 @@ from splitlap.records.packing import Indices
 from splitlap.records.reading import FIRST_PART, Size
 from splitlap.records.rest import Rest
 from splitlap.records.snapshot import Options, find_names_ahead, open_snapshot
-from splitlap.records.snapshot_file import ACCEPTED, SNAPSHOT, Manifest, Part, read_accepted
-from splitlap.records.split_digest import PREFIX, own_split, split_digest
+from splitlap.records.snapshot_file import ACCEPTED, SNAPSHOT, read_accepted
+from splitlap.records.split_digest import accepted_digests, is_among, own_split, trains_on_held_out
 from splitlap.records.tokenising import Tokeniser
-from splitlap.records.withheld import require_apart, require_none_excluded, withheld
+from splitlap.records.withheld import require_apart, withheld

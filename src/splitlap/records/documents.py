@@ -15,8 +15,6 @@ from splitlap.records.pseudonyms.options import (
     LONGEST_NAME,
     PSEUDONYMS,
     Privacy,
-    kept_words,
-    listed_names,
     local_privacy,
 )
 from splitlap.records.report import NO_NEW_TEXT, NoUsableText, Report, some

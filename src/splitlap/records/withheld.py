@@ -13,9 +13,8 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.records.document import Chat, Document, Text, Unusable, bare
 from splitlap.records.edited_chats import answers
-from splitlap.records.exclusions import Exclusions
 from splitlap.records.families import digest_of
-from splitlap.records.folder import Placed, list_files, read_documents
+from splitlap.records.folder import Placed, read_documents
 from splitlap.records.lines import (
     FEWEST_CHARACTERS,
     WORD,
@@ -171,15 +170,4 @@ def require_apart(test_data: Path, *others: Path) -> None:
         if real_path(other).is_relative_to(real_path(test_data)):
             raise UserError(
                 f"the test folder {test_data} holds {other}. Give a folder of test text alone."
-            )
-
-
-def require_none_excluded(test_data: Path, data: Path, patterns: Sequence[str]) -> None:
-    """Refuses a test folder within the data if a pattern for that names one of its files."""
-    of_data = Exclusions(data, patterns, to_read=False)
-    for name, path in list_files(test_data, Report(), None, patterns):
-        if of_data.excludes(path):
-            raise UserError(
-                f"--exclude names {name} of the test folder by its path in --data. Write the "
-                "pattern from the test folder, or drop it: test text is never learnt."
             )

@@ -12,7 +12,7 @@ import msgspec
 
 from splitlap.job import Job, Model, Train
 from splitlap.learning.card import Provenance
-from splitlap.records.dataset import PREFIX, Options, Part, Snapshot, open_snapshot, split_digest
+from splitlap.records.dataset import Options, Snapshot, is_among, open_snapshot, trains_on_held_out
 from splitlap.records.documents import NoUsableText, Privacy
 
 NOTE = (
@@ -35,8 +35,8 @@ def is_an_offices(
         return False
     if "model.start_digest" in facts.settings:  # that model may have learnt any of them
         return False
-    if splits := {each for each in facts.snapshots if each.startswith(PREFIX)}:
-        return any(split_digest(today.manifest, hides) in splits for hides in (False, True))
+    if (is_same := is_among(today.manifest, facts.snapshots)) is not None:
+        return is_same
     keys = "sequence_length", "prose_length", "micro_batch"
     shape = {key: facts.settings.get(f"train.{key}") for key in keys}
     train = msgspec.convert(shape, Train)
@@ -54,11 +54,5 @@ def is_an_offices(
             return False
         if theirs.digest in facts.snapshots:
             # Pseudonyms leave foreign text out, which can move the split.
-            trained = _documents(theirs, theirs.manifest.training, *theirs.manifest.later)
-            return trained.isdisjoint(_documents(today, today.manifest.held_out))
+            return not trains_on_held_out(theirs.manifest, today.manifest)
     return False
-
-
-def _documents(snapshot: Snapshot, *parts: Part) -> set[bytes]:
-    sources = snapshot.manifest.read_contents().sources
-    return {sources[owner - 1].digest for owner in snapshot.manifest.documents(*parts)}
