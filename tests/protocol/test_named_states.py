@@ -55,7 +55,7 @@ def states(here, away, keep=0.0):
     crew.take({office: (left, True) for office, left in here.items()})
     work = {x: (left, 10 if x == "tiny" else 1000) for x, left in (here | away).items()}
     crew.follow(Roll(work, 0, set(here), (), (), {}))
-    return crew.states
+    return [(office, state) for state, offices in crew.offices.items() for office in offices]
 
 
 @pytest.mark.parametrize(
@@ -71,7 +71,7 @@ def states(here, away, keep=0.0):
     ],
 )
 def test_each_office_has_one_state(here, away, keep, office, state):
-    assert states(here, away, keep)[office] is state
+    assert [own for name, own in states(here, away, keep) if name == office] == [state]
 
 
 def test_a_trip_goes_through_its_stages_in_order(monkeypatch):

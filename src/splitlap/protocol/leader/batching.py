@@ -15,6 +15,7 @@ average.
 from collections import Counter
 from collections.abc import Collection, Mapping
 from heapq import heappop, heappush
+from operator import attrgetter
 
 from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS, Holding, Tally
 
@@ -32,7 +33,7 @@ class Batching:
         self._rationed: set[str] = set()  # servers that were slow when they last got slots
 
     def total(self, count: str) -> int:
-        return sum(getattr(tally, count) for tally in self.tallies.values())
+        return sum(map(attrgetter(count), self.tallies.values()))
 
     def note_tally(self, server: str, tally: Tally) -> None:
         self.tallies[server] = tally

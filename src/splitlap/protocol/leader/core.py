@@ -565,6 +565,7 @@ class Leader(Core):
         started, slow = self.measures.started_at is not None, self._not_awaited()
         can_save, has_work = self._can_save(ending), self._has_work_to_save(ending)
         is_overdue = started and can_save and has_work and self.cadence.is_overdue(now)
+        is_full = batching.is_full(self.batch, slow)
         is_hurried = self._is_urgent and ending == "regroup"
         return Situation(
             bound=train.bound,
@@ -572,12 +573,12 @@ class Leader(Core):
             is_ending=ending is not None,
             is_asked_to_end=is_asked,
             awaits_scores=bool(self.evaluator.scoring) and not is_hurried,
-            is_full=batching.is_full(self.batch, slow),
+            is_full=is_full,
             is_idle=self._is_idle(admitting),
             has_gradients=batching.total("done") > 0,
             awaits_link=batching.awaits_a_link(slow) and not is_asked,
             is_merge_due=self.version + 1 - self._merged_at >= (train.merge_every or 1),
-            is_merge_ready=batching.is_merge_ready(),
+            is_merge_ready=is_full and batching.is_merge_ready(),
             has_uncollected=batching.total("uncollected") > 0,
             oldest=batching.oldest_unmerged(),
             can_save=can_save,

@@ -72,13 +72,10 @@ class Work:
         self.total, self.left = sum(self.sizes.values()), sum(self.lefts.values())
 
     def size_of(self, offices: Iterable[str]) -> int:
-        return sum(self.sizes[office] for office in offices)
+        return sum(map(self.sizes.__getitem__, offices))
 
     def left_of(self, offices: Iterable[str]) -> int:
-        return sum(self.lefts[office] for office in offices)
-
-    def progress_of(self, offices: Collection[str]) -> float:
-        return 1 - self.left_of(offices) / self.size_of(offices)
+        return sum(map(self.lefts.__getitem__, offices))
 
 
 class Crew:
@@ -90,7 +87,7 @@ class Crew:
         self.turns = TurnBook(start)
         self.is_outdated = True
         # What `follow` decides.
-        self.states: dict[str, OfficeState] = {}
+        self.offices: dict[OfficeState, set[str]] = {}  # each is in one
         self.progress: float | None = None  # None: the job's
         self.batch_share = 1.0
         self.pupils: frozenset[str] = frozenset()  # see `RoundCrew`
@@ -158,10 +155,10 @@ class Crew:
         work, keep = Work(roll.work, self._left), self._attendance.keep
         self.turns.note_totals({x: work.sizes[x] - left for x, left in work.lefts.items()})
         self._reserves = {office: int(keep * size) for office, size in work.sizes.items()}
-        self.states = self._classify(work)
-        self.waiting = frozenset(self._offices(OfficeState.BEHIND, OfficeState.AHEAD))
-        crew = self._offices(OfficeState.TRAINING)
-        taught = {office for office in self.states.keys() - crew if self.turns.steps[office]}
+        self.offices = offices = self._classify(work)
+        self.waiting = frozenset(offices[OfficeState.BEHIND] | offices[OfficeState.AHEAD])
+        crew = offices[OfficeState.TRAINING]
+        taught = {office for office in work.sizes.keys() - crew if self.turns.steps[office]}
         lacking = taught.difference(roll.held)
         self.resting = taught & self._ready
         if crew:
@@ -178,15 +175,12 @@ class Crew:
         self._left = {x: left for x, left in self._left.items() if x in roll.present}
         self._ready &= roll.present
 
-    def _offices(self, *states: OfficeState) -> set[str]:
-        return {office for office, state in self.states.items() if state in states}
-
     def _is_able(self, office: str) -> bool:
         return office in self._ready and self._left[office] > self._reserves.get(office, 0)
 
     # Who trains: rule 4.
 
-    def _classify(self, work: Work) -> dict[str, OfficeState]:
+    def _classify(self, work: Work) -> dict[OfficeState, set[str]]:
         crew = able = set(filter(self._is_able, work.sizes))
         behind: set[str] = set()
         if self.has_anchors:  # or nothing would hold the others meanwhile
@@ -195,21 +189,19 @@ class Crew:
             crew = self._on_time or (able - self._ahead) or able
             if self._attendance.keep and work.size_of(crew) < LITTLE * work.total:
                 crew = set()
-
-        def state(office: str) -> OfficeState:
-            if office in crew:
-                return OfficeState.TRAINING
-            if not work.lefts[office]:
-                return OfficeState.FINISHED
-            if office in self._ahead:
-                return OfficeState.AHEAD
-            if office in behind:
-                return OfficeState.BEHIND
-            if office in able:
-                return OfficeState.TOO_FEW
-            return OfficeState.AT_RESERVE if office in self._ready else OfficeState.AWAY
-
-        return {office: state(office) for office in work.sizes}
+        idle = work.sizes.keys() - crew
+        finished = {office for office in idle if not work.lefts[office]}
+        waiting = idle & (behind | self._ahead)
+        others = idle - finished - waiting
+        return {
+            OfficeState.TRAINING: crew,
+            OfficeState.FINISHED: finished,
+            OfficeState.AHEAD: waiting & self._ahead,
+            OfficeState.BEHIND: waiting - self._ahead,
+            OfficeState.TOO_FEW: others & able,
+            OfficeState.AT_RESERVE: (others & self._ready) - able,
+            OfficeState.AWAY: others - self._ready,
+        }
 
     def _far_behind(self, work: Work) -> set[str]:
         if self._has_limit:  # such a job has no last turn
@@ -232,9 +224,12 @@ class Crew:
 
     def _lead(self, crew: set[str], work: Work, roll: Roll, lacking: set[str]) -> None:
         """`lacking`: the idle offices that have taught, and of which no server has anchors."""
-        text, progress = work.size_of(crew), work.progress_of(crew)
-        self._overtaken = self._finished_before(crew, work)
-        idle = self._idle(progress)
+        text = work.size_of(crew)
+        progress = 1 - work.left_of(crew) / text
+        to_come = min(1 - progress, self._attendance.limit_left)
+        is_new = work.left_of(crew.difference(self._members)) > NEARLY_DONE * text
+        self._overtaken = self._finished() if is_new else self._finished_before(to_come, work)
+        idle = self._idle([office for office in work.sizes if office not in crew], progress)
         is_minority = text <= work.size_of(idle) + roll.unknown * work.total / len(work.sizes)
         if is_minority:
             self.turns.count_alone()
@@ -247,9 +242,10 @@ class Crew:
         stakes = {x: _stake(work.sizes[x], steps[x], progress) for x in idle if steps[x]}
         in_turn = {office for office in stakes if is_minority or self._is_set_apart(office)}
         missing = self._missing(in_turn, lacking, roll)
-        rate = schedule(self._job.train, 1 - self._to_come(crew, work))
+        rate = schedule(self._job.train, 1 - to_come)
         unheld = self.turns.unheld(lacking & missing, text, rate)
-        self.turns.note_missing(missing, unheld, self._forgone(unheld, crew, work, stakes))
+        forgone = _forgone(unheld & self._finished(), to_come, text, work, stakes)
+        self.turns.note_missing(missing, unheld, forgone)
         self.turns.count_back(self._members, self._ready)
         if self.has_anchors:
             gone = _stakes_of(roll.gone, progress)
@@ -257,28 +253,22 @@ class Crew:
         self.resting &= self.anchored.keys()
         self._members, self.is_held = crew, False
 
-    def _to_come(self, crew: set[str], work: Work) -> float:
-        return min(1 - work.progress_of(crew), self._attendance.limit_left)
-
     def _finished(self) -> set[str]:
         """Names those who have finished, if anchors can hold them."""
-        return self._offices(OfficeState.FINISHED) if self.has_anchors else set()
+        return self.offices[OfficeState.FINISHED] if self.has_anchors else set()
 
-    def _finished_before(self, crew: set[str], work: Work) -> set[str]:
+    def _finished_before(self, to_come: float, work: Work) -> set[str]:
         finished = self._finished()
-        if work.left_of(crew.difference(self._members)) > NEARLY_DONE * work.size_of(crew):
-            return finished  # it is a new crew
         overtaken = finished & self._overtaken
-        if FAR_BEHIND * self._to_come(crew, work) > 1:  # a last few trips beside it change nothing
+        if FAR_BEHIND * to_come > 1:  # a last few trips beside it change nothing
             overtaken |= {x for x in finished if NEARLY_DONE * work.sizes[x] > PLAN_SLACK}
         return overtaken
 
-    def _idle(self, progress: float) -> list[str]:
-        """Lists the offices outside the crew, but for those that chance let end just before it."""
-        idle = [x for x, state in self.states.items() if state is not OfficeState.TRAINING]
+    def _idle(self, idle: list[str], progress: float) -> list[str]:
+        """Leaves out the offices that chance let end just before the crew."""
         if progress <= 1 - NEARLY_DONE or self._was_anchored or self.turns.are_taken:
             return idle
-        by_chance = self._offices(OfficeState.FINISHED) - self._overtaken
+        by_chance = self.offices[OfficeState.FINISHED] - self._overtaken
         return [office for office in idle if office not in by_chance]
 
     def _share_of_batch(self, text: int, idle: list[str], work: Work) -> float:
@@ -299,16 +289,6 @@ class Crew:
         roomless = (in_turn & lacking).intersection(roll.recalled)
         return (in_turn - self._ready) | roomless
 
-    def _forgone(
-        self, unheld: set[str], crew: set[str], work: Work, stakes: Mapping[str, float]
-    ) -> set[str]:
-        """Names the finished offices whose anchors the crew needs, and trains without."""
-        unheld, to_come = unheld & self._finished(), self._to_come(crew, work)
-        # One that finished early cannot teach again, so it matters however small it is.
-        has_early = any(to_come * work.sizes[office] > PLAN_SLACK for office in unheld)
-        is_much = sum(stakes[office] for office in unheld) > LITTLE * work.size_of(crew)
-        return unheld if has_early or is_much else set()
-
     def _anchor(self, stakes: Mapping[str, float], in_turn: set[str], text: float) -> None:
         """Applies rule 3. `stakes` has the text that each idle office's anchors stand for."""
         self.is_much_idle = sum(stakes.values()) > MUCH * text
@@ -318,6 +298,16 @@ class Crew:
             for office, stake in stakes.items()
             if self.is_much_idle or office in in_turn or self._attendance.is_away(office)
         }
+
+
+def _forgone(
+    unheld: set[str], to_come: float, text: int, work: Work, stakes: Mapping[str, float]
+) -> set[str]:
+    """Returns these finished offices if the crew needs their anchors, which it trains without."""
+    # One that finished early cannot teach again, so it matters however small it is.
+    has_early = any(to_come * work.sizes[office] > PLAN_SLACK for office in unheld)
+    is_much = sum(stakes[office] for office in unheld) > LITTLE * text
+    return unheld if has_early or is_much else set()
 
 
 def _stake(size: int, steps: int, progress: float) -> float:

@@ -38,7 +38,7 @@ class Situation:
     awaits_link: bool  # closing it would make a trip on a poor link too old
     # The merge.
     is_merge_due: bool
-    is_merge_ready: bool  # the last is over, and this one has enough offices
+    is_merge_ready: bool  # the version is full, the last is over, and it has enough offices
     has_uncollected: bool
     oldest: int  # the age of the oldest micro-batch that is yet to join one
     # The checkpoint.
