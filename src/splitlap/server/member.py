@@ -629,7 +629,7 @@ class Member:
         self._version_terms.append(Term(joined.weight * done.checksum, anchors=1))
 
         def add_below(merge: PartialMerge, terms: list[Term]) -> None:
-            self._fold_served(merge, terms, joined.weight * self._sum.below(done), [])
+            self._fold_served(merge, terms, joined.weight_in_merge * self._sum.below(done), [])
 
         self._add(done, joined.weight)
         if self._has_shared_part(done):
