@@ -2,6 +2,8 @@
 
 **Nothing here ran on a GPU.** One was asked for twice, with `benchmarks.gpu_speed` ready, and none came.
 
+[quick-tier.md](quick-tier.md) has what came later: the default path, and the overloaded tier. Set `SPLITLAP_LANE_PROCESS=1` for the figures here.
+
 ## The problem
 
 An H200 could compute about 290 trips of phi-1_5 a second, by arithmetic. With passes that made a GPU's calls to torch and no arithmetic, release 0.4.0's server carried 26 to 29.
