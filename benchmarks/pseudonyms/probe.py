@@ -78,17 +78,17 @@ def examples(read: detector.Reader, each: Marked | str) -> tuple[torch.Tensor, t
     return found.states[list(labels)].half(), torch.tensor(list(labels.values()))
 
 
-def fit(parts: list[tuple[torch.Tensor, torch.Tensor]]) -> torch.Tensor:
-    """Logistic regression. The last weight is the bias."""
-    states, labels = (torch.cat(column).float() for column in zip(*parts, strict=True))
+def fit(parts: list[tuple[torch.Tensor, ...]], decay: float = DECAY) -> torch.Tensor:
+    """Logistic regression on states, labels and any emphasis. The last weight is the bias."""
+    states, *targets = (torch.cat(column).float() for column in zip(*parts, strict=True))
     weights = torch.zeros(states.shape[1] + 1, requires_grad=True)
     optimizer = torch.optim.LBFGS([weights], max_iter=120, line_search_fn="strong_wolfe")
 
     def loss() -> torch.Tensor:
         optimizer.zero_grad()
         logits = states @ weights[:-1] + weights[-1]
-        value = torch.nn.functional.binary_cross_entropy_with_logits(logits, labels)
-        (value := value + DECAY * weights[:-1].square().sum()).backward()
+        value = torch.nn.functional.binary_cross_entropy_with_logits(logits, *targets)
+        (value := value + decay * weights[:-1].square().sum()).backward()
         return value
 
     optimizer.step(loss)
@@ -148,7 +148,7 @@ def material(corpus: Path) -> list[tuple[int, Marked | str]]:
 
 def main() -> None:
     torch.set_num_threads(1)
-    read, folds = detector.load_reader(None), material(Path(sys.argv[1]))
+    read, folds = detector.load_reader(None, is_sieved=False), material(Path(sys.argv[1]))
     with ThreadPoolExecutor(4) as pool:
         parts = list(pool.map(lambda item: examples(read, item[1]), folds))
     torch.set_num_threads(4)

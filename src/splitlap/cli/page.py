@@ -19,6 +19,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="where the invite, the settings and the models are kept (default: ~/splitlap-office)",
     )
     parser.add_argument("--no-browser", action="store_true", help="do not open the page")
+    parser.add_argument(
+        "--stand-in",
+        action="store_true",
+        help="make way for the next `page`. Windows gives this while nobody is signed in",
+    )
     # Gains an office that carries on after a restart. Off, since it changes the user's desktop.
     # Give it once on the box that will stay in the office: journal/office-page.md.
     parser.add_argument(
@@ -33,5 +38,5 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.add_shortcut:
         print("Wrote {} and {}.".format(*add_shortcuts(arguments.home.absolute())))
     variables = allocator_environment() if host.HAS_GNU_RUNTIME else {}
-    serve(arguments.home.absolute(), variables, opens_browser=not arguments.no_browser)
+    serve(arguments.home.absolute(), variables, not arguments.no_browser, arguments.stand_in)
     return 0

@@ -16,20 +16,24 @@ from splitlap.storage.files import locked, make_folder, write_file
 
 # The browser is given this file, since every user could read an address on its command line.
 DOOR = "Open splitlap.html"
+STAND_IN = "standing-in"  # the process that stands in runs for as long as this file is there
 LARGEST_REQUEST = 2**23
 DOOR_SECONDS = 10.0
 
 
-def serve(home: Path, variables: Mapping[str, str], opens_browser: bool) -> None:
-    """Returns at once if another process serves that home."""
+def serve(
+    home: Path, variables: Mapping[str, str], opens_browser: bool, stands_in: bool = False
+) -> None:
+    """Returns at once if another process serves that home, unless that one only `stands_in`.
+
+    Before anybody has signed in, a process lacks their shares. So it makes way for the next.
+    """
     with ExitStack() as held:
         try:
             make_folder(home)
-            held.enter_context(locked(home, wait=False))
-        except BlockingIOError:
-            _wait_for(home / DOOR)
-            _show(home / DOOR, opens_browser)
-            return
+            if not _take(home, held, stands_in):
+                _show(home / DOOR, opens_browser)
+                return
         except OSError as error:
             raise UserError(f"cannot use {home}: {error.strerror}. Give another --home.") from error
         held.callback((home / DOOR).unlink, missing_ok=True)
@@ -41,11 +45,27 @@ def serve(home: Path, variables: Mapping[str, str], opens_browser: bool) -> None
             raise UserError(f"cannot write in {home}: {error.strerror}. Make room.") from error
         # Some browsers return only when they are closed.
         threading.Thread(target=_show, args=(home / DOOR, opens_browser), daemon=True).start()
-        while True:
+        while not stands_in or (home / STAND_IN).exists():
             with office.lock, suppress(OSError):  # a full disk may have room later
                 office.keep_client_running()
             host.stay_awake(office.has_work)
             time.sleep(1)
+
+
+def _take(home: Path, held: ExitStack, stands_in: bool) -> bool:
+    try:
+        held.enter_context(locked(home, wait=False))
+    except BlockingIOError:
+        _wait_for(home / DOOR)
+        if stands_in or not (home / STAND_IN).exists():
+            return False
+        (home / STAND_IN).unlink(missing_ok=True)
+        held.enter_context(locked(home))
+    if stands_in:
+        (home / STAND_IN).touch()
+    else:
+        (home / STAND_IN).unlink(missing_ok=True)
+    return True
 
 
 def _start_server(office: Office) -> str:

@@ -15,7 +15,8 @@ SCORE = """
 import pathlib, sys, torch
 from splitlap.records.pseudonyms import detector
 with torch.no_grad():
-    logits = detector._load_model(pathlib.Path(sys.argv[1]))(torch.arange(100)[None])[0]
+    model = detector._load_model(pathlib.Path(sys.argv[1]))
+    logits = model.classify(model.run(model.embed(torch.arange(100)[None])[0], range(4))[-1])
 torch.save(logits, sys.argv[2])
 """
 
@@ -48,8 +49,9 @@ def test_each_build_of_the_kernels_gives_what_torch_gives(flags, is_extreme):
     in_c, in_torch = encoder.quantise(fast, flags), encoder.quantise(twin, None)
     assert not list(fast.encoder.parameters())
     for tokens in 2, 5, 6, 7, 33, 100, 512:
-        ids = torch.randint(99, (1, tokens))
-        assert (in_c(ids) - in_torch(ids)).abs().max() < 1e-12
+        given = twin.embeddings(torch.randint(99, (1, tokens)))[0]
+        for layers in range(3), range(1, 2):
+            assert (in_c(given, layers) - in_torch(given, layers)).abs().max() < 1e-12
 
 
 def test_a_processor_without_avx2_gives_the_same_whatever_engine_torch_has_there(monkeypatch):

@@ -317,7 +317,7 @@ static void normalise(const float *x, const double *before, const Norm *norm, lo
 
 typedef struct { Linear spread, mix, up, down; Norm norms[2]; } Layer;
 
-// Runs every layer. `states` is [layers + 1, tokens, width], and has the embeddings first. `wide`
+// Runs `count` layers. `states` is [count + 1, tokens, width], and has their input first. `wide`
 // has room for the widest product's outputs, and `narrow` for the others'.
 void encode(const Layer *layers, long count, long tokens, double *states, Strip *strips,
             float *wide, float *narrow, double *scratch) {

@@ -27,10 +27,10 @@ def builds() -> list[tuple[str, ...]]:
     return [flags for flags in instruction_sets() if flags != WINOGRAD]
 
 
-def quantise(bert: Any, flags: tuple[str, ...] | None) -> Callable[[Tensor], Tensor]:
-    """Uses up a `BertModel`. No `flags` means torch.
+def quantise(bert: Any, flags: tuple[str, ...] | None) -> Callable[[Tensor, range], Tensor]:
+    """Uses up the layers of a `BertModel`. No `flags` means torch.
 
-    Returns what turns the ids [1, tokens] into the states [layers + 1, tokens, width].
+    Returns what runs some layers on [tokens, width]. That gives its input, and each one's output.
     """
     config = bert.config
     for module in bert.modules():
@@ -46,7 +46,14 @@ def quantise(bert: Any, flags: tuple[str, ...] | None) -> Callable[[Tensor], Ten
         for name, module in [*bert.named_modules()]:
             if isinstance(module, nn.Linear):
                 bert.set_submodule(name, _PlainLinear(module))
-    return lambda ids: torch.cat(bert(ids, output_hidden_states=True).hidden_states)
+
+    def run(given: Tensor, layers: range) -> Tensor:
+        states = [given[None]]
+        for layer in layers:
+            states.append(bert.encoder.layer[layer](states[-1]))
+        return torch.cat(states)
+
+    return run
 
 
 def _counts_and_units(weight: Tensor) -> tuple[Tensor, Tensor]:
@@ -97,11 +104,11 @@ class _Layer(ctypes.Structure):
 
 
 class _Encoder:
-    """Runs all layers in one call, so that a thread seldom waits for the interpreter."""
+    """Runs many layers in one call, so that a thread seldom waits for the interpreter."""
 
     def __init__(self, bert: Any, kernels: ctypes.CDLL) -> None:
         kernels.encode.argtypes = [c_void_p] + [c_int64] * 2 + [c_void_p] * 5
-        self._kernels, self._embed, self._kept = kernels, bert.embeddings, list[Tensor]()
+        self._kernels, self._kept = kernels, list[Tensor]()
         self._widest = max(3 * bert.config.hidden_size, bert.config.intermediate_size)
         self._layers = (_Layer * len(bert.encoder.layer))()
         for at, layer in enumerate(bert.encoder.layer):
@@ -131,13 +138,14 @@ class _Encoder:
         fields = tiles.char(), squares, halves, counts.sum(1).int(), units, bias
         return _Linear(self._keep(*fields), (inputs, outputs))
 
-    def __call__(self, ids: Tensor) -> Tensor:
-        _, tokens, width = (embedded := self._embed(ids)).shape
-        states: Tensor = embedded.new_empty(len(self._layers) + 1, tokens, width)
-        states[:1] = embedded
+    def __call__(self, given: Tensor, layers: range) -> Tensor:
+        tokens, width = given.shape
+        states = given.new_empty(len(layers) + 1, tokens, width)
+        states[0] = given
         strip_bytes = -(-tokens // ROWS) * self._widest // DEEP * STRIP_BYTES
         strips = torch.empty(strip_bytes, dtype=torch.uint8)
         products = (torch.empty(tokens, x, dtype=torch.float32) for x in (self._widest, width))
         buffers = states, strips, *products, states.new_empty(2 * HEAD * (tokens + KEYS))
-        self._kernels.encode(self._layers, len(self._layers), tokens, *addresses(*buffers))
+        first = ctypes.byref(self._layers[layers.start])
+        self._kernels.encode(first, len(layers), tokens, *addresses(*buffers))
         return states

@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import closing, contextmanager, suppress
 from functools import cache, lru_cache
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,6 +30,7 @@ from splitlap.errors import UserError
 from splitlap.learning.hub import knock
 from splitlap.learning.kernels import encoder
 from splitlap.learning.threads import executor, use_cores
+from splitlap.records.pseudonyms.sieve import SIEVE, SIEVED_AFTER, worth_reading
 
 NAME = "dslim/bert-base-NER-uncased"  # MIT. Uncased, because notes are often in lower case.
 REVISION = "301540b48433e31000058882c971ddd7bc726547"
@@ -64,7 +66,7 @@ class Tag(NamedTuple):
 
 
 class Reading(NamedTuple):
-    """A row for each word."""
+    """A row for each word that was read to the end."""
 
     starts: list[int]
     whole: list[bool]
@@ -74,6 +76,13 @@ class Reading(NamedTuple):
 
 Reader = Callable[[str], Reading]
 Tagger = Callable[[str], list[Tag]]
+
+
+class _Model(NamedTuple):
+    embed: Callable[[torch.Tensor], torch.Tensor]
+    run: Callable[[torch.Tensor, range], torch.Tensor]  # see `quantise`
+    classify: Callable[[torch.Tensor], torch.Tensor]
+    layers: int
 
 
 class Detector:
@@ -197,30 +206,39 @@ def load_tagger(folder: Path | None) -> Tagger:
     return tag
 
 
-def load_reader(folder: Path | None) -> Reader:
+def load_reader(folder: Path | None, is_sieved: bool = True) -> Reader:
     folder = find_detector(folder)
     tokenizer = BertWordPieceTokenizer(str(folder / "vocab.txt"), lowercase=True)
     first, last = tokenizer.token_to_id("[CLS]"), tokenizer.token_to_id("[SEP]")
     model = _load_model(folder)
 
-    def run(ids: list[int], opens: list[bool]) -> tuple[torch.Tensor, torch.Tensor]:
-        logits, states = model(torch.tensor([[first, *ids, last]]))
-        rows = torch.tensor([False, *opens]).nonzero()[:, 0]
+    def read_some(window: str, ids: list[int], starts: list[int], words: list[int]) -> Reading:
+        """`words` numbers the word of each piece. It begins with the one before, and ends so."""
+        is_first = np.diff(words) != 0
+        opens, firsts = np.pad(is_first[:-1], 1), np.flatnonzero(is_first[:-1])
+        embedded = model.embed(torch.tensor([[first, *ids, last]]))[0]
+        lower, is_read = model.run(embedded, range(SIEVED_AFTER)), np.ones(len(opens), bool)
+        if is_sieved and len(firsts):
+            own = worth_reading(window, [starts[at] for at in firsts], lower[-1].numpy()[opens])
+            is_read[1:-1] = own[np.cumsum(opens[1:-1]) - 1]
+        upper = model.run(lower[-1][is_read], range(SIEVED_AFTER, model.layers))
+        rows, firsts = opens[is_read], firsts[is_read[firsts + 1]]
+        states = torch.cat([lower[:-1, opens & is_read], upper[:, rows]])
         # The labels are: none, then a first and a later word of each of Tag's four kinds.
-        by_kind = logits[rows].softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
-        return by_kind, states[PROBED_LAYERS].transpose(0, 1).index_select(0, rows).flatten(1)
+        by_kind = model.classify(states[-1]).softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
+        probed = states[PROBED_LAYERS].transpose(0, 1).flatten(1)
+        return Reading([starts[x] for x in firsts], is_first[firsts + 1].tolist(), by_kind, probed)
 
     @torch.no_grad()
     def read(window: str) -> Reading:
         pieces = tokenizer.encode(window, add_special_tokens=False)
-        ids, offsets, words = pieces.ids, pieces.offsets, [*pieces.word_ids, None]
-        opens = [words[at - 1] != words[at] for at in range(len(ids))]
-        cuts = (slice(at, at + MOST_PIECES) for at in range(0, len(ids) or 1, MOST_PIECES))
-        parts = [run(ids[cut], opens[cut]) for cut in cuts]
-        firsts = [at for at, is_first in enumerate(opens) if is_first]
-        chances, states = map(torch.cat, zip(*parts, strict=True)) if parts[1:] else parts[0]
-        whole = [words[at + 1] != words[at] for at in firsts]
-        return Reading([offsets[at][0] for at in firsts], whole, chances, states)
+        ids, starts, words = pieces.ids, [x for x, _ in pieces.offsets], [-1, *pieces.word_ids, -2]
+        parts = [
+            read_some(window, ids[at:end], starts[at:end], words[at : end + 2])
+            for at, end in pairwise([*range(0, len(ids) or 1, MOST_PIECES), len(ids)])
+        ]
+        found, whole, chances, states = zip(*parts, strict=True)
+        return Reading([*chain(*found)], [*chain(*whole)], torch.cat(chances), torch.cat(states))
 
     return read
 
@@ -273,8 +291,7 @@ def _from_hub() -> Path:
     )
 
 
-def _load_model(folder: Path) -> Callable[[torch.Tensor], tuple[torch.Tensor, torch.Tensor]]:
-    """Returns what gives each piece's logits, and its states in every layer."""
+def _load_model(folder: Path) -> _Model:
     from safetensors.torch import load_file
     from transformers import BertConfig, BertForTokenClassification
 
@@ -284,14 +301,9 @@ def _load_model(folder: Path) -> Callable[[torch.Tensor], tuple[torch.Tensor, to
     ).eval()
     weights = load_file(folder / "model.safetensors")
     model.load_state_dict({name: weights[name] for name in model.state_dict()}, assign=True)
-    encode = encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
-    classify = model.classifier.double()
-
-    def run(ids: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
-        states = encode(ids)
-        return classify(states[-1]), states
-
-    return run
+    run = encoder.quantise(model.bert, next(reversed(encoder.builds()), None))
+    layers = model.config.num_hidden_layers
+    return _Model(model.bert.embeddings, run, model.classifier.double(), layers)
 
 
 def _is_sound(file: Path) -> bool:
@@ -317,4 +329,4 @@ def _digest(window: str) -> bytes:
 
 @cache
 def _version() -> bytes:
-    return hashlib.sha256(REVISION.encode() + PROBE.read_bytes()).digest()
+    return hashlib.sha256(REVISION.encode() + PROBE.read_bytes() + SIEVE.read_bytes()).digest()

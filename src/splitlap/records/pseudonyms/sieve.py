@@ -1,0 +1,46 @@
+"""Chooses the words that the detector reads to the end, after its first layers have seen them all.
+
+Most words of edited prose are plainly no names by then, and the others have taken in their context.
+Notes in shorthand have few such words, and are read whole. See journal/sieve.md.
+"""
+
+from collections.abc import Sequence
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitlap.records.pseudonyms import words
+
+# benchmarks/pseudonyms/sieve.py fits this to the states after so many layers.
+SIEVE, SIEVED_AFTER = Path(__file__).with_name("sieve.npy"), 2
+LEAST_LOG_ODDS = -0.85  # that the whole model would give the word any tag
+MOST_SHARE = 1 / 2  # to leave out fewer words would save little
+OPENINGS = words.DETERMINERS | words.PLACE_WORDS  # whose capital is a sentence's
+
+
+def worth_reading(
+    text: str, starts: Sequence[int], states: NDArray[np.float64]
+) -> NDArray[np.bool_]:
+    """Tells for each word, with its start and its states, if it or a neighbour may be a name."""
+    is_likely = states @ _weights()[:-1] + _weights()[-1] > LEAST_LOG_ODDS
+    found = (words.WORD.match(text, start) for start in starts)
+    may_be = np.array(
+        [bool(x) and _may_be_name(x[0], y) for x, y in zip(found, is_likely, strict=True)]
+    )
+    is_near: NDArray[np.bool_] = np.convolve(may_be, [True] * 3)[1:-1]
+    return is_near if is_near.mean() <= MOST_SHARE else np.ones_like(is_near)
+
+
+def _may_be_name(word: str, is_likely: bool) -> bool:
+    key = words.fold(word)
+    if word[0].isupper():
+        return key not in OPENINGS
+    return not words.is_common(key) or (is_likely and key not in words.NEVER)
+
+
+@cache
+def _weights() -> NDArray[np.float64]:
+    weights: NDArray[np.float64] = np.load(SIEVE).astype(np.float64)
+    return weights
