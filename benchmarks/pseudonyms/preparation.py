@@ -6,6 +6,7 @@ The digest shows whether two versions made the same snapshot.
 """
 
 import json
+import os
 import sys
 import time
 from pathlib import Path
@@ -33,9 +34,9 @@ def main(corpus: Path, megabytes: float) -> None:
     load_tagger(None), sys.setswitchinterval(SWITCH_SECONDS)
     with TemporaryDirectory() as scratch:
         write_file(Path(scratch, "data/notes.jsonl"), "\n".join(rows).encode())
-        began, spent = time.monotonic(), time.process_time()
+        began, spent = time.monotonic(), sum(os.times()[:4])
         made = open_snapshot(Path(scratch, "data"), Path(scratch, "office"), model, job)
-        seconds, spent = time.monotonic() - began, time.process_time() - spent
+        seconds, spent = time.monotonic() - began, sum(os.times()[:4]) - spent
     cores = f"{spent / seconds:.1f} of {len(host.cores())} cores"
     print(f"{made.manifest.rereads[-1:]} on {cores}: {size / 1e6 / seconds:.4f} MB/s")
 

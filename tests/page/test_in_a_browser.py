@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 
 import psutil
@@ -13,15 +14,16 @@ from test_deployment import launcher, site  # noqa: F401
 
 from splitlap.cli.main import main
 from splitlap.operator.audit.folder import audit_folder
+from splitlap.page.serving import DOOR
 from splitlap.records.snapshot import Snapshot
 
 LETTER = "Marcus Whitfield wrote to Priya Raman about the lease of the mill. He said: "
 
 
 @contextmanager
-def page_of(home):
+def page_of(home, *more):
     command = [sys.executable, "-m", "splitlap", "page", f"--home={home}", "--no-browser"]
-    with subprocess.Popen(command) as page:
+    with subprocess.Popen([*command, *more]) as page:
         try:
             yield page
         finally:
@@ -101,3 +103,19 @@ def test_a_manager_goes_from_an_invite_to_a_model_and_leaves(site, browser, mark
         assert main(["export", "cluster", "--out=withdrawn"]) == 2
         assert sorted(each.name for each in home.iterdir()) == ["Open splitlap.html", "models"]
     assert not [each for each in browser.get_log("browser") if each["source"] != "network"]
+
+
+def test_a_page_that_stands_in_makes_way_for_the_users_own_and_for_no_other(tmp_path):
+    door = tmp_path / DOOR
+    with page_of(tmp_path, "--stand-in") as first:
+        while not door.exists():
+            time.sleep(0.1)
+        with page_of(tmp_path, "--stand-in") as second:
+            assert second.wait() == 0 and first.poll() is None
+        with page_of(tmp_path) as own:
+            assert first.wait() == 0
+            while not door.exists():
+                time.sleep(0.1)
+            for more in ["--stand-in"], []:
+                with page_of(tmp_path, *more) as later:
+                    assert later.wait() == 0 and own.poll() is None

@@ -15,7 +15,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
-from itertools import chain
+from itertools import chain, repeat
 from math import ceil
 from pathlib import Path
 from typing import IO, NamedTuple, Never
@@ -254,14 +254,16 @@ class Segment:
             yield from (((x, _new_part(x, self.read(x))) for x in part) for part in parts)
             return
         # These take seconds to import.
+        from splitlap.records.pseudonyms.claims_ahead import ClaimsAhead
         from splitlap.records.pseudonyms.detector import Detector, load_tagger
         from splitlap.records.pseudonyms.pseudonymiser import Pseudonymiser, known_names
 
-        def replaced(part: list[Entry]) -> Iterator[tuple[Entry, Document]]:
-            for entry in part:
+        def replaced(part: list[Entry], is_shared: bool) -> Iterator[tuple[Entry, Document]]:
+            found = helper.of(map(self._layouts, part)) if is_shared else repeat(None)
+            for entry, claims in zip(part, found, strict=False):
                 texts, own = in_context(document := self.read(entry))
                 shown = own if entry.is_chat else [entry.new]
-                texts = names.replace(texts, shown, entry.digest, self.tables(entry))
+                texts = names.replace(texts, shown, entry.digest, self.tables(entry), claims)
                 for why in names.doubts:
                     self._doubt(entry, why)
                 yield entry, with_strings(document, texts)
@@ -280,7 +282,11 @@ class Segment:
         # Slow on purpose: in a very small segment, the few names are all that there is to guess.
         key = hashlib.scrypt(self._whole, salt=b"splitlap pseudonyms", n=2**14, r=8, p=4)
         unstudied, size = {x.digest: x for x in self.searched}, sum(map(len, every()))
-        with closing(Detector(tagger, tags)) as detector, _progress_bar(size) as bar:
+        with (
+            closing(Detector(tagger, tags)) as detector,
+            closing(ClaimsAhead()) as helper,
+            _progress_bar(size) as bar,
+        ):
             names = Pseudonymiser(
                 detector, known_names(listed_names(privacy)), key, kept_words(privacy)
             )
@@ -293,9 +299,9 @@ class Segment:
                 for entry in (each for each in self.entries if each.digest in told):
                     self._doubt(entry, told[entry.digest])
                 # Replacing takes one core. After the first part the office times its box.
-                ahead = [] if part is parts[0] or cores == 1 else following
-                with detector.working_ahead(self._texts(ahead), cores - 1):
-                    yield replaced(part)
+                is_shared = part is not parts[0] and cores > 1
+                with detector.working_ahead(self._texts(following if is_shared else []), cores - 1):
+                    yield replaced(part, is_shared)
 
     def _keep_doubts(self, earlier: Contents, present: set[bytes]) -> None:
         """Reports again what is to be checked in the documents that have no new text.
@@ -375,9 +381,11 @@ class Segment:
 
     def _texts(self, entries: Iterable[Entry]) -> Iterator[str]:
         """As the detector reads them."""
-        for entry in entries:
-            for text in in_context(self.read(entry))[0]:
-                yield Layout(text, self.tables(entry)).punctuated
+        return (layout.punctuated for entry in entries for layout in self._layouts(entry))
+
+    def _layouts(self, entry: Entry) -> list[Layout]:
+        tables = self.tables(entry)
+        return [Layout(text, tables) for text in in_context(self.read(entry))[0]]
 
     def chats(self) -> Iterator[tuple[bytes, Chat]]:
         chats = ((entry.digest, self.read(entry)) for entry in self.searched if entry.is_chat)

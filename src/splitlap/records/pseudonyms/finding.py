@@ -16,7 +16,15 @@ from splitlap.records.pseudonyms.authorities import names_case, names_person
 from splitlap.records.pseudonyms.cells import Layout
 from splitlap.records.pseudonyms.detector import Tag
 from splitlap.records.pseudonyms.patterns import Kind, Span
-from splitlap.records.pseudonyms.shapes import CITED, FREE, INNOCENT, INSTITUTION, TAKEN, claims_on
+from splitlap.records.pseudonyms.shapes import (
+    CITED,
+    FREE,
+    INNOCENT,
+    INSTITUTION,
+    TAKEN,
+    Claims,
+    claims_in,
+)
 from splitlap.records.pseudonyms.words import SPELLING_GAP, fold, is_common, is_known_name
 
 SURE, LIKELY, PLAUSIBLE, POSSIBLE, FAINT = 90, 50, 35, 10, 2  # percent
@@ -115,10 +123,15 @@ class Word:
         return bool(before and before.key in keys and AFTER_SHORT_FORM.fullmatch(self.gap))
 
 
-def find(layouts: list[Layout], tags: list[dict[int, Tag]], known: Known) -> list[list[Span]]:
+def find(
+    layouts: list[Layout],
+    tags: list[dict[int, Tag]],
+    known: Known,
+    claims: list[Claims] | None = None,
+) -> list[list[Span]]:
     """The identifiers in each of a document's strings, in order and apart."""
-    texts = [layout.text for layout in layouts]
-    spans, strings = zip(*map(_read, layouts, tags, ["", *texts], repeat(known)), strict=True)
+    texts, claims = [layout.text for layout in layouts], claims or claims_in(layouts)
+    spans, strings = zip(*map(_read, layouts, tags, claims, repeat(known)), strict=True)
     everything = [word for string in strings for word in string]
     _note_short_names(texts, strings)
     no_capitals = not any(word.stands_out for word in everything)
@@ -160,10 +173,10 @@ def find(layouts: list[Layout], tags: list[dict[int, Tag]], known: Known) -> lis
 
 
 def _read(
-    layout: Layout, tags: dict[int, Tag], previous: str, known: Known
+    layout: Layout, tags: dict[int, Tag], claims: Claims, known: Known
 ) -> tuple[list[Span], list[Word]]:
     """What the patterns find, and the words, each knowing whether something has claimed it."""
-    claims, text = claims_on(layout, previous), layout.in_lines
+    text = layout.in_lines
     claims.take(known.codes_in(text))
     states = claims.states
     string: list[Word] = []

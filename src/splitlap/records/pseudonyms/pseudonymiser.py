@@ -23,6 +23,7 @@ from splitlap.records.pseudonyms.labels import Chats, find_labels, is_label
 from splitlap.records.pseudonyms.patterns import Kind, Span
 from splitlap.records.pseudonyms.recurring import Recurring, Texts, uncommon_words
 from splitlap.records.pseudonyms.repeated import agreeing
+from splitlap.records.pseudonyms.shapes import Claims
 from splitlap.records.pseudonyms.surrogates import Surrogates
 from splitlap.records.pseudonyms.tables import may_be_sums
 
@@ -73,11 +74,13 @@ class Pseudonymiser:
     def spans(self, texts: list[str]) -> list[list[Span]]:
         return self.spans_in([Layout(text) for text in texts])
 
-    def spans_in(self, layouts: list[Layout]) -> list[list[Span]]:
+    def spans_in(
+        self, layouts: list[Layout], claims: list[Claims] | None = None
+    ) -> list[list[Span]]:
         """It is their `punctuated` text that must have been studied."""
         tags = [self._detector.tags(layout.punctuated) for layout in layouts]
         texts = [layout.text for layout in layouts]
-        found = map(self._kept.without, texts, find(layouts, tags, self._known))
+        found = map(self._kept.without, texts, find(layouts, tags, self._known, claims))
         return list(map(self._kept.without, texts, agreeing(texts, list(found))))
 
     def replace(
@@ -86,16 +89,18 @@ class Pseudonymiser:
         shown: list[Sequence[tuple[int, int]]],
         document: bytes,
         tables: Sequence[Table] = (),
+        claims: list[Claims] | None = None,
     ) -> list[str]:
         """`texts` are all the strings of one document, and `document` is its digest.
 
         Of each, only the stretches that are `shown` are returned. The rest is context.
+        Their `claims` may have been found ahead.
         """
         labels = self._labels.get(document, set())
         layouts = [Layout(text, tables) for text in texts]
         spans = [
             [span for span in found if not is_label(text, span, labels)]
-            for text, found in zip(texts, self.spans_in(layouts), strict=True)
+            for text, found in zip(texts, self.spans_in(layouts, claims), strict=True)
         ]
         surrogates = Surrogates(hmac.digest(self._key, document, "sha256"), texts, spans)
         has_figure = any(

@@ -1,7 +1,7 @@
 """Lays the patterns over one text in order of rank, and notes what claims each character."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from splitlap.records.pseudonyms import authorities, birth_tables, births, patterns
 from splitlap.records.pseudonyms.cells import CONTENT, LINE, Layout
@@ -56,6 +56,11 @@ class Claims:
     def protect(self, found: Iterable[tuple[int, int]], state: int) -> None:
         for start, end in found:
             self.states[start:end] = self.states[start:end].replace(b"\0", bytes([state]))
+
+
+def claims_in(layouts: Sequence[Layout]) -> list[Claims]:
+    """Takes the strings of one document."""
+    return list(map(claims_on, layouts, ["", *(layout.text for layout in layouts)]))
 
 
 def claims_on(layout: Layout, previous: str) -> Claims:
