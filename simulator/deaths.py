@@ -51,10 +51,10 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     for server in rng.sample(tier.servers, 2):
         await_all(world)
         run_for(world, rng.uniform(12, 30))
-        lost, rollbacks = tier.generation, tier.rollbacks
+        lost, rollbacks, failures = tier.generation, tier.rollbacks, tier.failures
         assert lost
         rng.choice([tier.crash, tier.crash, tier.lose_power, tier.pause])(server, 20)
-        while tier.generation is lost:
+        while tier.generation is lost or tier.failures == failures:
             world.clock.step()
         undone = max(lost.replicas.shared) - world.referee.newest.merges
         how = "rolled back" if tier.rollbacks > rollbacks else "undid"
@@ -78,7 +78,8 @@ def _churn(seed: int, rng: Random) -> Result:
     scenario = Scenario(
         job, offices, rng.choice([4, 6]), tuple(faults), tier_delay=0.005, seed=seed
     )
-    world = World(replace(scenario, ledger_delay=rng.choice([0, 0, 0.5])))
+    scenario = replace(scenario, ledger_delay=rng.choice([0, 0, 0.5]))
+    world = World(_of_any_size(scenario, rng))
     run_for(world, CHURN_SECONDS)
     return end(world)
 
@@ -93,4 +94,10 @@ def _storm(seed: int, rng: Random) -> Result:
     job = rng.choice([scenario.job, structs.replace(scenario.job, checkpoint=Checkpoint())])
     servers, all_faults = rng.choice([3, 4, 4, 5, 6]), (*faults, *scenario.faults)
     scenario = replace(scenario, job=job, servers=servers, faults=all_faults)
-    return World(replace(scenario, ledger_delay=rng.choice([0, 0.3]))).run()
+    scenario = replace(scenario, ledger_delay=rng.choice([0, 0.3]))
+    return World(_of_any_size(scenario, rng)).run()
+
+
+def _of_any_size(scenario: Scenario, rng: Random) -> Scenario:
+    """A large job takes a server back without a checkpoint."""
+    return rng.choice([scenario, replace(scenario, block_bytes=2**26, tier_rate=5e9)])

@@ -26,7 +26,7 @@ def complete_through(lab, job, deaths, entry):
     assert not audit_folder(lab.out).has_gaps
     for commit in lab.salvages():
         shares = lab.events("server-*", "share")
-        last = max(x["merges"] for x in shares if x["generation"] == commit["generation"])
+        last = max(x["merges"] for x in shares if x["generation"] < commit["generation"])
         assert commit["merges"] >= last - 1
     return summary
 
@@ -45,7 +45,10 @@ def assert_each_counts_once(lab, job):
 @pytest.mark.parametrize(
     ("deaths", "entry"),
     [
-        ((mortals.IN_MERGE, mortals.COMMITTING), "mortals:start_with_known_gradients"),
+        (
+            (mortals.IN_MERGE, mortals.COMMITTING, mortals.RETURN),
+            "mortals:start_with_known_gradients",
+        ),
         ((mortals.IN_EXCHANGE, mortals.STORING), "mortals:start_with_loans"),
     ],
     ids=["leaders", "lenders"],
@@ -83,7 +86,7 @@ def test_a_real_recipe_with_own_cuts_learns_through_its_leaders_death(lab):
 
 
 def test_a_long_job_keeps_its_work_through_two_deaths_with_older_moments(lab):
-    deaths = [mortals.IN_MERGE, mortals.IN_EXCHANGE]
+    deaths = [mortals.IN_MERGE, mortals.IN_EXCHANGE, mortals.RETURN]
     complete_through(lab, real_recipe(lab, 5), deaths, "mortals:start_as_if_long")
     status = read_status(lab.out)
     assert (status.rollbacks, status.salvages) == (0, 2)

@@ -30,12 +30,14 @@ from splitlap.learning.threads import SpareCores, use_cores
 from splitlap.protocol.leader.directory import OTHER_DATA
 from splitlap.protocol.ledger import Account
 from splitlap.protocol.messages import Settings
-from splitlap.records.early import changes_since_reading
-from splitlap.records.folder import read_documents
-from splitlap.records.formats.found import NEEDS
-from splitlap.records.held_out import choice_in, may_split_otherwise
-from splitlap.records.report import Report
-from splitlap.records.snapshot import SNAPSHOT, Snapshot
+from splitlap.records.dataset import (
+    SNAPSHOT,
+    Snapshot,
+    changes_since_reading,
+    choice_in,
+    may_split_otherwise,
+)
+from splitlap.records.documents import NEEDS, Report, read_documents
 from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
 from splitlap.wire.codec import Codec, office_codec
@@ -243,7 +245,8 @@ def _files(options: OfficeOptions, model: Path, job: Job, codec: Codec) -> tuple
         text = f"{changes} It would then have {text}"
     skipped = Counter(why for reasons in snapshot.report.skipped.values() for why in reasons)
     for why, files in skipped.items():
-        text += f" Text in {counted(files, 'file')} {why}." * why.startswith(NEEDS)
+        if why.startswith(NEEDS):
+            text += f" Text in {counted(files, 'file')} {why}."
     details = (
         f"{snapshot.describe()}\n\n{snapshot.describe_replaced(MOST_REPLACED)}"
         f"A sample, as it is trained on:\n{snapshot.sample_text(model)}"

@@ -16,9 +16,7 @@ from splitlap.learning.marking import Marker
 from splitlap.learning.recital import Guessed, Sample
 from splitlap.protocol.marks import Recital
 from splitlap.protocol.recital import recites
-from splitlap.records.fixed_text import Scored
-from splitlap.records.packing import Indices
-from splitlap.records.snapshot import Snapshot
+from splitlap.records.dataset import Indices, Scored, Snapshot
 
 
 class Guesses(Marker):

@@ -216,7 +216,7 @@ class Train(Section, frozen=True):
     chat_epochs: Annotated[int, Meta(ge=1, le=100)] = 1
     """Passes over the chats in each epoch. It multiplies the epochs that offices must allow."""
     rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] | msgspec.UnsetType = msgspec.UNSET
-    """The most rounds in which an office teaches its chats again. Unset is the highest. With 0, a
+    """The most rounds in which an office repeats wrong answers. Unset is the highest. With 0, a
     job that has fixed answers should set `max_lag = 0`."""
     # "new" gains the cost of all that the starting model has learnt. It is off since the old text
     # then fades a little. Turn it on for a regular update of a model: journal/new-text.md.
@@ -475,7 +475,7 @@ class Job(Section, frozen=True):
         job = replace(self, clients=replace(self.clients, only=msgspec.UNSET))
         job = replace(job, model=replace(job.model, start_offices=msgspec.UNSET))
         if self.wire.predicted:
-            own_name = (client,) * (client in self.wire.predicted)
+            own_name = (client,) if client in self.wire.predicted else ()
             job = replace(job, wire=replace(self.wire, predicted=own_name))
         if self.wire.drafted:
             drafted = tuple(each for each in self.wire.drafted if each == client)

@@ -8,8 +8,8 @@ import msgspec
 
 from splitlap.job import Job
 from splitlap.protocol.effects import Effect
-from splitlap.protocol.lifecycle.state import Reference
 from splitlap.protocol.messages import Message
+from splitlap.protocol.tier_messages import Retired
 
 SILENCE_SECONDS = 6.0  # after which a link between servers is broken
 HEARTBEAT_SECONDS = 0.5
@@ -67,15 +67,25 @@ class Heartbeat(Message, frozen=True):
 
 
 class Offer(Message, frozen=True):
-    """A survivor's last whole merge, which it has sealed as the next checkpoint."""
+    """A survivor's last whole merge."""
 
     version: int
     digest: str  # of the ledger and the weights
-    reference: Reference
+    reference: Retired
     servers: int  # in its generation
     score_in_seconds: float = 0
-    lines: dict[str, list[bytes]] = msgspec.field(default_factory=dict)  # of each one's event log
+    lines: Retired = None
+    rounding: str = ""  # a digest of the block that offices hold, in which processors may differ
     unsaved_seconds: float = 0  # that its work took, and would take again
+    last_of: tuple[str, ...] = ()  # the members of its generation, if that was to end there
+
+
+class Salvage(msgspec.Struct, frozen=True):
+    """The merge that a generation begins from."""
+
+    offer: Offer
+    holders: tuple[str, ...]  # the members that have it
+    is_planned: bool  # or else something has failed, and it must be committed before any work
 
 
 class Veto(Message, frozen=True):
@@ -96,7 +106,7 @@ class Leaving(Message, frozen=True):
 class Stored(Message, frozen=True):
     checkpoint: int
     problem: str = ""
-    is_salvage: bool = False  # if that is given up, the next checkpoint has its number
+    is_salvage: bool = False  # as the `Store` was
 
 
 ToFailover = Heartbeat | Probed | Leaving | Stored  # the leader's other rules never see these
@@ -162,14 +172,7 @@ class Open(Effect):
     """
 
     members: list[str]  # in rank order, this server first
-    holders: tuple[str, ...] = ()  # of the salvage, if the same swap is to commit that
-
-
-@dataclass(slots=True)
-class Salvage(Effect):
-    """Make this the open checkpoint, until `Open`."""
-
-    offer: Offer
+    salvage: Salvage | None = None
 
 
 @dataclass(slots=True)

@@ -36,7 +36,7 @@ from splitlap.learning.precision import int8_spares_office
 from splitlap.learning.start import job_fingerprint
 from splitlap.learning.threads import executor
 from splitlap.protocol.removal import among
-from splitlap.records.pseudonyms.detector import find_detector
+from splitlap.records.names import find_detector
 from splitlap.server import peers
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import WANTS_LEASES
@@ -167,7 +167,7 @@ class Supplies:
         A base model may be a merged export of a job that this office was not in, or is withdrawn.
         """
         jobs = [each.job for each in self._watch.other_jobs if each.commit.model == key]
-        jobs += [self._watch.job] * (key == self.model)
+        jobs += [self._watch.job] if key == self.model else []
         is_own = any(includes(job, peer.name) and not self._is_withdrawn(job) for job in jobs)
         return peer.role != "client" or key == t.DETECTOR or is_own
 

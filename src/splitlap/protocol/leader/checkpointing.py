@@ -54,6 +54,7 @@ class OpenCheckpoint:
     turns: dict[str, Turns] = field(default_factory=dict)
     digests: dict[str, str] = field(default_factory=dict)
     record: Record | None = None
+    is_salvage: bool = False  # so it is the generation's start, and has had no barrier
     is_last: bool = False  # its merge waits for no more text
     steps_held_sum: bool = False  # so its weights are new, even with no new work
 
@@ -80,7 +81,7 @@ class OpenCheckpoint:
             absent_seconds=measures.attendance.save(merged),
             history=history,
             turns=self.turns,
-            missed_versions=measures.record.missed_versions,
+            missed_versions=measures.missed_versions,
         )
         if self.record.work == measures.record.work and not self.steps_held_sum:
             self.record = replace(self.record, same_as=measures.record.weights_from)

@@ -30,7 +30,7 @@ from splitlap.protocol.leader.checkpointing import Cadence, OpenCheckpoint, comm
 from splitlap.protocol.leader.crew import Roll
 from splitlap.protocol.leader.decision import Action, Situation, decide
 from splitlap.protocol.leader.directory import Directory
-from splitlap.protocol.leader.effects import Finish, KeepScores, Persist, ToShard
+from splitlap.protocol.leader.effects import Finish, HandOn, KeepScores, Persist, ToShard
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures, servers_limit
 from splitlap.protocol.leader.merge_ledger import MergeLedger
@@ -51,7 +51,7 @@ FIRST_MOVE_SECONDS = 3
 HANDOVER_SECONDS = 4  # of a slow leader's work, for which the tier had better stand still
 SUSPECT_SECONDS = 1  # of work, so that it is still busy, and can be judged, in its next report
 
-Request = Literal["stopped", "regroup"]
+Request = Literal["stopped", "regroup", "hand on"]  # the last is a regrouping with no checkpoint
 Exit = Ending | Literal["regroup"]  # from a generation
 
 
@@ -72,9 +72,12 @@ class Leader(Core):
         was_over: bool = False,
         upgraded: bool = True,
         holds_sum: bool = False,
+        salvage: Record | None = None,
+        is_planned: bool = False,
     ) -> None:
-        """Leads one generation from a checkpoint's record.
+        """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
+        Unless that `is_planned`, no office is let in before it has been committed.
         `gathered_seconds` is how long earlier generations have waited since the resume.
         """
         super().__init__()
@@ -82,31 +85,34 @@ class Leader(Core):
         left = job.clients.gather_seconds - gathered_seconds
         self._is_resumed = resumed = resumed and (left > 0 or not gathered_seconds)
         self.job, self.generation, self.servers = job, generation, servers
-        self.version, self.merges, self.now = record.version, record.merges, now
-        self._merged_at = record.version
+        start = replace(salvage, history=record.history) if salvage else record
+        self.version, self.merges, self.now = start.version, start.merges, now
+        self._merged_at, self._has_salvage = start.version, bool(salvage)  # until its barrier
         # Otherwise it goes on with whoever is back.
-        self._is_new = resumed or not (record.number or rollback)
+        self._is_new = resumed or not (record.number or rollback or salvage)
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
-        self.directory = Directory(self, generation, record.accounts, model, job.train.epochs, book)
+        self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
         max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag)
         self.placement = Placement(servers)
-        self.measures = Measures(job, record, self.batching, self.directory.accounts, now, was_over)
+        accounts = self.directory.accounts
+        self.measures = Measures(job, record, self.batching, accounts, now, was_over, start)
         self.broker = Broker(self.placement, self.batching, self.measures)
-        self.cadence = Cadence(job.checkpoint, now, record.version, now, now)
+        self.cadence = Cadence(job.checkpoint, now, start.version, now, now)
         score_at = now + score_in_seconds
         self.evaluator = Evaluator(self, servers, self.directory, self.measures, score_at)
         self.rounds = Rounds(self.directory, self.measures, self.evaluator)
         for pupil in book.pupils:
-            self.log("round", client=pupil, round=book.calls[pupil])
+            self.log("round", client=pupil, round=book.calls(pupil))
         self._pace = t.Pace(1, 0)  # the crew's, when the last version closed
         self.anchoring = Anchoring(self, servers, self.directory, self.measures)
         self.plan, self.weights, self._weighting = t.Plan(), t.Weigh(), Weighting()
         self._shut: set[str] = set()  # servers whose plan has no credit
         self.open: OpenCheckpoint | None = None
-        self._merge_ledger = MergeLedger(servers, record.accounts)
+        self._merge_ledger = MergeLedger(servers, start.accounts)
+        self._unready: set[str] = set()  # servers that have yet to confirm the last merge
         self.finished = self._has_ended_job = False
         self.unheard: set[str] = set()  # offices that had got no step through by the job's limit
         self._excuses_absence = False  # while the servers keep offices out
@@ -123,6 +129,9 @@ class Leader(Core):
         self._has_results, self._servers_limit = False, True
         self._plan_at = self._swept_at = self._began_at = self._follow_at = now
         self._all_saved_at = now  # when a barrier would last have had no whole step to save
+        self._claims: list[tuple[str, t.Claim]] = []  # that wait for the salvage's commit
+        if salvage and not is_planned:
+            self._open_checkpoint(is_salvage=True)
 
     @property
     def seconds(self) -> float:
@@ -147,6 +156,14 @@ class Leader(Core):
     @property
     def _whole_batch(self) -> int:
         return self.job.train.batch or len(self.measures.roster)
+
+    @property
+    def _is_salvaging(self) -> bool:
+        return self.open is not None and self.open.is_salvage
+
+    @property
+    def is_about_to_commit(self) -> bool:
+        return self.open is not None or self._has_salvage
 
     @property
     def laggards(self) -> list[str]:
@@ -193,6 +210,10 @@ class Leader(Core):
                 self._take_closed(server, message)
             case t.Claim(link=link) if self.finished:  # it may bring text that the ending lacks
                 self.emit(ToShard(server, t.Deny(link, "the generation is over", for_good=False)))
+            case t.Claim() if (
+                self._is_salvaging
+            ):  # *saved*: after a crash, all resume from a commit
+                self._claims.append((server, message))
             case t.Claim():
                 self.directory.claim(server, message, now)
             case t.Confirm():
@@ -205,6 +226,8 @@ class Leader(Core):
                 self._take_release(server, message)
             case t.Copied(digest) if self.open is not None:
                 self._take_copied(self.open, server, digest)
+            case t.Ready(can_offer) if server in self._unready:
+                self._take_ready(server, can_offer)
             case t.BlownUp():
                 self._block_blew_up = True
                 if self.open is not None and self.open.record is None:
@@ -221,6 +244,15 @@ class Leader(Core):
     def _note_time(self, now: float) -> None:
         self.now = now
         self.measures.note_time(now)
+
+    def _take_ready(self, server: str, can_offer: bool) -> None:
+        self._unready.remove(server)
+        if not can_offer:
+            self.request("regroup")
+        if not self._unready and self._hands_on:
+            self.finished = True
+            self.log("finish", ending="regroup")
+            self.emit(HandOn())
 
     def _take_tally(self, server: str, tally: t.Tally) -> None:
         self.batching.note_tally(server, tally)
@@ -253,7 +285,8 @@ class Leader(Core):
         if len(checkpoint.digests) == len(self.servers):
             self.evaluator.note_doubt(checkpoint.accounts)
             record = checkpoint.assemble(self.generation, self.measures, self.history)
-            self.emit(Persist(record, set(checkpoint.digests.values()), self.evaluator.fallbacks))
+            digests, keep = set(checkpoint.digests.values()), self.evaluator.fallbacks
+            self.emit(Persist(record, digests, keep, checkpoint.is_salvage))
 
     def set_roster(self, clients: frozenset[str], dismissed: Collection[str] = ()) -> None:
         self.measures.attendance.dismiss(dismissed)
@@ -275,12 +308,11 @@ class Leader(Core):
     def note_deadline(self) -> None:
         self._has_deadline = True
 
-    def request(self, what: Request, urgent: bool = False) -> None:
-        """Asks for a stop or a regrouping.
+    def hurry(self) -> None:
+        """Has a regrouping leave a scoring under way to the next generation."""
+        self._is_urgent = True
 
-        An `urgent` regrouping leaves a scoring under way to the next generation.
-        """
-        self._is_urgent |= urgent
+    def request(self, what: Request) -> None:
         self._requests.add(what)
         if what == "stopped":
             self.evaluator.note_stop()
@@ -291,10 +323,17 @@ class Leader(Core):
             self.evaluator.lift_stop()
 
     @property
-    def _request(self) -> Request | None:
+    def _request(self) -> Exit | None:
         if "stopped" in self._requests:
             return "stopped"
         return "regroup" if self._requests and not self.puts_off_regrouping else None
+
+    @property
+    def _hands_on(self) -> bool:
+        """Whether the regrouping needs no checkpoint. Every other way out does."""
+        has_other_cause = self.has_diverged or self.measures.ending() or self.rounds.wants_rest
+        is_asked = self._requests == {"hand on"} and not self.puts_off_regrouping
+        return is_asked and self._has_new_work() and not has_other_cause
 
     def committed(self, now: float, holds_sum: bool = False) -> None:
         """Enforces *saved*: this is the only place where anyone is told that a step is saved."""
@@ -314,6 +353,11 @@ class Leader(Core):
         self.cadence.note_commit(now - checkpoint.barrier_at)
         self.measures.note_commit(record)
         self.rounds.review()
+        if checkpoint.is_salvage:  # it is scored as any start is, once the offices are back
+            self.log("commit", **commit_fields(record), salvaged=True)
+            while self._claims:
+                self.directory.claim(*self._claims.pop(0), now)
+            return
         self._move_clients()
         if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
             self.evaluator.score(record, now)
@@ -336,7 +380,7 @@ class Leader(Core):
 
     def poll(self, now: float) -> list[Effect]:
         self._note_time(now)
-        if self._excuses_absence:
+        if self._excuses_absence or self._is_salvaging:
             self.evaluator.note_kept_out(now)
             if self.measures.started_at is None:  # so the wait for the offices begins again
                 self._began_at = now
@@ -353,7 +397,7 @@ class Leader(Core):
         if not self._has_results and self.batching.total("results"):
             self._has_results = True
             self._sweep()
-        if not self.finished:
+        if not (self.finished or self._unready):
             self.evaluator.advance(now)
             self._advance()
         return self.take_effects()
@@ -367,7 +411,9 @@ class Leader(Core):
         is_halted = self._request and not (self.plan.admitting or self.batching.total("open_trips"))
         may_train = not is_halted and self.measures.are_enough(self.directory.owners)
         self.measures.run_clock(may_train, paused)
-        absence = 0 if is_halted or self._excuses_absence else elapsed - paused
+        absence = (
+            0 if is_halted or self._excuses_absence or self._is_salvaging else elapsed - paused
+        )
         self._take_attendance(absence)
         self.rounds.review(absence, self._is_at_rest())
         self._servers_limit = servers_limit(
@@ -395,9 +441,8 @@ class Leader(Core):
         return is_idle and self.open is None and not self._has_new_work()
 
     def _has_new_work(self) -> bool:
-        return (
-            self.batching.total("results") + self.batching.total("folded") > self._work_at_barrier
-        )
+        work = self.batching.total("results") + self.batching.total("folded")
+        return work > self._work_at_barrier or self._has_salvage
 
     def _offer_lanes(self, borrowers: Collection[str], grants: dict[str, int]) -> None:
         for server in borrowers:
@@ -486,13 +531,13 @@ class Leader(Core):
         situation = self._situation(ending, admitting, is_asked=request is not None)
         self._do(decide(situation), situation, ending)
 
-    def _ending(self, request: Request | None) -> Exit | None:
+    def _ending(self, request: Exit | None) -> Exit | None:
         """Returns that toward which this generation is going, if it is to take no more work."""
         if self.has_diverged:
             return "diverged"
         return self.measures.ending() or request or self._for_rounds()
 
-    def _request_in_force(self) -> Request | None:
+    def _request_in_force(self) -> Exit | None:
         """A regrouping has to wait for the scores anyway, so training goes on until they are in.
 
         Likewise for an open checkpoint, before whose commit it could not begin its own.
@@ -511,6 +556,8 @@ class Leader(Core):
     def _can_save(self, ending: Exit | None) -> bool:
         if ending == "diverged":
             return self.open is None and not self.evaluator.scoring
+        if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
+            return False
         return self.open is None and not self.evaluator.holds_up_barrier(self.now)
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
@@ -556,6 +603,9 @@ class Leader(Core):
         if situation.is_at_rest and action is not Action.COLLECT:
             self._score_at_rest(ending)
         match action:
+            case Action.SAVE if ending and situation.is_idle and self._hands_on:
+                self._unready = set(self.servers)
+                self._close(merge=True)
             case Action.SAVE:
                 self._close(merge=True, barrier=True)
             case Action.MERGE:
@@ -594,6 +644,8 @@ class Leader(Core):
         return "regroup" if self.rounds.wants_rest and not self.puts_off_regrouping else None
 
     def _is_barrier_due(self, has_work: bool) -> bool:
+        if self._has_salvage:
+            return not self._awaits_offices()
         for_a_score = self.evaluator.wants_checkpoint()
         return self.cadence.is_due(self.version + 1, has_work, self.now, for_a_score)
 
@@ -719,24 +771,28 @@ class Leader(Core):
         self.batching.close(self.batch)
         if merge:
             self._merge_ledger.close(self._merged(barrier), self.directory.accounts)
-        if number is not None:
-            accounts, tokens = dict(self.directory.accounts), self.measures.tokens_before
-            self.open = OpenCheckpoint(
-                number,
-                self.version,
-                self.merges,
-                self.now,
-                accounts,
-                tokens,
-                dict(self.measures.crew.turns.by_office),
-                is_last=is_last,
-                steps_held_sum=is_last and self.holds_sum,
-            )
-            self._next_checkpoint, self._all_saved_at = number + 1, self.now
+        if barrier:
+            self._open_checkpoint(is_last=is_last)
             self._start_unscored &= self.measures.started_at is None
-            self._work_at_barrier = self._folded_at_barrier = 0
             self.evaluator.note_barrier(self.now)
-            self.cadence.count_from(self.version, self.now)
+
+    def _open_checkpoint(self, is_salvage: bool = False, is_last: bool = False) -> None:
+        self.open = OpenCheckpoint(
+            self._next_checkpoint,
+            self.version,
+            self.merges,
+            self.now,
+            dict(self.directory.accounts),
+            self.measures.tokens_before,
+            dict(self.measures.crew.turns.by_office),
+            is_salvage=is_salvage,
+            is_last=is_last,
+            steps_held_sum=is_last and self.holds_sum,
+        )
+        self._next_checkpoint, self._all_saved_at = self._next_checkpoint + 1, self.now
+        self._work_at_barrier = self._folded_at_barrier = 0
+        self._has_salvage = False
+        self.cadence.count_from(self.version, self.now)
 
     def _send_close(self, merge: bool, barrier: int | None) -> None:
         crew, trips = self.measures.crew, self.batching.total("done")
@@ -790,6 +846,7 @@ class Leader(Core):
             not (owes_score or self.has_diverged),
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
             turns=dict(measures.crew.turns.by_office),
+            last_of=tuple(self.servers) if self._unready else (),
         )
 
     def _wrap_up(self, ending: Exit) -> None:

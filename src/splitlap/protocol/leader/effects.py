@@ -23,11 +23,17 @@ class Persist(Effect):
     record: Record
     digests: set[str]  # of the servers' weights, which must all be one
     keep: set[int]  # older checkpoints that a job which diverges may go back to
+    is_salvage: bool = False
 
 
 @dataclass(slots=True)
 class KeepScores(Effect):
     """Put the scores and the time waited in the commit record, since no checkpoint is coming."""
+
+
+@dataclass(slots=True)
+class HandOn(Effect):
+    """Keep the scores, and end this generation. Every member has its last merge, for the next."""
 
 
 @dataclass(slots=True)

@@ -18,9 +18,7 @@ from splitlap.protocol.ledger import (
     Account,
     Record,
     Rereads,
-    count_in_rounds,
     count_unsent,
-    round_numbers,
     unsent_in,
 )
 from splitlap.protocol.rounds import RoundBook
@@ -68,8 +66,10 @@ class Measures:
         accounts: dict[str, Account],
         now: float,
         was_over: bool = False,
+        start: Record | None = None,
     ) -> None:
-        """Follows the live `batching` and `accounts`."""
+        """Follows the live `batching` and `accounts`. The `start` may be later than `record`."""
+        start = start or record
         self.job, self.record, self.batching, self.accounts = job, record, batching, accounts
         self.now, self._cut_of = now, cache(job.cut_of)
         self._live, self._kept = FiguresCache(job.train.epochs), FiguresCache(job.train.epochs)
@@ -79,13 +79,13 @@ class Measures:
         self.rounds = record.history.rounds
         self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
-        self.crew = (RoundCrew if self.is_in_round else Crew)(job, record, self.attendance)
+        self.crew = (RoundCrew if self.is_in_round else Crew)(job, start, self.attendance)
         self.owing_scores: set[str] = set()  # absent offices for which the ending waits
         self._running_since: float | None = None
-        self.tokens_before, self._saved_before = record.tokens_saved, record.saved
-        self._saved_before += sum(len(each.retired) for each in record.accounts.values())
-        self._seconds_before = record.seconds
-        self.limit_left_at_start = self.limit_left(record.tokens_saved)
+        self.tokens_before, self._saved_before = start.tokens_saved, start.saved
+        self._saved_before += sum(len(each.retired) for each in start.accounts.values())
+        self._seconds_before, self.missed_versions = start.seconds, start.missed_versions
+        self.limit_left_at_start = self.limit_left(start.tokens_saved)
         self.count_work()
 
     def note_time(self, now: float) -> None:
@@ -240,10 +240,11 @@ class Measures:
         return {client: self._live.of(client, self.accounts[client]).work for client in gone}
 
     def passes(self, record: Record) -> dict[str, int]:
-        """Counts the whole passes over each office's chats that this checkpoint has."""
+        """Counts each office's main pass and whole lessons that this checkpoint has."""
         epochs, passes = self.job.train.epochs, {}
         for office, own in record.accounts.items():
-            rounds = int(count_in_rounds(own) / max(1, len(self.rounds.chats_of(office))) + PART)
+            done = (1 - len(unsent_in(own, x)) / len(x) for x in self.rounds.numbers(office))
+            rounds = int(sum(done) + PART)
             passes[office] = rounds if count_unsent(own, epochs) else 1 + rounds
         return passes
 
@@ -259,10 +260,10 @@ class Measures:
         It must have sent a part since it was called, or it could be called for ever.
         """
         book, account = self.rounds, self.record.accounts.get(office)
-        if account is None or office not in book.calls:
+        if account is None or not book.calls(office):
             return 0
-        chats, call = book.chats_of(office), book.calls[office]
-        rest, part = len(unsent_in(account, round_numbers(chats, call, call))), PART * len(chats)
+        lesson = book.numbers(office)[-1]
+        rest, part = len(unsent_in(account, lesson)), PART * len(lesson)
         return rest if part < rest <= book.sizes.get(office, 0) - part else 0
 
     def with_doubt(

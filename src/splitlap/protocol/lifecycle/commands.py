@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from splitlap.errors import UserError
 from splitlap.job import Job, job_number
 from splitlap.protocol.evaluation import History
+from splitlap.protocol.failover_messages import Offer
 from splitlap.protocol.handover import Handover
 from splitlap.protocol.lifecycle.orders import Orders, merged
 from splitlap.protocol.lifecycle.state import Commit, Kept, Reference, Verdict, is_held
@@ -84,8 +85,7 @@ class Open(Struct, frozen=True):
     has_same_settings: bool  # as the checkpoint that it starts from
     mark: int  # random
     at: float
-    salvage: "Save | None" = None  # the last generation's unsaved work, to commit and start from
-    score_in_seconds: float = 0  # after a salvage
+    salvage: Offer | None = None  # the last generation's unsaved work, from which this one goes on
 
 
 class Save(Struct, frozen=True):
@@ -98,6 +98,7 @@ class Save(Struct, frozen=True):
     spared: frozenset[int]  # those that a later verdict may hand over
     has_work: bool
     model: Handover | None = None  # by default this one
+    is_salvage: bool = False
 
 
 class Score(Struct, frozen=True):
@@ -200,12 +201,12 @@ def _resumed(state: State, resume: Resume, serial: int) -> Orders:
     # Without more epochs, only the dismissed offices have anything left to do.
     recalls = state.commit.is_incomplete and job.train.epochs <= before.train.epochs
     new = Orders(
-        stop=serial * (resume.keeps_stop and old.is_stopping),
+        stop=serial if resume.keeps_stop and old.is_stopping else 0,
         resume=serial,
-        settings=serial * (job != before),
-        hold=serial * (is_turned and is_held(job)),
-        lift=serial * (is_turned and not is_held(job)),
-        recall=serial * recalls,
+        settings=serial if job != before else 0,
+        hold=serial if is_turned and is_held(job) else 0,
+        lift=serial if is_turned and not is_held(job) else 0,
+        recall=serial if recalls else 0,
     )
     return merged([old, new])
 
@@ -226,10 +227,9 @@ def _step(state: State, step: Step) -> Commit:
     match step:
         case Open():
             _require_in_roster(state, step.members)
-            if step.salvage:
-                commit = _step(replace(state, commit=commit), step.salvage)
-                commit = replace(commit, running=False, score_in_seconds=step.score_in_seconds)
-            is_unbroken = step.has_same_settings and not commit.running
+            salvage, has_failed = step.salvage, commit.running
+            wait = salvage.score_in_seconds if salvage else commit.score_in_seconds
+            is_unbroken = step.has_same_settings and bool(salvage or not has_failed)
             return replace(
                 commit,
                 generation=commit.generation + 1,
@@ -237,11 +237,10 @@ def _step(state: State, step: Step) -> Commit:
                 leader=step.members[0],
                 model=step.model,
                 shape=step.shape,
-                rollbacks=commit.rollbacks + commit.running,
-                salvages=commit.salvages + bool(step.salvage),
+                rollbacks=commit.rollbacks + (has_failed and not salvage),
                 running=True,
                 began_at=commit.began_at if commit.has_begun else step.at,
-                score_in_seconds=commit.score_in_seconds if is_unbroken else 0,
+                score_in_seconds=wait if is_unbroken else 0,
             )
         case Save():
             # `revoke` moves only what was committed before it.
@@ -295,6 +294,7 @@ def _saved(commit: Commit, save: Save) -> Commit:
         checkpoints=(*(each for each in older if each.number in pinned), *newer),
         verdict=_with_doubt(verdict, model, commit.verdict),
         next_checkpoint=number + 1,
+        salvages=commit.salvages + save.is_salvage,
         gathers=commit.gathers and not save.has_work,
         renews_grace=False,
     ).awaiting(commit.awaited)
