@@ -11,6 +11,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.corpora import made, texts
 from benchmarks.preferences.rows import FAULTS
+from splitlap.operator.evaluate.quick import quicken
 
 PROSE_TOKENS, AT_ONCE = 256, 10
 
@@ -39,7 +40,7 @@ def _read(base: Path, export: Path | None, rows: list[Any], text: Path) -> tuple
     model: Any = AutoModelForCausalLM.from_pretrained(base, dtype=torch.float32)
     if export:
         model = PeftModel.from_pretrained(model, export).merge_and_unload()
-    examples = []
+    model, examples = quicken(model), []
     for row in rows:
         asked = tokenizer.apply_chat_template(row["prompt"], add_generation_prompt=True).input_ids
         for side in "chosen", "rejected":

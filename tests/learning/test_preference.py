@@ -107,7 +107,7 @@ class Office:
         then, now = of_answers(before), of_answers(after)
         for at, (row, *_, text) in enumerate(chats):
             reward = BETA * (now[at] - then[at])
-            if row.get("label") is False:
+            if "label" in row or "chosen" in row:
                 loss += kl_div(after[at], before[at], reduction="sum", log_target=True)
             if "label" in row:
                 loss += 4 / BETA * (1 - torch.sigmoid(reward if row["label"] else -reward))

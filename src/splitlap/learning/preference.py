@@ -5,9 +5,9 @@ office sends its usual tensor 3 and those numbers, and the server refreshes and 
 as ever before it multiplies. Each loss is scaled so that an answer starts with the weight of a
 plain one. KTO's reference point is 0.
 
-A bad answer with no partner says only what to avoid, and the cheapest way to avoid it is to ruin
-the model. So the server also holds its places to the starting model's predictions, by their
-divergence. See journal/feedback.md.
+Either loss says only which way the odds should move, and the cheapest way to move them harms all
+else that the model writes. So the server also holds each rated answer's places to the starting
+model's predictions, by their divergence. See journal/feedback.md.
 """
 
 from dataclasses import dataclass
@@ -85,14 +85,13 @@ class Places(NamedTuple):
 
     weights: Tensor
     is_rated: Tensor
-    is_held: Tensor  # it is in a bad answer whose weight the one before does not cancel
 
 
 def by_place(weights: Weights, opens: Tensor) -> Places:
     given = weights if weights and are_bounded(weights, opens) else (None,) * int(opens.sum())
     each = torch.tensor([torch.nan if x is None else x for x in (None, *given)])
-    is_held, chats = each.signbit() & (each.roll(1) != -each), _chat_numbers(opens)
-    return Places(each.nan_to_num(1)[chats], ~each.isnan()[chats], is_held[chats])
+    chats = _chat_numbers(opens)
+    return Places(each.nan_to_num(1)[chats], ~each.isnan()[chats])
 
 
 def _chat_numbers(opens: Tensor) -> Tensor:

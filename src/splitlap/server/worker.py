@@ -395,7 +395,7 @@ class Worker(Sizes):
     def _ratings(self, batch: Batch) -> Ratings | None:
         if not batch.feedback:
             return None
-        is_held = (batch.host_mask & batch.feedback.is_held).to(self.device)
+        is_held = (batch.host_mask & batch.feedback.is_rated).to(self.device)
         hold = Divergence(self.block.head, batch.starting_outputs(self.held_out_codec), is_held)
         return Ratings(batch.feedback.weights.unsqueeze(2).to(self.device), hold)
 
