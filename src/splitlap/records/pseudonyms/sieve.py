@@ -17,7 +17,7 @@ from splitlap.records.pseudonyms import words
 SIEVE, SIEVED_AFTER = Path(__file__).with_name("sieve.npy"), 2
 LEAST_LOG_ODDS = -0.85  # that the whole model would give the word any tag
 MOST_SHARE = 1 / 2  # to leave out fewer words would save little
-OPENINGS = words.DETERMINERS | words.PLACE_WORDS  # whose capital is a sentence's
+ONLY_BESIDE_NAMES = words.NEVER | words.PUBLIC_BODIES  # the rules hardly heed their tags elsewhere
 
 
 def worth_reading(
@@ -34,10 +34,9 @@ def worth_reading(
 
 
 def _may_be_name(word: str, is_likely: bool) -> bool:
-    key = words.fold(word)
-    if word[0].isupper():
-        return key not in OPENINGS
-    return not words.is_common(key) or (is_likely and key not in words.NEVER)
+    if len(key := words.fold(word)) == 1 or key in ONLY_BESIDE_NAMES:
+        return False
+    return is_likely or word[0].isupper() or not words.is_common(key)
 
 
 @cache
