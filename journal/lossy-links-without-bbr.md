@@ -82,3 +82,15 @@ was not traced. A job may so choose smaller uploads for an office that does not 
 - Beside the rival, an office's step took 2.2 s, against 1.5 s with BBR and 1.6 s with one connection.
 - Windows' own TCP has never run. Nor has a router that shares by connection, a policer, or a
   firewall that counts connections.
+
+## Fewer strands on a clean link: two attempts that failed
+
+Both began with 12 strands, and added more by the share of pieces that came late, giving each strand half of what TCP keeps in flight at that loss. One run each, with four offices and the shaper on one core.
+
+| | strands on two clean links | ms a step there | ms a step on A, B, C and D |
+|---|---|---|---|
+| Each late piece that leads its strand is a loss | 96, 66 | 349, 203 | 410, 379, 208, 266 |
+| The first 12 are forgiven, and a window grows only once it has been carried | 56, 86 | 417, 208 | 408, 400, 211, 267 |
+
+A trace showed why. The window overshoots a clean link's queue of one round trip, and those losses are real. Pieces behind a strand's own slow start are late too. So lateness cannot tell a lossy link from a full one, and both were taken out.
+What remains to try is to time the plain connection before any strand is opened, and to keep the strands only if they beat it.

@@ -37,3 +37,28 @@ In the 10-epoch run the loss rose, and the job went back to a checkpoint that di
 A forward pass is a quarter of a trip. So a job of one epoch pays about a quarter of a trip for each office, once: under 2% if offices average 13 micro-batches, and about 0.01% for a billion tokens at 400 offices. That is a count, and no job was timed with and without it.
 
 In a sample of the system tests, which train tiny models hard, offices made 259 checks. All counts were 0. The benchmarks `uneven` and `late` were each run once on real opinions, and neither model was withheld.
+
+## Only what one document has
+
+The comparison with held-out text was the fault. One name given in a small office's held-out text moved the line from 10% to about 90%, so more recital could clear a model. `evaluate` drew another sample by another rule. And a footer is taught once, since its repeats are dropped, so it looked like a secret that the model knew.
+
+| option | why not, or why |
+|---|---|
+| Smooth the held-out bound | Ten held-out passages still say nothing of a 2% line. |
+| Pool the held-out counts of all offices | Offices' texts differ too much, and `evaluate` has only one. |
+| Count documents in place of passages | An office with two long files could never show recital. |
+| **Try only what no other document of the office has** | It is the held-out comparison for every document at once: without that document, the office would not have taught it. It needs no held-out passes. |
+
+A passage is its document's own if some three tokens in a row are in no other, so a form with other values in its slots is not. Chats are searched too, so a fee that rounds teach on purpose does not count in a note. Each passage or name counts once, which replaces the rule of 20 times. A document is left out if it teaches a line that two others repeat: the snapshot keeps those documents' numbers, since marking tokens would have changed its digest.
+
+A verdict stands until a later count is back at chance, so noise at the line lifts nothing. `evaluate` draws the job's sample with the same class. It reads real names where the job had pseudonyms, so the card also carries the job's verdict.
+
+pythia-14m, one run each:
+
+| job | before | now |
+|---|---|---|
+| `footers`, 8 offices of 12 opinions, 5 epochs | Withheld: 10 of about 76 passages at every office | Handed over: 0 of about 60 passages. By `evaluate`, 6 of 359 names |
+| `notes` with secrets, 10 epochs at 3e-3, checkpoint 4 | | 0 of 123 passages, 2 of 55 names |
+| The same, checkpoint 9 | | Withheld: 8, 6 and 8 of about 116 passages, and 29 of 167 names. `evaluate` found the same passages, and 28 names |
+
+**A faulty office.** A server drops a count that it did not ask for, as from an office that has taught nothing, or that exceeds the tokens which it ran for that office. It cannot tell a plausible lie from the truth, since it has no labels. Requiring a second office to agree was rejected: one small office can be the only one that is recited.

@@ -31,3 +31,11 @@ The retraining keeps the last job's derived keys, since a stored job does not sa
 ## A copy with no card
 
 A tester copied only `peft`'s two files from a withdrawn export, and `submit` started from them. Each export's note now has the digest of its weights and its teachers, and a start with those weights inherits them. A copy that was saved again in another way is still not known.
+
+## Jobs that a recovery loses
+
+After a `recover` from an older backup the registry knew neither the later jobs nor their numbers. The cluster's folder now notes each job as it is submitted, as it does exports, and `recover` adds those that only a server reports. The record lists a lost job if the office could have taught it. Exports are listed by their own teachers, and no longer by their job's number.
+
+## A merged base
+
+No job of the same base is clean then. The merged export's card has the fingerprint of its own base and the digest of its start, which name the job that made it. The search goes on from that job, or else from that base.

@@ -25,3 +25,15 @@ The download has 250 MB, with zlib. LZMA was not tried.
 - torch's licences lie 185 characters deep, which with a long user's name passes Windows' 260. They are packed into one archive.
 - psutil could not name a process's program under Wine, so the old release was not stopped. The
   installer had ignored that failure and left it running. It now asks Windows directly, and gives up if it cannot.
+
+## Starting with the box
+
+| option | why not, or why |
+|---|---|
+| A service | It runs under another account, or stores the user's password. |
+| The whole installer elevated | The page that it starts would be elevated too, and see no mapped drive. |
+| **A scheduled task as the same user, with no stored password (S4U)** | Only registering it needs an administrator. If that is refused, the office starts at sign-in as before. |
+
+Such a task has no credentials for shares. It trains on the stored snapshot, as when a share is down. So it only stands in: the page that starts at sign-in deletes a file, on which the stand-in ends and gives up the lock. The task also fires every ten minutes, since a sign-out ends the user's own page, and Windows' fast start fires no boot trigger.
+
+Wine stores the task but never runs one, and has no elevation. So the trigger, the S4U logon and the prompt have never run.

@@ -110,7 +110,9 @@ def test_a_removal_stops_a_running_job_and_outlives_a_restored_registry(site, ca
     assert Cluster.open(site.cluster).removed().keys() == {"leaver"}
 
 
-def test_a_recovery_that_loses_a_job_leaves_it_in_the_record_and_its_number_taken(site, capsys):
+def test_a_recovery_that_loses_a_job_leaves_it_in_the_record_and_its_number_taken(
+    site, capsys, caplog
+):
     site.run("init job.toml --out cluster")
     site.invite(["s0"], ["a", "leaver"])
     site.start("s0")
@@ -123,6 +125,7 @@ def test_a_recovery_that_loses_a_job_leaves_it_in_the_record_and_its_number_take
     for file in site.cluster.glob("registry.sqlite*"):
         file.unlink(missing_ok=True)
     site.run("recover cluster --from before")
+    assert "job 2, which is given up" in caplog.text
 
     site.run("remove cluster leaver")
     record = capsys.readouterr().out

@@ -24,7 +24,7 @@ def secrets(seed):
 
 @pytest.mark.parametrize("adapter", ["lora", "full"])
 def test_an_overtrained_model_is_withheld_and_the_notice_says_whose_text(
-    lab, capsys, monkeypatch, adapter
+    lab, capsys, caplog, monkeypatch, adapter
 ):
     rows = {
         "notes": [{"text": each} for each in secrets(1)],
@@ -42,6 +42,7 @@ def test_an_overtrained_model_is_withheld_and_the_notice_says_whose_text(
     export = ["export", str(lab.out), "--out", str(model := lab.folder / "model")]
     assert main(export) == 2 and "in doubt" in capsys.readouterr().err
     assert main([*export, "--checkpoint", "last"]) == 0
+    assert "recites the prose of 1 office" in caplog.text
     monkeypatch.setattr(evaluation, "instructions", lambda real=evaluation.instructions: real()[:1])
     assert "the prose of 1 office" in (model / "README.md").read_text()
     for office, recites in ("notes", True), ("chats", False):

@@ -189,16 +189,3 @@ def test_a_window_stays_near_what_the_link_holds(how):
 def test_a_window_gives_way_to_a_queue_that_others_fill():
     sizes = list(sizes_on(40, 60, others=lambda number: 0.2 * (number > 20)))
     assert sizes[-1] == FEWEST_PIECES
-
-
-@pytest.mark.parametrize(("lost", "fewest", "most"), [(0, 12, 12), (1e-4, 12, 20), (8e-3, 96, 125)])
-def test_a_window_asks_for_only_the_strands_that_its_losses_call_for(lost, fewest, most):
-    window, draws = Window(0.25), random.Random(0)
-    for number in range(5000):
-        window.size = 100 * PIECE_BYTES
-        if draws.random() < 10 * lost:
-            window.note_late(is_first=True)
-            window.note_late(is_first=False)
-        window.note_arrival(PIECE_BYTES, number, number, number + 0.25)
-    window.size = 100 * PIECE_BYTES
-    assert fewest <= window.strands <= most

@@ -1,6 +1,7 @@
 """Reads and exports a job's checkpoints, given a run, a cluster, a server's folder or a backup."""
 
 import asyncio
+import logging
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -32,10 +33,15 @@ from splitlap.storage.jobs import (
 )
 from splitlap.storage.migration import read_record
 from splitlap.storage.registry import RegistryUnavailable
+from splitlap.text import counted
 from splitlap.wire.channel import ChannelClosed
 
 if TYPE_CHECKING:
     from splitlap.storage.contents import Contents
+
+RECITES = "This checkpoint recites the prose of %s, which anyone who has it can draw out."
+
+_log = logging.getLogger(__name__)
 
 
 def last_commit(folder: Path, job: int | None = None) -> Commit:
@@ -155,8 +161,10 @@ def export_checkpoint(
         trained_on=commit.model,
         unlearnt=commit.unlearnt(record),
         earlier=tuple(sorted(inherited(saved.job))),
-        recited=commit.recited(record),
+        recited=(recited := commit.recited(record)),
     )
+    if recited:
+        _log.warning(RECITES, counted(recited, "office"))
     if not is_server_folder(folder):
         names = teachers(saved.job, record)
         note_export(cluster_folder(folder), job_number(commit.job), record.number, out, names)

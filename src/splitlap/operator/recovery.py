@@ -16,7 +16,7 @@ from splitlap.job import job_number
 from splitlap.operator.checkpoints import fetch_copy
 from splitlap.operator.cluster import Cluster, reaching_registry, writing
 from splitlap.operator.folders import Folders
-from splitlap.operator.lineage import Submitted, note_job
+from splitlap.operator.lineage import Submitted, note_job, noted_jobs
 from splitlap.operator.opening import open_cluster, require_current
 from splitlap.operator.serials import next_serial
 from splitlap.protocol.lifecycle import backups
@@ -210,8 +210,10 @@ def recover(cluster: Cluster, sources: Sequence[Path], number: int | None = None
     )
     for name in (*plan.given_up, *(each.job for each in plan.rivals)):
         note_job(cluster.folder, Submitted(name))
-    for name in plan.given_up:
-        _log.warning("A server had gone on to job %d, which is given up.", job_number(name))
+    newest = max(job_number(each.commit.job) for each in (plan.current, *plan.others))
+    later = {x.id for x in noted_jobs(cluster.folder) if job_number(x.id) > newest}
+    for number in sorted(map(job_number, later.union(plan.given_up))):
+        _log.warning("The cluster had gone on to job %d, which is given up.", number)
     return commit
 
 

@@ -90,6 +90,11 @@ def _objection(member: Member | None, identity: Identity) -> str | None:
         return None
     if member is None or member.role != _role(identity):
         cause = "is not in this cluster"
+    elif member.removal:
+        return (
+            f"{identity.name!r} has had its text removed, and cannot come back under this name. "
+            "Delete the models that it has fetched."
+        )
     elif member.serial != identity.serial:
         cause = "was invited again, which ended this credential"
     elif member.state == "revoked":

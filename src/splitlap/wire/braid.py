@@ -167,7 +167,7 @@ class Braid(Beneath):
             return
         self._strands.remove(strand)
         for flight in strand.flights:
-            self._give_up(flight, strand)
+            self._give_up(flight)
         if not self._strands and self._read < self._sent:
             self._stream.close(ChannelClosed("the connection lost its last strand"))
         elif not self._strands:
@@ -190,12 +190,12 @@ class Braid(Beneath):
         del strand.acks[:whole]
         self._pump()
 
-    def _give_up(self, flight: _Flight, strand: _Strand) -> None:
+    def _give_up(self, flight: _Flight) -> None:
         if not flight.is_late:
             flight.is_late = True
             self._in_flight -= len(flight.piece.data)
             self._again.append(flight.piece)
-            self._window.note_late(is_first=flight is strand.flights[0])
+            self._window.note_late()
 
     def _tick(self) -> None:
         """A piece that waits for a lost packet is sent again on another strand."""
@@ -206,7 +206,7 @@ class Braid(Beneath):
                 is_overtaken = flight.sent_at < newest_sent_at
                 due = rtt + self._window.reordering if is_overtaken else self._window.patience
                 if now - flight.sent_at > due:
-                    self._give_up(flight, strand)
+                    self._give_up(flight)
             if strand.flights:
                 is_spent = now - strand.flights[0].sent_at > DEAD_SECONDS
             else:

@@ -15,14 +15,12 @@ QUEUE_SECONDS, QUEUE_SHARE = 0.025, 0.25  # of the round trip. The larger is all
 MOST_LATE = 0.4  # of the pieces. That takes 5% of the packets, as a full link with no queue loses
 SHRINK, GROW = 0.8, 1.25
 USELESS_ROUNDS = 8
-PACKET_BYTES, REMEMBERED_BYTES = 1448, 2**25
 
 
 class Window:
     def __init__(self, rtt: float) -> None:
         self._usual = self._least_rtt = rtt
         self._least_delay = math.inf
-        self._carried, self._losses = float(PIECE_BYTES), 0.0  # bytes and events, of late
         self.restart()
 
     def restart(self) -> None:
@@ -38,14 +36,8 @@ class Window:
 
     @property
     def strands(self) -> int:
-        """As many as the link's losses call for, and at most some more than its pieces.
-
-        TCP keeps about 1.2 packets in flight over the root of the share that is lost. A strand is
-        given half of that, since one that has lost a packet is of no use for a while.
-        """
-        lost_share = self._losses * PACKET_BYTES / self._carried
-        by_losses = self.size / (0.6 * PACKET_BYTES) * math.sqrt(lost_share)
-        return max(FIRST_PIECES, math.ceil(1.25 * min(by_losses, self.size / self.piece)))
+        """Some more than its pieces, since one that has lost a packet is of no use for a while."""
+        return math.ceil(1.25 * self.size / self.piece)
 
     def depth(self, strands: int) -> int:
         """Returns how many pieces one of that many strands may carry at once."""
@@ -68,15 +60,11 @@ class Window:
     def note_full(self) -> None:
         self._was_full = True
 
-    def note_late(self, is_first: bool) -> None:
-        """One that is not the first on its strand only waits for another's loss."""
+    def note_late(self) -> None:
         self._late += 1
-        self._losses += is_first
 
     def note_arrival(self, size: int, sent_at: float, arrived_at: float, now: float) -> None:
         """`arrived_at` is by the server's clock, since a queue on the way down is no matter."""
-        kept = 1 - size / REMEMBERED_BYTES
-        self._carried, self._losses = kept * self._carried + size, kept * self._losses
         rtt, delay = now - sent_at, arrived_at - sent_at
         if size >= SMALLEST_PIECE:  # or on a slow link, each whole one would be late
             self._usual += (min(rtt, 1.5 * self._usual) - self._usual) / 8
