@@ -359,7 +359,10 @@ class Leader(Core):
                 self.directory.claim(*self._claims.pop(0), now)
             return
         self._move_clients()
-        if now >= self.evaluator.due_at and not (self._request or self.measures.ending()):
+        is_midway = self.measures.is_in_round  # at a high rate, so its loss says little
+        if now >= self.evaluator.due_at and not (
+            is_midway or self._request or self.measures.ending()
+        ):
             self.evaluator.score(record, now)
         self.log("commit", **commit_fields(record))
 
@@ -565,6 +568,7 @@ class Leader(Core):
         started, slow = self.measures.started_at is not None, self._not_awaited()
         can_save, has_work = self._can_save(ending), self._has_work_to_save(ending)
         is_overdue = started and can_save and has_work and self.cadence.is_overdue(now)
+        is_full = batching.is_full(self.batch, slow)
         is_hurried = self._is_urgent and ending == "regroup"
         return Situation(
             bound=train.bound,
@@ -572,12 +576,12 @@ class Leader(Core):
             is_ending=ending is not None,
             is_asked_to_end=is_asked,
             awaits_scores=bool(self.evaluator.scoring) and not is_hurried,
-            is_full=batching.is_full(self.batch, slow),
+            is_full=is_full,
             is_idle=self._is_idle(admitting),
             has_gradients=batching.total("done") > 0,
             awaits_link=batching.awaits_a_link(slow) and not is_asked,
             is_merge_due=self.version + 1 - self._merged_at >= (train.merge_every or 1),
-            is_merge_ready=batching.is_merge_ready(),
+            is_merge_ready=is_full and batching.is_merge_ready(),
             has_uncollected=batching.total("uncollected") > 0,
             oldest=batching.oldest_unmerged(),
             can_save=can_save,
@@ -854,6 +858,9 @@ class Leader(Core):
         if then is Next.CHECK:
             return
         if then is Next.ROUND:
+            is_first = not self.rounds.pupils and ending != "regroup"
+            if is_first and not self._request and self.evaluator.score(record, self.now):
+                return  # so that this can be the best, if the rounds do only harm
             ending = self._request or "regroup"
         if ending != "regroup":
             if self._awaits_offices() or self.evaluator.score_last(record, self.now):
@@ -866,7 +873,8 @@ class Leader(Core):
                 ending = self._request
         if ending == "complete" and self.rounds.lacks_a_pupil:
             ending = "incomplete"
-        if self.handover.is_ruin and ending not in ("regroup", "stopped"):
+        is_ruin = self.handover.is_ruin and not self.rounds.came_after(self.handover.number)
+        if is_ruin and ending not in ("regroup", "stopped"):
             self.evaluator.note_ruin()
             ending = "diverged"
         self._finish(ending)
