@@ -63,7 +63,7 @@ def joined(notes: list[Marked]) -> Marked:
 def examples(read: detector.Reader, each: Marked | str) -> tuple[torch.Tensor, torch.Tensor]:
     """In prose, a capital and the model's word make a name, and lower case makes none."""
     text = each if isinstance(each, str) else each.text
-    found = read(text)
+    found = read(text, False)
     labels = {}
     for at, (start, person) in enumerate(zip(found.starts, found.chances[:, 1], strict=True)):
         if not (word := words.WORD.match(text, start)) or word[0].lower() in TITLES:
@@ -148,7 +148,7 @@ def material(corpus: Path) -> list[tuple[int, Marked | str]]:
 
 def main() -> None:
     torch.set_num_threads(1)
-    read, folds = detector.load_reader(None, is_sieved=False), material(Path(sys.argv[1]))
+    read, folds = detector.load_reader(None), material(Path(sys.argv[1]))
     with ThreadPoolExecutor(4) as pool:
         parts = list(pool.map(lambda item: examples(read, item[1]), folds))
     torch.set_num_threads(4)

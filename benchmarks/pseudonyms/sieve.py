@@ -20,7 +20,7 @@ CLEAR_EMPHASIS = 5  # of a tag that could decide by itself
 
 
 def examples(read: detector.Reader, text: str, probe: torch.Tensor) -> tuple[torch.Tensor, ...]:
-    found = read(text)
+    found = read(text, False)
     matches = [words.WORD.match(text, start) for start in found.starts]
     rows = [at for at, x in enumerate(matches) if x and x[0].islower() and x[0] not in words.NEVER]
     states, chances = found.states[rows], found.chances[rows]
@@ -31,7 +31,7 @@ def examples(read: detector.Reader, text: str, probe: torch.Tensor) -> tuple[tor
 
 
 def main() -> None:
-    read, every = detector.load_reader(None, is_sieved=False), material(Path(sys.argv[1]))
+    read, every = detector.load_reader(None), material(Path(sys.argv[1]))
     short = random.Random(0).sample(
         [x.text for _, x in every if not isinstance(x, str)], SHORT_TEXTS
     )

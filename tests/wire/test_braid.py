@@ -175,7 +175,7 @@ def sizes_on(fits, rounds, others=lambda number: 0, down=0.0, drift=0.0):
         queue = max(0, 0.1 * (pieces / fits - 1)) + others(number)
         rtt = 0.1 + queue + down * (number % 50 > 10)
         window.note_full()
-        window.note_arrival(PIECE_BYTES, now, 1000 + now * (1 + drift) + queue, now + rtt)
+        window.note_arrival(int(window.size), now, 1000 + now * (1 + drift) + queue, now + rtt)
         now += rtt
         yield pieces
 

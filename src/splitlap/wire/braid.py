@@ -86,9 +86,10 @@ class Braid(Beneath):
             self._hold()
 
     async def open_strands(self) -> None:
+        """Waits for them all. A busy server takes longer over so many handshakes than any link."""
         self._dial()
         if self._dialling:
-            await asyncio.wait(self._dialling, timeout=2 * DIAL_TRIPS * self._stream.handshake_rtt)
+            await asyncio.wait(self._dialling, timeout=DEAD_SECONDS)
 
     def resume_writing(self) -> None:
         if not self._is_held:

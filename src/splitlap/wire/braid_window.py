@@ -73,12 +73,13 @@ class Window:
         queued = min(max(0, delay - self._least_delay), rtt - self._least_rtt)
         self._least_delay = delay - queued
         self._queued.append(queued)
+        self._arrived += size
         if sent_at >= self._began:  # under the present size
             self._judge_round()
             self._begin_round(now)
 
     def _begin_round(self, now: float) -> None:
-        self._began, self._late = now, 0
+        self._began, self._late, self._arrived = now, 0, 0
         self._queued: list[float] = []
         self._was_full = False
 
@@ -93,4 +94,6 @@ class Window:
             self.is_useless |= self._rounds_at_least >= USELESS_ROUNDS
             self.size, self._growth = max(least, SHRINK * self.size), GROW
         elif self._was_full:
-            self.size, self._rounds_at_least = self._growth * self.size, 0
+            # A window that has not yet been carried says nothing of the link.
+            self.size = max(self.size, min(self._growth * self.size, 2 * self._arrived))
+            self._rounds_at_least = 0

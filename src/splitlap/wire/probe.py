@@ -7,7 +7,6 @@ The server holds one small piece at a time, and only so many.
 import os
 import time
 from collections.abc import Callable
-from itertools import combinations
 from math import log2
 
 import msgspec
@@ -23,7 +22,6 @@ _MOST_IN_FLIGHT = 256  # 4 MiB: enough for 100 Mbit/s at 300 ms
 _QUEUE_SECONDS = 0.02
 _FEWEST_PIECES = 6
 _STEADY_SHARE = 0.35
-_MOST_PLACES = 64  # at which a stretch may begin or end
 _LEAST_ROUND_TRIPS, _MOST_ROUND_TRIPS, _ROUND_TRIPS_A_DOUBLING = 10, 30, 6
 
 _ECHO = msgspec.msgpack.Decoder(m.Echo)
@@ -54,7 +52,6 @@ async def measure_mbps(
     """
     if upload:
         await channel.prepare_for_bulk()
-    echoed = list[float]()
     probe = m.Probe(os.urandom(PROBE_BYTES) if upload else b"", PROBE_BYTES if download else 0)
     unqueued = 3 * channel.rtt + _QUEUE_SECONDS  # one of them for a lost packet
     sent, arrivals, window, has_time = list[float](), list[float](), _FIRST_IN_FLIGHT, True
@@ -67,7 +64,6 @@ async def measure_mbps(
             break
         echo, now = await channel.receive(_ECHO), time.monotonic()
         took = now - sent[len(arrivals)]
-        echoed.append(now)
         arrivals.append(echo.at if upload else now)
         has_time = now + took < sent[0] + _seconds_to_find_rate(len(arrivals), channel.rtt)
         if took < unqueued:
@@ -76,18 +72,7 @@ async def measure_mbps(
     ramp_end = arrivals[-1] - _STEADY_SHARE * (time.monotonic() - sent[0])
     began = max((at for at in arrivals if at <= ramp_end), default=ramp_end)
     steady = sum(at > began for at in arrivals)
-    pieces_a_second = max(steady / max(arrivals[-1] - began, 1e-6), _at_least(sent, echoed))
-    return 8 * PROBE_BYTES * pieces_a_second / 1e6
-
-
-def _at_least(sent: list[float], echoed: list[float]) -> float:
-    """Finds the best long stretch, in pieces a second, since a stall may have spoilt the last one.
-
-    Each is timed from its first piece's sending to its last echo, so none can read too high.
-    """
-    shortest = _STEADY_SHARE * (echoed[-1] - sent[0])
-    stretches = combinations(range(0, len(sent), 1 + len(sent) // _MOST_PLACES), 2)
-    return max((end - at) / max(shortest, echoed[end] - sent[at]) for at, end in stretches)
+    return 8 * PROBE_BYTES * steady / max(arrivals[-1] - began, 1e-6) / 1e6
 
 
 def bytes_carried(most_bytes: float, rate: float, rtt: float) -> int:

@@ -30,7 +30,7 @@ from splitlap.errors import UserError
 from splitlap.learning.hub import knock
 from splitlap.learning.kernels import encoder
 from splitlap.learning.threads import executor, use_cores
-from splitlap.records.pseudonyms.sieve import SIEVE, SIEVED_AFTER, worth_reading
+from splitlap.records.pseudonyms.sieve import SIEVE, SIEVED_AFTER, is_unsettled, worth_reading
 
 NAME = "dslim/bert-base-NER-uncased"  # MIT. Uncased, because notes are often in lower case.
 REVISION = "301540b48433e31000058882c971ddd7bc726547"
@@ -72,9 +72,10 @@ class Reading(NamedTuple):
     whole: list[bool]
     chances: torch.Tensor  # of Tag's four kinds
     states: torch.Tensor
+    has_gaps: bool  # the sieve left some words out
 
 
-Reader = Callable[[str], Reading]
+Reader = Callable[[str, bool], Reading]  # takes a window, and whether to sieve it
 Tagger = Callable[[str], list[Tag]]
 
 
@@ -193,9 +194,11 @@ def windows(text: str) -> Iterator[tuple[int, str]]:
 def load_tagger(folder: Path | None) -> Tagger:
     read, probe = load_reader(folder), torch.from_numpy(np.load(PROBE)).double()
 
-    def tag(window: str) -> list[Tag]:
-        found = read(window)
+    def tag(window: str, is_sieved: bool = True) -> list[Tag]:
+        found = read(window, is_sieved)
         probed = (found.states @ probe[:-1] + probe[-1]).sigmoid()
+        if found.has_gaps and is_unsettled(window, found.starts, found.chances.sum(1), probed):
+            return tag(window, is_sieved=False)
         rows = (100 * torch.column_stack([found.chances, probed])).int().tolist()
         return [
             Tag(start, row[0], row[1], row[2], row[3], whole, row[4])
@@ -206,13 +209,15 @@ def load_tagger(folder: Path | None) -> Tagger:
     return tag
 
 
-def load_reader(folder: Path | None, is_sieved: bool = True) -> Reader:
+def load_reader(folder: Path | None) -> Reader:
     folder = find_detector(folder)
     tokenizer = BertWordPieceTokenizer(str(folder / "vocab.txt"), lowercase=True)
     first, last = tokenizer.token_to_id("[CLS]"), tokenizer.token_to_id("[SEP]")
     model = _load_model(folder)
 
-    def read_some(window: str, ids: list[int], starts: list[int], words: list[int]) -> Reading:
+    def read_some(
+        window: str, ids: list[int], starts: list[int], words: list[int], is_sieved: bool
+    ) -> Reading:
         """`words` numbers the word of each piece. It begins with the one before, and ends so."""
         is_first = np.diff(words) != 0
         opens, firsts = np.pad(is_first[:-1], 1), np.flatnonzero(is_first[:-1])
@@ -227,18 +232,20 @@ def load_reader(folder: Path | None, is_sieved: bool = True) -> Reader:
         # The labels are: none, then a first and a later word of each of Tag's four kinds.
         by_kind = model.classify(states[-1]).softmax(-1)[:, 1:].view(-1, 4, 2).sum(-1)
         probed = states[PROBED_LAYERS].transpose(0, 1).flatten(1)
-        return Reading([starts[x] for x in firsts], is_first[firsts + 1].tolist(), by_kind, probed)
+        whole = is_first[firsts + 1].tolist()
+        return Reading([starts[x] for x in firsts], whole, by_kind, probed, not is_read.all())
 
     @torch.no_grad()
-    def read(window: str) -> Reading:
+    def read(window: str, is_sieved: bool) -> Reading:
         pieces = tokenizer.encode(window, add_special_tokens=False)
         ids, starts, words = pieces.ids, [x for x, _ in pieces.offsets], [-1, *pieces.word_ids, -2]
         parts = [
-            read_some(window, ids[at:end], starts[at:end], words[at : end + 2])
+            read_some(window, ids[at:end], starts[at:end], words[at : end + 2], is_sieved)
             for at, end in pairwise([*range(0, len(ids) or 1, MOST_PIECES), len(ids)])
         ]
-        found, whole, chances, states = zip(*parts, strict=True)
-        return Reading([*chain(*found)], [*chain(*whole)], torch.cat(chances), torch.cat(states))
+        found, whole, chances, states, gaps = zip(*parts, strict=True)
+        rows = torch.cat(chances), torch.cat(states)
+        return Reading([*chain(*found)], [*chain(*whole)], *rows, any(gaps))
 
     return read
 
