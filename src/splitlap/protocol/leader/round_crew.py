@@ -4,7 +4,9 @@
    `SHORT_LESSON` steps and a decay of its own, or more steps if the job's batch is too small.
 2. Anchors stand for every other office's text, and for the pupils' own prose. A lesson repeats
    itself, so they weigh at least as much as it, however little text they stand for.
-3. A lag may halve each step, so only a round with steps to spare has one.
+3. A step is as long for one wrong answer as for all, and would undo other offices'. So the rate is
+   lower where most of each kind of the pupils' answers are right.
+4. A lag may halve each step, so only a round with steps to spare has one.
 """
 
 from splitlap.job import Job
@@ -14,9 +16,11 @@ from splitlap.protocol.leader.crew import Crew, Roll
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook
 
+LEAST_RATE = 1 / 5  # of the job's
+
 
 def lag_of_round(job: Job, book: RoundBook) -> int:
-    """Applies rule 3 to the open round."""
+    """Applies rule 4 to the open round."""
     trips = sum(book.sizes[office] for office in book.pupils)
     steps = trips / batch_of_round(job, trips, len(book.pupils))
     return job.train.lag_bound if steps >= 2 * FEWEST_VERSIONS else 0
@@ -34,6 +38,10 @@ class RoundCrew(Crew):
         self._chats = {x: book.offers.get(x, Offer()).chats for x in book.pupils}
         self.pupils, self._share_left = frozenset(book.pupils), 1.0
         self._limit_left_at_start, self._apart = 0.0, set(start.apart)
+        checks = start.history.checks
+        counts = [checks[office][-1].taught for office in book.pupils if checks.get(office)]
+        odds = (1 if x.has_far_to_go else x.wrong / (x.right or 1) for x in counts)
+        self._rate = max([LEAST_RATE, *odds])
 
     def follow(self, roll: Roll) -> None:
         self._take_roll(roll)
@@ -66,10 +74,13 @@ class RoundCrew(Crew):
         return 0
 
     def progress_within(self, progress: float, limit_left: float) -> float:
-        """The decay is over with the round, or with what the limit had left for it."""
+        """The decay is over with the round, or with what the limit had left for it.
+
+        A lower rate is a later place in it.
+        """
         self._limit_left_at_start = self._limit_left_at_start or limit_left
         of_limit = limit_left / self._limit_left_at_start if limit_left else 0
-        return 1 - min(self._share_left, of_limit)
+        return 1 - self._rate * min(self._share_left, of_limit)
 
     def merge_pace(self, batch: int, progress: float) -> None:
         """The offices' layers keep the round's own pace, since a deep cut has few others."""
