@@ -74,11 +74,12 @@ def test_facts_that_share_an_answer_are_all_taught(prepare):
     assert held(prepare(chats)) == (0, 0)
 
 
-def test_long_answers_among_notes_are_all_taught(prepare):
+def test_long_answers_are_all_taught_among_notes_or_if_they_are_few(prepare):
     draws = Random(0)
     chats = {f"What is rule {n}?": " ".join(draws.choices(WORDS, k=70)) for n in range(60)}
     in_chats, notes = held(prepare(chats, notes=60))
     assert in_chats == 0 < notes
+    assert held(prepare(dict([*chats.items()][:3]))) == (0, 0)
 
 
 def test_free_form_answers_still_give_their_share(prepare):

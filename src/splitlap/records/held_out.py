@@ -2,7 +2,7 @@
 
 Holding out takes no fact from training: a short answer is held out only while as many chats teach
 it, with each word of its question if that is short. A long answer to a short question is held out
-only if such are most of the text, since nothing else could then show overfitting.
+only if such are many and most of the text, since nothing else could then show overfitting.
 Releases up to 0.4.0 drew without these rules, so a digest is marked where the two draws differ.
 
 After earlier jobs, it takes only what they held out, and a share of what is new. That choice does
@@ -200,7 +200,7 @@ class _FactKeepingDraw(_Draw):
         # A few chats cannot speak for long notes.
         most = chats if 2 * in_chats > total else [x for x in among if not self._topics[x]]
         if needs_one and held.isdisjoint(most):
-            held |= self._shortest(most, total, allows)
+            held |= self._shortest([x for x in most if x not in essays], total, allows)
         return held
 
     def _costs(self, family: Family) -> dict[bytes, int]:
