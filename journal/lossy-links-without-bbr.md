@@ -94,3 +94,18 @@ Both began with 12 strands, and added more by the share of pieces that came late
 
 A trace showed why. The window overshoots a clean link's queue of one round trip, and those losses are real. Pieces behind a strand's own slow start are late too. So lateness cannot tell a lossy link from a full one, and both were taken out.
 What remains to try is to time the plain connection before any strand is opened, and to keep the strands only if they beat it.
+
+## The timing of a link
+
+`--timing up` and `--timing both`, with the four links at once. Mbit/s, on links of 28 (A), 46 (C), 37 (D) and 45 (B). Each cell lists its runs.
+
+| | A | C | D | B |
+|---|---|---|---|---|
+| BBR, both ways | 24, 21 | 36, 38 | 33, 31 | 33, 27 |
+| The braid as it was, up | 2.0, 2.4 | 2.6, 3.3 | 2.1, 3.5 | 29, 29 |
+| Waiting until every strand is open, up | 9.4 | 44 | 5.6 | 29 |
+| **And growing only to twice what a round has carried, up** | 23 | 31 | 27 | 30 |
+| The same, both ways | 17, 16 | 33, 38 | 4.4, 3.1 | 24, 24 |
+
+The wait had been ten round trips, and a server needs longer for 200 handshakes. Then the window doubled on rounds of one piece, to four to seven times what the link holds. Taking the best long stretch of the timing, in place of its last, gained nothing.
+Both ways at once, as a job times it, one link in four still reads a tenth of its rate. The server then stops reading for most of a second, and why was not found.

@@ -29,15 +29,39 @@ The words that were lost are such as "Revised Statutes", "copartners" and "Rouen
 - Running several windows through a layer at once would save most of the 4 ms. It changes the tagger's interface and the C, and was not built.
 - The patterns take 9 s a megabyte, and none of them over 0.9. They now run in another process for all parts but the first.
 
+## Speed
+
+`benchmarks.pseudonyms.preparation` on court opinions, in MB/s, three runs of each commit in turn on a quiet machine. That was before the last two rules of the sieve.
+
+| | before | after | ratio of the medians |
+|---|---|---|---|
+| One core, 0.7 MB | 0.0041 to 0.0045 | 0.0084 to 0.0086 | 1.95 |
+| Four cores, 3.4 MB, the sieve alone | 0.0144 to 0.0157 | 0.0248 to 0.0253 | 1.67 |
+| With the patterns in another process | 0.0142 to 0.0156 | 0.0259 to 0.0267 | 1.78 |
+
+Limiting torch to AVX2 hardly changed either, so that machine seems to have lacked AVX-512. Four cores were 3.2 busy: the first part, a third of this text, is replaced with nothing beside it.
+
 ## Errors
 
 `benchmarks.pseudonyms.detection`, on the halves that nothing was fitted to. Every count of missed identifiers is as it was. Needless replacements rose, and `errors.json` was raised to match.
 
 | | missed, before and after | words replaced needlessly, before | after |
 |---|---|---|---|
-| TAB | 1 of 155 | 277 of 39,577 | 304 |
+| TAB | 1 of 155 | 277 of 39,577 | 303 |
 | WNUT | 17 of 198 | 1,911 of 9,887 | 1,932 |
 | Notes | 2 of 532 | 17 of 2,505 | 17 |
 | Notes in lower case | 3 of 532 | 57 | 59 |
+
+**Those corpora flatter the sieve,** since their hard names are in windows that are read whole. So each note was also set between two sentences of an opinion. Names missed, in one run each:
+
+| | fresh notes, of 532 | tuning notes, of 749 | fresh in lower case | ms a window of opinions |
+|---|---|---|---|---|
+| The whole model | 3 | 3 | 26 | 43 |
+| The sieve | 7 | 3 | 22 | 20 to 21 |
+| With six neighbours for a word that is also a name | 7 | 3 | | the same |
+| Read again whole if the probe sees any name that the model does not | 4 | 3 | | 30 |
+| **The same, for an ordinary word with a capital and no other tag** | 5 | | | 22 |
+
+The last was chosen on the fresh notes, so its 5 is no independent figure. The two more are "Sol", "Chad" and "Art", less "Van". A name that is also a word, in a terse line amid edited prose, is probably missed a little more often than before.
 
 An office that is upgraded searches its text again for its next job, since a rebuilt snapshot must not depend on which tags were kept. Stored snapshots open as they did.
