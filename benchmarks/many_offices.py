@@ -38,7 +38,7 @@ SETTINGS = [
     *("train.held_out_batches=1", "train.learning_rate=3e-4"),
 ]
 SETTLING_SECONDS, LONGEST_WAIT_SECONDS = 5, 90
-OFFICES_A_PROCESS = 200
+OFFICES_A_PROCESS = 50  # at the least, while there are cores: a busy process would set the pace
 SLOWDOWN, SLICE_SECONDS = 10, 0.01
 FAULTS = [":".join(x) for x in product(["kill", "pause", "slow"], ["follower", "leader"])]
 ETCD_HOST = "127.46.{}.{}".format(*divmod(os.getpid() % 2**16, 256))  # apart from any other run's
