@@ -629,7 +629,7 @@ class Member:
         self._version_terms.append(Term(joined.weight * done.checksum, anchors=1))
 
         def add_below(merge: PartialMerge, terms: list[Term]) -> None:
-            self._fold_served(merge, terms, joined.weight * self._sum.below(done), [])
+            self._fold_served(merge, terms, joined.weight_in_merge * self._sum.below(done), [])
 
         self._add(done, joined.weight)
         if self._has_shared_part(done):
@@ -711,7 +711,9 @@ class Member:
         # Every backward pass waits for this step, and the step for nothing but the GIL.
         is_urgent = len(self._begin.members) == 1 and not self.shard.pipeline.max_lag
         with (
-            self.poller.held(STEP_LULL_SECONDS) if is_urgent and self.lanes.apart else nullcontext()
+            self.poller.held(STEP_LULL_SECONDS)
+            if is_urgent and self.costs.is_queued
+            else nullcontext()
         ):
             self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
