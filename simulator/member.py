@@ -444,10 +444,10 @@ class Member:
     def _merged(self) -> None:
         before = self.replicas.shared[self._newest_merge]
         self._newest_merge += 1
-        missed = self._keepings.popleft().missed_versions
-        self._confirm(
-            self.unsaved.stepped(partial(self.replicas.at_merge, self._newest_merge), missed)
-        )
+        keeping = self._keepings.popleft()
+        is_whole = keeping.may_exchange or keeping.awaits_moments  # some sum always waits
+        tensors = partial(self.replicas.at_merge, self._newest_merge) if is_whole else None
+        self._confirm(self.unsaved.stepped(tensors, keeping.missed_versions))
         shared = self.replicas.shared[self._newest_merge]
         news = Symbol.of(shared=shared)
         news.before = before

@@ -235,6 +235,12 @@ def test_a_crash_beside_a_planned_salvage_has_that_committed_before_any_work(has
     assert salvaged[-1] == handing.leader.version and not world.tier.rollbacks
 
 
+def test_the_two_that_are_left_of_three_take_the_third_back_and_undo_nothing():
+    world = run(large_job(3), 60)
+    world.tier.crash(members(world)[1], 40)
+    assert len(members(run(world, 220))) == 3 and world.tier.failures == 1
+
+
 def test_a_large_job_regroups_by_a_checkpoint_if_its_members_cannot_offer_their_merge(monkeypatch):
     world = run(large_job(), 60)
     world.tier.crash(members(world)[1], 40)
@@ -257,7 +263,7 @@ def record_after(*events):
         if merged == "committed":
             unsaved.committed()
         else:
-            unsaved.told(merged), unsaved.stepped(None)
+            unsaved.told(merged), unsaved.stepped("tensors")
     return unsaved.record((1,), Record())
 
 
@@ -303,7 +309,7 @@ def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight
             if keeping := gatherings.close(close):
                 gathered = seen + count if keeping.gathers else gathered
                 unsaved.told(merge(start.version + count))
-                unsaved.stepped(None, keeping.missed_versions)
+                unsaved.stepped("tensors", keeping.missed_versions)
         start, seen = unsaved.record((1,), start), gathered
         assert 8 * (start.version - seen) <= max(start.version, versions if overstated else 0)
     assert 8 * seen >= 7 * start.version

@@ -156,7 +156,7 @@ class Unsaved(Generic[T]):
 
     @property
     def _may_go_on(self) -> bool:
-        if self.merged is None:
+        if self.tensors is None or self.merged is None:
             return self.tensors is not None
         return self.merged.may_save and None not in (self._missed_versions, *self._lines)
 

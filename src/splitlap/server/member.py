@@ -47,7 +47,14 @@ from splitlap.server.poller import Poller
 from splitlap.server.reference import Reference
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
-from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
+from splitlap.server.salvaging import (
+    AtMerge,
+    States,
+    may_outdate,
+    origin_of,
+    packed_lines,
+    weights_digest,
+)
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task, added
 from splitlap.storage.contents import Contents, in_room
@@ -895,6 +902,8 @@ class Member:
             if shared.replica.holds_sums and not keeping.may_exchange:
                 return None
             unstepped = taken.unstepped, shared.replica.unstepped_state()
+            if not may_outdate(self._gathered[0]):
+                return None
         blocks = taken.weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped, self.shard.feed.news)
 

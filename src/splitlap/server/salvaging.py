@@ -82,6 +82,11 @@ def weights_digest(*blocks: Tensor) -> str:
     return digest.hexdigest()
 
 
+def may_outdate(state: dict[str, Tensor]) -> bool:
+    """Nothing tells which of another package's tensors hold gradients."""
+    return not any(f"/{FromTorch.PREFIX}" in key for key in state)
+
+
 def earlier_moments(state: dict[str, Tensor], lags: bool = False) -> dict[str, Tensor]:
     """Takes from an earlier optimizer state what stays true once the weights have moved on.
 
@@ -102,8 +107,6 @@ def make_offer(
     record, at = unsaved.record(last_origin(commit), base), unsaved.tensors
     if not (record and at) or at.job.model.rank != job.model.rank:
         return None
-    if at.unstepped and any(f"/{FromTorch.PREFIX}" in key for key in at.gathered[0]):
-        return None  # nothing tells which of another package's tensors hold gradients
     ledger = hashlib.sha256(msgspec.json.encode(record.accounts, order="sorted")).hexdigest()
     weights, rounding = at.digests
     return unsaved.offer(record, base, ledger + weights, rounding), Salvaged(record, at)
