@@ -216,7 +216,7 @@ def load_reader(folder: Path | None) -> Reader:
     model = _load_model(folder)
 
     def read_some(
-        window: str, ids: list[int], starts: list[int], words: list[int], is_sieved: bool
+        window: str, ids: list[int], starts: list[int], words: list[Any], is_sieved: bool
     ) -> Reading:
         """`words` numbers the word of each piece. It begins with the one before, and ends so."""
         is_first = np.diff(words) != 0

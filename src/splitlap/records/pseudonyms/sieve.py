@@ -28,10 +28,8 @@ def worth_reading(
 ) -> NDArray[np.bool_]:
     """Tells for each word, with its start and its states, if it or a neighbour may be a name."""
     is_likely = states @ _weights()[:-1] + _weights()[-1] > LEAST_LOG_ODDS
-    found = (words.WORD.match(text, start) for start in starts)
-    may_be = np.array(
-        [bool(x) and _may_be_name(x[0], y) for x, y in zip(found, is_likely, strict=True)]
-    )
+    found = zip((words.WORD.match(text, start) for start in starts), is_likely, strict=True)
+    may_be = np.array([word is not None and _may_be_name(word[0], own) for word, own in found])
     is_near: NDArray[np.bool_] = np.convolve(may_be, [True] * 3)[1:-1]
     return is_near if is_near.mean() <= MOST_SHARE else np.ones_like(is_near)
 
