@@ -300,3 +300,47 @@ These have had no independent check. Only the first two and the last concern fau
 
 A later tester read three of those: `test_lag` and `test_system_answer_verdict` are **looser,** and `test_protocol_graphs` is stricter.
 The changes to `test_open_limits`, `test_system_survivors` and `mortals.py` were read with `test_salvage`'s, and follow from the same rule: a large job's first death is salvaged. The simulator's allowance for a step's time had no check.
+
+## With lessons, deferred steps, and joins without a checkpoint
+
+A tester who wrote none of these read `git diff 37dc5a19 ba080515`. The shifts' test changed since its kill came at the third commit, which on a quick machine is the job's last, so that no anchor could follow.
+
+| test | what changed | as strict / stricter / **looser**, and why |
+|---|---|---|
+| system/test_system_survivors: `complete_through` | Compares a salvage with the merges of all earlier generations, not of its own | as strict: the commit is now logged by the next generation. Same bound (`last - 1`), still no rollback |
+| system/test_system_survivors: `..._survivor_dies_too[leaders]`, `..._two_deaths_with_older_moments` | Add a return from memory. The dead stay down until the last salvage has begun | stricter: one more path, same counts and tolerance. A dead server's quick return during those deaths is now only in `[lenders]`. |
+| system/mortals | The deaths "to store" and "before its commit" follow the commit into the new generation. `CollectiveError` is ignored in the dying server's last send | as strict: each death must still happen |
+| system/test_system_shifts: `..._gives_every_offices_answer` | Kills the holder of client-2's anchors when idle at the first night's end, not server-1 at the third commit. The evaluator is patched not to wait for sleepers, and hours are polled every 0.1 s | stricter in its victim, and anchors must follow the crash. **looser** in timing: the death is in an idle tier, and the real wait for a sleeping scorer is bypassed for every user of `taking_turns` |
+| system/test_system_membership, test_system_memory | Signatures | as strict |
+| protocol/test_failover: `..._leaves_a_slow_server_out_...` | It must now leave in both cases, by one hand-on, with no failure and 95% of three quarters of the pace. Slowed at 120 s, not 20, and given 400 s, not 280 | stricter in its assertions, slightly **looser** in time (measured: it leaves after 30 and 49 s). Follows a changed rule |
+| protocol/test_failover: `..._start_does_not_wait_long_for_a_loading_server...` | A large job waits 20 s, not 45. The small job's case is gone | as strict, for a changed rule |
+| protocol/test_membership: mutation "an outage has no limit" | Deleted. `test_an_outage_is_ridden_out_for_five_minutes` is new | **looser**: the limit has a unit test only, and no simulated check notices its loss |
+| protocol/test_membership: mutation `the_lease_is_never_renewed` | Deleted with the members' lease | as strict: the mechanism is gone |
+| simulator/tier `_check_revocations` | The lease's clause is deleted. "A blind member keeps no offices" stays | **looser** by one clause, whose mechanism served 0.3.0. The clause left covers the promise for today's servers |
+| server/test_sites_and_revocation: `test_revoke_waits_for_a_member_that_may_be_riding_out_an_outage` (8 cases) | Deleted. `test_upkeep: ..._outwaits_a_server_that_cannot_be_told` gains `revoke c --now` and a third server | **looser**, with the same mechanism: the five minutes' wait is neither made nor tested. The short wait is tested more |
+| protocol/test_crew: `test_training_goes_on_beside_servers_of_the_last_release` (two crashes); server/test_waiting_merges: `test_no_merge_is_held_beside_a_server_that_would_step_on_it` | Deleted with `can_hold` | **looser** only for a tier mixed with such older servers |
+| protocol/test_crew: `..._cleared_after_a_restart` | No longer xfail, same seed. A new test has both deaths at once | stricter |
+| protocol/test_salvage: mutations | "one copy" follows the code. "no commit" and "offices first" are new | stricter |
+| protocol/test_salvage: `..._two_agree_on...` | Two more cases, and checks the holders | stricter |
+| protocol/test_salvage: `test_too_few_survivors...` | The last resume and the salvage's commit must both be within 2 s | as strict |
+| protocol/test_salvage: `..._disks_fail_roll_back_and_train_on` | Waits for unsaved work first, times the rollback from the death, and wants one failure | as strict or stricter: same 2 and 8 s |
+| protocol/test_salvage: `test_a_late_copy_of_a_salvage_is_no_copy...` | Was a direct test that a late `Stored` is not counted. Now a scene, which asserts that generation 3 took the number and that the slow disk has it in the end | **looser**: it no longer delivers a late `Stored` itself, or asserts on the holders. It leans on the referee's `require_copies` |
+| protocol/test_salvage: `..._after_a_turn_is_in_doubt...`, `..._one_version_in_eight`, `..._gathers_only_at_its_cuts...`, `..._older_leader...`, `test_slow_disks...` | Through the real leader; signatures; one more assertion; moved | as strict |
+| protocol/test_sick_servers: `..._takes_no_servers_writes...` (xfail) | No lease in its set-up | as strict |
+| protocol/test_open_limits: a copy that was never committed | The leader's case now passes. The follower's stays xfail | stricter |
+| protocol/test_rounds: `..._a_pupil_that_has_gone...` | Expects one more round for the office that stayed | as strict: still an exact list, for a changed rule |
+| protocol/test_rounds: `..._no_round_beyond_its_terms...` | The server asks for exactly the chats' count, where it asked for 20 of an office with 12 | **looser**: this no longer shows that an office refuses numbers beyond its own. The new test of a lesson's length checks the leader's cap |
+| protocol/test_spreading: `test_so_it_does_if_the_stop_meets_a_scoring` | No longer xfail. A new strict xfail says that the stop still waits the scoring out | stricter on paper, but the cause that the old xfail named is still open |
+| protocol/test_poor_links, test_absent_offices, test_ruin_in_turns, test_tiny_laggard, test_verdicts, test_loans; server/test_gathering_outage, test_lost_checkpoints | Renames and mocks | as strict |
+| protocol/test_lag: `test_lanes_wait_for_no_version...` | Without lag under 0.6, not 0.7 | stricter |
+| protocol/test_recital_verdict: `test_one_office_that_recites...` (with faults) | 3 of 4 passages, not 50 of 99. Lying offices are new | as strict |
+| server/test_lagged_steps | The shortened rate's tests give way to the deferred step's. The tests of a lower bound for large batches, and of a longer warm-up, are deleted | as strict for the new rule. The steep direction has one seed |
+| server/test_salvaging: `..._momentum_does_not_move...` | Also with lag | stricter |
+| server/test_waiting_merges: `..._sum_of_unknown_age...` | Builds its old state with today's merges | as strict |
+| simulator/deaths `_one_at_a_time` | Waits for a failure, and not only for a new generation | as strict: the limits are unchanged |
+| simulator/deaths `_churn`, `_storm` | Half of the seeds are now large jobs | stricter in paths. Each seed's history is new, and small jobs get half of the seeds |
+| simulator/referee `is_whole`, `commits` | Split, and also run on every salvage | stricter |
+| simulator/member | New: no `Welcome` from unsaved work after a crash. Moments count as missed unless the merge awaited them | stricter |
+| simulator/server `_checked` | "Undone work came back" also allows the last generation's own start. It writes the `salvage` line into each old member's log itself | as strict for the first, which a salvage that outlasts a death needs. The simulated audit cannot notice that real line's loss |
+| simulator/member `_merged` | Unchanged in this: a merge always has its tensors | a gap: the real `_at_merge` can return None, which is how the rollback on a join to two members got through. It was closed in e9fa791a |
+| simulator/rounds, answers | Follow the lessons. "claimed" offices report a falling loss | as strict |
