@@ -3,7 +3,7 @@
 ## The problem
 
 A server's gradients may be a version or more old, which [keeps its lanes busy](version-waits.md). On phi-1_5 that overshot, so [the rate times the mean lag was capped](recipe-on-phi.md), and at rank 128 the cap [was halved](rank.md#the-lag).
-A job of five hours then stepped at 0.4 of its rate. The headline's projection came from runs with a far milder cap, so we ran the scale models with that share. **It doubled the tokens that the job needs.**
+A job of five hours then stepped at 0.4 of its rate. The headline's projection came from runs with a far milder cap, so we ran the scale models with that share. **They then needed twice the tokens that the headline had counted on.**
 
 ## The cause
 
@@ -29,9 +29,9 @@ Gains in nats, one seed each, at a mean lag of 0.86. "The cap" has the main job'
 | pythia-14m | 128 | 1.5M | 310 | 0.859 | 0.809 | 0.850 | 0.849 |
 | pythia-70m | 8 | 0.43M | 152 | 0.613 | 0.526 | | 0.592 |
 | pythia-70m | 128 | 0.2M | 48 | 0.606 | 0.542 | 0.592 | 0.583 |
-| SmolLM2-135M | 128 | 0.2M | 48 | running | 0.112 | | 0.134 |
+| SmolLM2-135M | 128 | 0.2M | 48 | 0.148 | 0.112 | | 0.134 |
 | pythia-14m, at 32,768 tokens a version | 128 | 2.1M | 64 | 0.843 | 0.482 | 0.783 | 0.804 |
-| phi-1_5 | 128 | 0.2M | 48 | | | | running |
+| phi-1_5 | 128 | 0.2M | 48 | | | | 0.536 |
 
 **Why not just drop the cap?** It gains as much in these runs, but it swings, and nothing says how far it would in a larger model. Mean training losses of each four versions, on the same rows:
 
@@ -47,7 +47,7 @@ Gains in nats, one seed each, at a mean lag of 0.86. "The cap" has the main job'
 | Rank 128, no cap to speak of | 3.47 3.25 3.24 3.20 **3.21**, and stopped | |
 | Rank 128, the cap | 3.50 3.33 3.31 3.21 3.14 3.17 3.10, and stopped | |
 | Rank 64, the cap as it first was | 3.50 3.32 3.29 3.20 3.14 3.17 3.10 3.11 3.04 3.04 2.99 3.02 | 0.505 |
-| **Rank 128, deferred** | running | running |
+| **Rank 128, deferred** | 3.43 3.18 3.21 3.15 3.07 3.10 3.04 3.07 3.00 3.00 2.95 2.98 | **0.536** |
 
 The first three are [the earlier runs](rank.md#the-lag) of the same command.
 
@@ -67,13 +67,13 @@ The large batch's other three columns still had that damping.
 - **A momentum of 0.9, with a fifth of the newest gradient beside it,** is the same idea with a shorter wait. It gained more in short jobs: 0.597 for 0.583, 0.853 for 0.849, and 0.787 for 0.772.
   But it is slow at a lag of 0 too, and a round of answers has no lag and few steps. Making the momentum follow the lag would weigh a micro-batch by the lag of its version. Over thousands of versions the wait should not matter.
 - Half of the spread, with a third of the damping, ended alike (0.850) and was 0.05 worse in mid-run.
-- Taking the mean out of the damping, as with no lag, gained 0.574 with that momentum. That run also had no warm-up and the start's correction, so it does not say which did the harm.
+- Taking the mean out of the damping, as with no lag, gained 0.574 with that momentum. That run also corrected the momentum's start, so it does not say which did the harm.
 - 1.65 times the rate gained 0.855 for 0.849, and 0.615 for 0.592. It was not tried on phi-1_5, so wide models keep their rate.
 
 ## What it costs
 
 - About 20 versions' worth of learning is always deferred. A checkpoint has it, but a salvage drops it with the momentum, so that it is never taken twice. That is under 1% of a night for each death, by arithmetic.
-- A job of a few hundred versions feels the wait: the second row keeps 97% of its gain with no lag.
+- A job of a few hundred versions feels the wait: the second row keeps 97% of its gain with no lag, and SmolLM2's 48 versions keep 91%.
 - At a steady lag of 2 or 3 the bound is lower than the cap's was. With every lag 2, the slow momentum gained 0.568 on pythia-70m and never swung above its start. Sixteen real servers have a mean of 0.9.
 - **phi-1_5 ran only at 4,096 tokens a version,** a tenth of a night's batch, and for 48 versions of its 2,600.
 

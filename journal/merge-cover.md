@@ -44,7 +44,7 @@ Points of next tokens over the control, by passages of 512 tokens. A star marks 
 
 ## The rule
 
-For each layer that is sent and each unit of rank: as many tokens as the model is wide and at least 448, and one more for each of the layer's weights times the cube of the offices' share of the depth (`cover.py`).
+For each layer that is sent and each unit of rank: as many tokens as the model is wide and at least 448, and one more for each of the layer's weights times the cube of the offices' share of the depth (`cuts.cover`).
 
 | Guess | What was wrong |
 |---|---|
@@ -88,5 +88,20 @@ A stopped job's sum waits in its checkpoint, as under the other optimizers.
 ## Text that comes again
 
 A tester found that four passages, taught for eight epochs, stepped the shared block as if they were 32, and that the ending of a tiny job advised more epochs.
-Each server now counts an office's micro-batches since the block's last step, and those beyond one epoch's hide nothing. That count is not saved, so in a job of several passes a sum that waits in a checkpoint counts for nothing after a restart.
+Each server now counts an office's micro-batches since the block's last step, and those beyond one epoch's hide nothing. That count was not saved at first, so a sum that waited in a checkpoint counted for nothing after a restart. A tester's job, which regrouped often, then took no step in 114 merges. The counts are now saved with the sum.
 It still overcounts an office that moves to another server within one sum, and by up to a quarter a sum that straddles two shuffled epochs. A job whose whole text is under one cover now never trains the offices' layers, and says so.
+
+## Anchors
+
+An idle office's anchors join the merges, and count for no cover. Each stands for 8 to 24 trips. We read eight of them from the smallest merge of SmolLM2-135M, at two layers and rank 64, with `--anchors` and a case's fourth number.
+
+| points over the control, at a weight of | 1 | 8 | 24 |
+|---|---|---|---|
+| Prose that the server block was taught once, and has wholly forgotten | 0.8 | 0.3 | 0.9 |
+| A target that is the label itself | 3.0 | **5.3** | **5.6** |
+
+An anchor has no label, and a model that saw prose once is hardly surer of its next token, so the first row is luck at any weight. The second is the worst that a chat can be: an answer that was learnt for certain, and then lost.
+It passes the bar, and stops there only because one low layer tells no more. So a chat's anchor weighs at most one trip in a merge, as its answers' own weights already did. The server block gets its whole weight, and sees the shared layer's drift through it.
+
+Clipping an anchor to a usual trip's length would have kept light pulls whole, but a few tokens could then still stand out. Making the merge wait longer would [stop the offices' layers in every absence](bugs/offices-layers-stopped-in-absences.md) again.
+Two system tests of answers and of the hold on each layer passed with it. **Not measured:** what it costs answers at a deep cut, real chats, and one anchor's sum over many merges.

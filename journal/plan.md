@@ -183,4 +183,29 @@ The main job has chats and absent offices, and `plan` knew of neither. It also c
 
 On two cores of a busy machine, phi-1_5 with a billion tokens, 3% chats and a quarter away took 6 minutes and 8.9 GB to plan. It gave 38.6 hours at rank 128, 77 minutes a round, and 21 GB and 4 TB each way for a server. That is 14 trips a second. Sixteen real servers made 11 between their regroupings, so it was a quarter too hopeful, against a target of a fifth. Four of them lost nearly half of their time to their hosts.
 
-There are still three estimates of a job's time. `recipe.py`'s and `cut.py`'s now share the servers' duty, and the worth of a rank. Joining them whole would move every job's window and merges, which were tuned on the first. The model is too slow to run for each rank and cut.
+## One estimate
+
+`recipe.py` and `cuts.py` each had a formula for a trip's time. `pace.py` is now the only one: the recipe's, with the cut's terms for merges, which are 0 at the shallowest cut. We had feared that joining them would move every job's window.
+Of 300 drawn jobs, 22 changed, by one or two trips of window or by which offices predict rows. Most of that is the time for coding predicted rows, which the window had left out. The model is too slow to run for each rank and cut, so it stays, for `plan` and as the formula's check:
+
+| `tests/planning/test_pace.py` | the formula's pace, over the model's |
+|---|---|
+| The servers bind, at two layers and at four | 0.85, 0.84 |
+| The largest office's cores bind; lockstep; a link binds | 0.72; 0.70; 0.63 |
+
+The second row is what the formula keeps in hand, since real links never run at their bound. From sixteen real servers' own timings it gave 12.6 trips a second, where they made 14.8.
+
+## Why it was a quarter too hopeful
+
+We had blamed the hosts. But on four real servers' own machines, just after a slice, three plans gave 2,081 to 2,195 tokens a second where the slice made 1,700. A fourth, at a noisy moment, gave 1,040.
+
+| a version's work at a server, at rank 128: seconds of one crowded core | 16 servers | 4 | what `plan` had |
+|---|---|---|---|
+| The optimizer | 0.6 | 2.6 | Its time on eight threads, as if it were one's |
+| Coding and renewing the whole block | 2.1 | 1.6 | nothing |
+| Adding eight trips' gradients | 0.6 | 0.5 | nothing |
+| Sending and receiving, by arithmetic | 1.2 | 1.0 | nothing |
+
+All are now timed on one core. That lengthens those four servers' version by 5 to 8%, and **by arithmetic leaves the plan 15 to 18% too hopeful.** The rest is cores that stand idle inside passes while the server's other threads have the interpreter.
+
+A trip of feedback is charged 0.45 of a trip for its pass on the starting model, and its finely coded tensors. That share is a forward pass's, and no job of feedback was timed against its plan.

@@ -23,7 +23,7 @@ On phi-1_5's real weights, [the earlier 48 versions](recipe-on-phi.md) with the 
 With W weights, T tokens teach about what 1 / (1/T + 1/(8 W)) would with no limit. Eight pairs of the earlier study's runs gave 6 to 14 for that 8. It predicts 0.13 for the first column above, and 0.115 for the second, so it undervalues a high rank.
 A law in the roots fitted better, but would have doubled the rank of jobs so short that nothing has been scored.
 
-A job's *worth* is its pace times that share. A deadline enters through the tokens, which then depend on the pace. Each rank gets its best cuts, and the pair that is worth most wins (`rank.py`, `cut.py`).
+A job's *worth* is its pace times that share. A deadline enters through the tokens, which then depend on the pace. Each rank gets its best cuts, and the pair that is worth most wins (`rank.py`, `cuts.py`).
 
 - A trip's time grows by 4 times the rank over the width. Measured, rank 64 took 1.02 to 1.06 of rank 16's time, and rank 128 took 1.19 of rank 64's, so the last step is underpriced, as its gain is undervalued.
 - A narrow model's price is 0.11 in place of 4, which gives pythia-14m the thresholds that its table had.
@@ -48,7 +48,11 @@ So deep cuts are open to assistants now, but win only if the job sets a low rank
 That also ends [a late office's wrong cut](bugs/first-consent-sized-the-job.md): a job that grows ends with the rank and the cut that it would have begun with.
 
 **All of the text at three times the old pace is out of reach by the cut.** The cover allows 1.9 times at rank 16, and 2.3 at rank 8, and both give a worse model than rank 128 has after a night.
-Freezing the lower layers needs no cover, and was not built: on pythia-70m the earlier study's frozen half took about twice the tokens for twice the pace.
+Freezing the lower layers needs no cover, and was not built: on pythia-70m the earlier study's frozen half took about twice the tokens for twice the pace. The arithmetic, from the real machines' timings:
+
+- Three times the pace leaves servers 7 layers. An office runs the other 17 forward in about a second, so the largest, with 5.8% of the text, allows 17 trips a second where 32 are needed. One cut for all peaks near 1.5 times.
+- So the large offices would need cuts below the frozen layers, and would have no weights that learn.
+- In a night, 7 layers over three times the text are worth 204M tokens by the law above, and all 22 layers over a third of it 192M, before any charge for the missing layers. That is no better a model.
 
 **A fixed A at twice the rank beats `learns_a`.** At three of six layers, rank 16 gained 0.644, 0.670 with A, and rank 32 0.706 without, though its merges were twice as rare. So A learns only where the rank is set or at its highest.
 
@@ -61,7 +65,7 @@ Freezing the lower layers needs no cover, and was not built: on pythia-70m the e
 
 A job of one night derived a bound of 1, which unequal servers hardly gain from. A long job now gets 3 at any rate. The mean is far lower: 0.89 on sixteen real servers.
 
-A step is shortened so that its rate times that mean stays under a cap. **On small models the cap is nearly all of the lag's cost:**
+A step was shortened so that its rate times that mean stays under a cap. **On small models the cap is nearly all of the lag's cost:**
 
 | gain, at a mean lag of 0.86 | no lag | lag, no cap | lag and cap |
 |---|---|---|---|
@@ -80,8 +84,18 @@ So we meant to loosen the cap. phi-1_5 said the opposite. Mean training losses o
 | 128 | 1.24e-3, the cap as it was | 3.47 3.25 3.24 3.20 3.21 |
 | 128 | 0.63e-3, the cap as it is | 3.50 3.33 3.31 3.21 3.14 3.17 3.10 |
 
-The second was 0.26 above the first at version 14, and never caught up, and the third drew away from version 16. Both were stopped, and so was the fourth, which followed the first for its 28 versions. The cap now falls with the root of the rank above 32, as the rate does: 0.88e-3 at rank 64, and 0.63e-3 at 128.
-The scale models ran before that, at ranks that it does not touch, but for 64. **What the cap costs phi-1_5 over thousands of versions is not known.** A night's job steps at about 3.5e-4, where it would have 9e-4 with no lag. A run of that length, with and without the lag, is the next thing to do.
+The second was 0.26 above the first at version 14, and never caught up, and the third drew away from version 16. Both were stopped, and so was the fourth, which followed the first for its 28 versions. The cap then fell with the root of the rank above 32, as the rate does: 0.88e-3 at rank 64, and 0.63e-3 at 128.
+The scale models ran before that, at ranks that it does not touch, but for 64.
+
+**That cap has since gone.** A night's job stepped at 0.4 of its rate under it, which [would have doubled its tokens](deferred-steps.md). Part of each step is deferred instead.
+
+| share of the old recipe's tokens, at 8 times its rank and a mean lag of 0.86 | under the cap | deferred |
+|---|---|---|
+| pythia-70m, rank 1 to 8: 0.574 | 0.22, between 0.526 at 0.43M and 0.586 at 0.86M | 0.10, between 0.551 at 0.26M and 0.592 at 0.43M |
+| pythia-14m, rank 16 to the true 128: 0.874 | 0.21, from 0.809 at 1.51M, by the slope on the right | **0.14**, between 0.849 at 1.51M and 0.894 at 2.34M |
+
+**So the projection is 0.14 of the tokens, or 7.1 times fewer, and not the 0.11 that we had published.** Under the cap it was 0.22. These are still the stand-ins, with one seed.
+The full scale models take 7 and 19 core-hours an arm, and SmolLM2 ran only [for its lag](deferred-steps.md#what-each-rule-learns). A stand-in has 130 to 380 versions, and so feels the deferral more than a night's 2,600 would.
 
 Eight offices' chats on SmolLM2-135M-Instruct (`benchmarks.harness`, with no rounds) all gave every answer at rank 16 with no lag, and at rank 128 with every pass lagging by 1, under the earlier cap. Prose gained 0.107 and 0.129.
 
