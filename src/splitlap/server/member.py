@@ -47,7 +47,14 @@ from splitlap.server.poller import Poller
 from splitlap.server.reference import Reference
 from splitlap.server.release import Release
 from splitlap.server.replica import Replica
-from splitlap.server.salvaging import AtMerge, States, origin_of, packed_lines, weights_digest
+from splitlap.server.salvaging import (
+    AtMerge,
+    States,
+    may_outdate,
+    origin_of,
+    packed_lines,
+    weights_digest,
+)
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task, added
 from splitlap.storage.contents import Contents, in_room
@@ -711,7 +718,9 @@ class Member:
         # Every backward pass waits for this step, and the step for nothing but the GIL.
         is_urgent = len(self._begin.members) == 1 and not self.shard.pipeline.max_lag
         with (
-            self.poller.held(STEP_LULL_SECONDS) if is_urgent and self.lanes.apart else nullcontext()
+            self.poller.held(STEP_LULL_SECONDS)
+            if is_urgent and self.costs.is_queued
+            else nullcontext()
         ):
             self.replica.step(close.batch, close.progress)
         self._log_step("server", terms, self.replica)
@@ -893,6 +902,8 @@ class Member:
             if shared.replica.holds_sums and not keeping.may_exchange:
                 return None
             unstepped = taken.unstepped, shared.replica.unstepped_state()
+            if not may_outdate(self._gathered[0]):
+                return None
         blocks = taken.weights, shared.held, shared.replica.weights
         return AtMerge(self.job, *blocks, self._gathered, unstepped, self.shard.feed.news)
 
