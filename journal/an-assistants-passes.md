@@ -87,3 +87,23 @@ No real Llama 3 or Qwen3 could be had. They are known to have such layers, but w
 
 In phi-1_5's trip, the frozen products are now 54% of the cycles and at their ceiling. Attention is 11%, rounding and finishing the products 15%, and the adapter's gradients and rounding 4%.
 Attention in int16 might save 4% on Intel. An office's frozen first layer still multiplies its adapter, and has the pair in fp32.
+
+## Against the limit
+
+The limit is a pass's multiply-adds at the core's measured peak for int8. These are `passes.py --rank 128`, on one Zen 5 thread of a busy machine, the better of two. The peak is measured just after each, and moved by a fifth between them.
+
+| seconds, and times the limit | a trip of prose | of three chats | an anchor of prose | of chats |
+|---|---|---|---|---|
+| phi-1_5 | 4.9; 1.4 | 5.4; 1.6 | 5.6; 1.5 | 5.9; 1.5 |
+| Llama 1B's shape, with 128,256 rows | 5.1; 1.6 | 5.6; **2.1** | 5.1; 1.4 | 4.7; 1.5 |
+
+The second has random weights, so screening finds each of its trips one-sided and checks its fit: two sweeps of 256 tokens, or 1.3 s. Without that, which an honest trip of a real model seldom needs, its trips would be at 1.2 and 1.6, by subtraction.
+Every trip of chats also pays 0.4 s there for two sweeps of its 4 longest tokens, which cost what 75 would. At 3% of the trips we left that.
+
+In a profile of phi-1_5's layers, the frozen products are 56% of the time and near the peak. Finishing them is 10%, rounding their inputs 8%, attention 8%, the adapter's gradient 4%, and rounding the adapter 3%.
+
+| idea | verdict |
+|---|---|
+| A second checksum of each gradient, taken in case a rehearsal followed | Gone. It was about 1% of the lanes' time, by a real server's profile. |
+| Rounding the adapter once a version | Not built: under 3%, for about a gigabyte. |
+| Two spare helpers, for the 11 to 16% of cores that idle under busy lanes | No gain on real servers: 951 kernel calls a second against 997. |

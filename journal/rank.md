@@ -117,6 +117,23 @@ A stand-in for it had 0.5M tokens of opinions at rank 64, with the first layer f
 
 That layer adds only three points at best, and no setting of its step wins back the cover's 1.4. The rest is the frozen layer, a sixth of this model. A lower rank loses far more than prompt merges gain.
 
+A second attempt took the gap apart, on other rows and at the rate that the job now derives:
+
+| each added to the last | gain | points lost |
+|---|---|---|
+| Pooled | 0.2836 | |
+| The first layer is frozen | 0.2785 | 1.8 |
+| The second takes the shared block's rule, with a merge every 2 versions | 0.2729 | 2.0 |
+| Every 10, for the cover | 0.2694 | 1.2 |
+
+The codec costs 0.1. Giving up privacy would win little back: 0.3 with no evening or levelling, and 0.6 if A stepped at every merge.
+
+**The rate was too low,** which costs four learning layers more than six. At 1.9e-3 the split kept 93.7% of 0.2846, and at 2.7e-3 95.0%. Three layers at 100 offices gained 0.258 for 0.255, and [two earlier sweeps](recipe.md) had found the same.
+So a rank above a quarter of the width no longer lowers the rate. That touches only models under 512 wide.
+
+**The real scenario still misses.** Overlapped, with one core a server, three seeds gained 0.349, 0.349 and 0.345, which is 95.4, 94.1 and 92.8% of their pooled runs: 94.1% on the mean, as the one seed was before. The old rate was not run at those seeds.
+What stands in the way is that two of this model's six layers are frozen or slow, for anchors and for privacy. In the main job that is two of 24. In the stand-in, three layers at the offices keep only 91%, so `crowd` probably misses its bar by more than its last real run did.
+
 ## Every run
 
 ```
