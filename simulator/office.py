@@ -94,7 +94,7 @@ class Learner:
         follows = block.whole or given.before == self.shared
         require(follows, "saved", "{} added news to another block", self.spec.name)
         self.shared = self._kept[block.id] = given.shared
-        self._kept = {each: self._kept[each] for each in kept}
+        self._kept = {each: self._kept[each] for each in (*kept, block.id)}
         twice = [key for own in self._unmerged.values() for key in own if key in self.shared.keys]
         require(not twice, "once", "{} is both in the shared block and on top of it", twice)
 

@@ -16,10 +16,13 @@ from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.leader.core import Leader
+from splitlap.protocol.leader.evaluator import Evaluator
 from splitlap.protocol.leader.merge_ledger import MergeLedger
 from splitlap.protocol.ledger import Account, Record
+from splitlap.protocol.messages import Evaluate
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.salvage import Gatherings, Unsaved
+from splitlap.protocol.shard.scoring import Scoring
 from splitlap.protocol.tier_messages import Close, Copied, Merged
 from splitlap.protocol.turns import Turns
 
@@ -200,6 +203,19 @@ def test_offices_need_only_the_news_of_a_salvage():
     events = run(world, world.clock.now + 4).referee.events
     blocks = [x for own in events.values() for x in own if x["event"] == "adopt"]
     assert [x for x in blocks if (x["generation"], x["made_in"]) == (2, 1) and not x["whole"]]
+
+
+def test_offices_score_a_salvage_on_the_block_that_they_have(monkeypatch):
+    monkeypatch.setattr(Evaluator, "seconds_to_spare", lambda *_: 0)
+    sent, ask = [], Scoring._ask
+    offices = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=0.5) for n in range(4))
+    world = with_unsaved_work(World(Scenario(JOB, offices, 6)))
+    monkeypatch.setattr(Scoring, "_ask", lambda *given: (sent.append(given[2]), ask(*given)))
+    homes = world.tier.generation.leader.directory.owners.values()
+    world.tier.crash(next(x for x in members(world) if x not in homes), 100)  # so all come at once
+    assert times(run(world, world.clock.now + 5), "commit", salvaged=True)
+    orders = [each for each in sent if isinstance(each, Evaluate)]
+    assert orders and not orders[0].payload
 
 
 def large_job(servers=4):

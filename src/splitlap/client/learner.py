@@ -330,7 +330,7 @@ class Learner:
             part = decode_news(self.codec, told.take(self.shared), block.payload, self._layers)
             self.shared = told.put(self.shared, part)
         self._kept[block.id], self._weights = self.shared, None
-        self._kept = {each: self._kept[each] for each in kept}
+        self._kept = {each: self._kept[each] for each in (*kept, block.id)}
 
     def _mark(self, answer: m.HeldOutOutput) -> None:
         assert self._scoring is not None

@@ -84,6 +84,7 @@ class Tier:
         self.anchors = kept.Kept()  # which it may inherit while its engine loads
         self._releases: set[asyncio.Future[None]] = set()  # of the leader's lease, under way
         self._unsaved: Unsaved[AtMerge] | None = None  # of its last generation
+        self._untrained: Contents | None = None  # until the first checkpoint: drawing it is slow
         # What lasts until the next `End`.
         self._offered: Salvaged | None = None
         self._links: dict[str, Channel] = {}  # the leader's to the others, or the one to the leader
@@ -357,6 +358,7 @@ class Tier:
                 saved = self._engine.at_barrier(self.member, Record())
                 is_exact = rounding == self.member.rounding_at_barrier
                 self.copies.remember(reference, saved, files, is_exact)
+                self._untrained = None
                 self.member.log_heads.sealed(files)
             case _ if self.member:
                 self.member.from_leader(message)
@@ -546,7 +548,10 @@ class Tier:
     ) -> Contents:
         await asyncio.to_thread(self._engine.size_room, self.copies.room, job)
         if reference is None:
-            return await self._engine.starting_point(job, None)
+            if self._untrained is None or self._untrained.job != job:
+                self._untrained = await self._engine.starting_point(job, None)
+            return self._untrained
+        self._untrained = None
         if (saved := self.copies.exact(reference)) is None:
             files = await fetch(reference)
             saved = await asyncio.to_thread(Contents.from_files, files)

@@ -170,7 +170,7 @@ class Scoring:
         assert self._order is not None
         session.evaluated = 0
         self.feed.catch_up(session)
-        lacking = b"" if self._block.id in session.kept else self._block.payload
+        lacking = b"" if self._block.id in (*session.kept, session.block) else self._block.payload
         number, before = session.evaluations_missed, self._order.before.get(session.client)
         with_test = self._is_shown and not session.scores_base
         with_answers = with_test and not self._order.is_untrained
