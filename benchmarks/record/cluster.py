@@ -44,13 +44,14 @@ def as_toml(value: object) -> str:
 
 
 class Cluster:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, is_large: bool) -> None:
         self.folder = folder
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.relays = Relays(lambda: {x: each.pid for x, each in list(self.processes.items())})
         self._commands: dict[str, list[str]] = {}
         self._is_closed = False
         own = {"OMP_NUM_THREADS": "1", "PYTHONPATH": str(ROOT), "COLUMNS": "140"}
+        own["RECORD_LARGE"] = "1" * is_large
         self._environment = os.environ | allocator_environment() | own
         for name in "tap", "lost":
             (folder / name).mkdir()
@@ -122,6 +123,8 @@ class Cluster:
             process.terminate()
             with suppress(subprocess.TimeoutExpired):
                 process.wait(100)
+        if process.poll() is None:
+            self.note("death", node=node, pid=process.pid)
         self.signal(node, signal.SIGKILL)
         process.wait()
 

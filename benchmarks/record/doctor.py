@@ -79,6 +79,7 @@ def _of_records(sound: Record) -> dict[str, Callable[[Record], object]]:
         "line is missing": _unlearn,
         "excluded text": _exclude,
         "different steps": lambda r: r.logged("resume")[-1].update(checkpoint=999),
+        "unsaved work": lambda r: [x.update(version=-1) for x in r.logged("commit")],
         "tokens_saved": lambda r: r.final.update(tokens_saved=1),
     }
     if sound.tapped("Anchor"):

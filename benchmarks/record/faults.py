@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
-from benchmarks.record.features import OFFICES, SERVERS
+from benchmarks.record.features import OFFICES, SERVERS, servers
+from benchmarks.record.record import rows
 from benchmarks.record.texts import Folder
 
 OF_ANY_NODE = ["kill", "pause", "cut", "reset", "reset", "wipe", "restore"]
@@ -26,12 +27,15 @@ class Faults:
     ) -> None:
         self._cluster, self._folders, self._features = cluster, folders, features
         self._draw, self._status = draw, status
+        self._servers = servers(features)
         self._must_resume = "resume" in features
         self._busy: set[str] = set()
         self._edited: set[str] = set()  # with an old or empty disk they would rightly teach no more
 
     def run(self, seconds: float) -> None:
         """Returns when the time is up or the job has ended, and every node is back."""
+        if "deaths" in self._features:
+            return self._run_deaths(time.monotonic() + seconds)
         began, running = time.monotonic(), []
         gaps = (0.1, 1.2) if "storm" in self._features else (1, 4)
         with ThreadPoolExecutor(len(OFFICES) + len(SERVERS) + 1) as pool:
@@ -48,6 +52,33 @@ class Faults:
         for each in running:
             each.result()
 
+    def _newest_start(self) -> dict:
+        taps = (self._cluster.folder / "tap").glob("s?.jsonl")
+        starts = (row for tap in taps for row in rows(tap) if row["kind"] == "Start")
+        return max(starts, key=lambda row: row["generation"])
+
+    def _run_deaths(self, deadline: float) -> None:
+        """Each new generation loses a server or gains one, some before their first step."""
+        cluster, draw, dead = self._cluster, self._draw, []
+        while time.monotonic() < deadline and not self._status().get("ending"):
+            start = self._newest_start()
+            members = [x for x in start["members"] if x not in dead]
+            time.sleep(draw.choice([0, 0.5, 2, 4, 6]))
+            if dead and (len(members) < 3 or (not start["is_handed_on"] and draw.random() < 0.7)):
+                node, kind = dead.pop(0), draw.choice(["return", "wipe", "restore"])
+                self._change_disk(node, kind)
+                cluster.start(node)
+            else:
+                node, kind = members[0] if draw.random() < 0.4 else draw.choice(members), "kill"
+                cluster.kill(node)
+                dead.append(node)
+            say(kind, node, start["members"], "handed on" * start["is_handed_on"])
+            cluster.note("fault", node=node, what=kind)
+            before = start["generation"]
+            wait_for(lambda before=before: self._newest_start()["generation"] > before, 45)
+        for node in dead:
+            cluster.start(node)
+
     def _stop_and_resume(self) -> None:
         mode = "async" if "sync" in self._features else "sync"
         setting = self._draw.choice(["epochs=3", f"mode={mode}", "batch=6", "max_staleness=1"])
@@ -62,7 +93,8 @@ class Faults:
             if self._busy & set(SERVERS) and draw.random() < 0.8:
                 return None
             leader = self._status().get("leader")
-            node = leader if leader in SERVERS and draw.random() < 0.4 else draw.choice(SERVERS)
+            node = leader if leader in SERVERS and draw.random() < 0.4 else None
+            node = node or draw.choice(self._servers)
             kinds = [*OF_ANY_NODE, "kill", "term", "pair", *["slow"] * 6 * ("slow" in features)]
             if "sqlite" not in features and draw.random() < 0.12:
                 node, kinds = "etcd", ["kill", "pause", "cut"]

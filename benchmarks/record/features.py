@@ -22,11 +22,19 @@ FEATURES = {
     "tight": "a memory budget that refuses trips",
     "lanes": "two lanes on each server",
     "compact": "the default codec, whose rounding leaves the weights unchecked",
+    "three": "three servers instead of four",
+    "five": "five servers",
+    "large": "servers regroup as if checkpoints were large, so a join has none",
+    "deaths": "only servers' deaths, some just after a join, and few planned checkpoints",
     "sqlite": "SQLite for the registry, instead of etcd",
 }
 OFFICES = ("o0", "o1", "o2", "o3")
-SERVERS = ("s0", "s1", "s2", "s3")
+SERVERS = ("s0", "s1", "s2", "s3", "s4")
 LAYERS = 4
+
+
+def servers(features: set[str]) -> tuple[str, ...]:
+    return SERVERS[: 3 if "three" in features else 5 if "five" in features else 4]
 
 
 def width(features: set[str]) -> int:
@@ -70,6 +78,7 @@ def job_keys(features: set[str], draw: Random) -> dict[str, object]:
             "train.learning_rate": 0.01 if is_wide else 0.05,
         },
         "sync": {"train.mode": "sync", "train.window": draw.choice([1, 2])},
+        "deaths": {"checkpoint.every_seconds": 600},
         "chats": {"train.chat_epochs": 2},
         "cuts": {"model.client_layers": 3, "model.cuts": cuts},
         "learns_a": {"model.client_layers": 3, "model.learns_a": True},

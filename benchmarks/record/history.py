@@ -2,9 +2,12 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from math import inf
 
 from benchmarks.record.offices import Traffic
 from benchmarks.record.record import Findings, Record, numbers
+
+UNSEEN_DEATH_SECONDS = 1  # one so close to a start may have come after its leader chose
 
 
 @dataclass(eq=False)
@@ -46,6 +49,41 @@ def _check_starts(record: Record, traffic: Traffic, findings: Findings) -> None:
         began = min(x["time"] for x in record.tapped("Start") if x["generation"] == generation)
         known = max((number for at, number in traffic.announced if at < began), default=0)
         findings.require(min(own)[0] >= known, "saved: resumed before a saved step", generation)
+
+
+def _processes(record: Record) -> dict[int, set[int]]:
+    processes = defaultdict(set)
+    for row in record.tapped("Start"):
+        processes[row["generation"]].add(row["pid"])
+    return processes
+
+
+def _check_regroupings(record: Record, findings: Findings) -> None:
+    """One that was in good order, and kept every member, undoes nothing."""
+    processes = _processes(record)
+    for event in record.logged("finish"):
+        generation = event["generation"]
+        if event["ending"] == "regroup" and processes[generation] <= processes[generation + 1]:
+            own = (x for x in record.logged("apply") if x["generation"] == generation)
+            start = record.starts[generation + 1]["version"]
+            undone = sum(x["applied_at"] >= start for x in own)
+            findings.require(not undone, "faults: a join undid work", generation, undone)
+
+
+def _check_resumptions(record: Record, findings: Findings) -> None:
+    """Unless every member of the last generation lived on, offices resume from a saved step."""
+    saved_at = {0: 0} | {x["checkpoint"]: x["version"] for x in record.logged("commit")}
+    processes, deaths = _processes(record), record.notes_of("death")
+    welcomes = (x for tap in record.offices.values() for x in tap if x["kind"] == "Welcome")
+    for fields in (row["fields"] for row in welcomes):
+        start = record.starts[generation := fields["generation"]]
+        before = processes[max((x for x in record.starts if x < generation), default=0)]
+        known_at = start["time"] - UNSEEN_DEATH_SECONDS
+        has_crashed = any(x["pid"] in before and x["time"] < known_at for x in deaths)
+        if has_crashed or not start["is_handed_on"]:
+            is_saved = saved_at.get(fields["checkpoint"], inf) >= start["version"]
+            findings.require(is_saved, "saved: resumed from unsaved work", generation, fields)
+    findings.counts["handed on"] = sum(x["is_handed_on"] for x in record.starts.values())
 
 
 def _trips(record: Record, traffic: Traffic, findings: Findings) -> list[Pass]:
@@ -123,6 +161,8 @@ def _anchors(record: Record, traffic: Traffic, findings: Findings) -> list[Pass]
 
 def check_history(record: Record, traffic: Traffic, findings: Findings) -> History:
     _check_starts(record, traffic, findings)
+    _check_regroupings(record, findings)
+    _check_resumptions(record, findings)
     trips = _trips(record, traffic, findings)
     history = History(trips, _anchors(record, traffic, findings))
     sides = {

@@ -50,7 +50,10 @@ class Record:
         self.starts = {row["generation"]: row for row in self.tapped("Start")}
         order = sorted(self.starts)
         following = [*(self.starts[each] for each in order[1:]), self.final]
-        self.ends = dict(zip(order, following, strict=True))  # what lives on of each generation
+        self.ends = {  # what lives on of each: a rollback can undo work that was handed on
+            each: min(following[at:], key=lambda row: row["version"])
+            for at, each in enumerate(order)
+        }
 
     def tapped(self, kind: str) -> list[dict]:
         return [row for row in self.servers if row["kind"] == kind]

@@ -40,9 +40,9 @@ def record(path: Path, seed: int, features: set[str]) -> None:
     say(path, keys)
     write_model(path / "base", f.LAYERS, f.width(features))
     folders = {office: Folder(path / f"{office}.data", features) for office in f.OFFICES}
-    with closing(Cluster(path)) as cluster:
+    with closing(Cluster(path, "large" in features)) as cluster:
         cluster.init(keys, with_etcd="sqlite" not in features)
-        for server in f.SERVERS:
+        for server in f.servers(features):
             cluster.add_server(server, cores=2 if "lanes" in features else 1)
         cluster.require("invite", "cluster", *f.OFFICES)
         delays = (0.005, 0.02) if features & {"wide", "sync", "tight"} else (0.03, 0.09)
@@ -87,7 +87,7 @@ def _collect(cluster: Cluster, status: dict, folders: dict[str, Folder]) -> None
     say("ended:", status["ending"], status["notice"])
     time.sleep(3)
     cluster.require("export", "cluster", "--out", "export", "--checkpoint", "last")
-    for server in f.SERVERS:
+    for server in cluster.processes.keys() & f.SERVERS:
         target = cluster.folder / "cluster" / "nodes" / server
         target.mkdir(parents=True, exist_ok=True)
         for log in (cluster.folder / f"{server}.state").glob("events.*"):

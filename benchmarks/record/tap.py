@@ -1,8 +1,9 @@
-"""Runs `splitlap server` or `splitlap client`, and writes down what it does. It changes nothing.
+"""Runs `splitlap server` or `splitlap client`, and writes down what it does.
 
 This is the only file that knows the product's insides. At an office it notes each decrypted
 message, the tokens behind each tensor 1, and each change of the weights. At a server it notes each
 generation's start, each close, each anchor, and what the optimizers were given and returned.
+It changes nothing, but for the one threshold that the feature `large` sets.
 """
 
 import hashlib
@@ -149,8 +150,11 @@ def tap_learner() -> None:
 def tap_server() -> None:
     from splitlap.learning.optimizer import BlockOptimizer
     from splitlap.learning.screening import ContributionScreen
+    from splitlap.protocol import generation
     from splitlap.server.member import Member
 
+    if os.environ["RECORD_LARGE"]:
+        generation.QUICK_SAVE_SECONDS = 0
     thread = threading.local()
 
     @around(Member, "__init__")
@@ -167,6 +171,8 @@ def tap_server() -> None:
         job = msgspec.to_builtins(order.job)
         bounds = {"bound": train.bound, "max_lag": train.lag_bound}
         place = {"checkpoint": record.number, **member.closed}
+        place["members"] = list(order.members)  # the first leads
+        place["is_handed_on"] = bool(order.salvage and order.salvage.is_planned)
         put("Start", generation=order.generation, job=job, **bounds, **place)
 
     @around(Member, "_step")

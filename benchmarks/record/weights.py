@@ -79,8 +79,10 @@ class Replay:
     def run(self) -> None:
         record = self._record
         for generation in sorted(record.starts):
+            undone = self._undone_before(generation)
             for file in (record.path / "tap").glob(f"start-{generation}-*.pt"):
-                self._require_same(self._read(file.stem), "saved: resumed from other weights", file)
+                weights = plus(self._read(file.stem), undone, -1)
+                self._require_same(weights, "saved: resumed from other weights", file)
             self._follow(generation)
         exported = load_file(record.path / "export" / "adapter_model.safetensors")
         exported = {name.removeprefix("base_model.model."): x for name, x in exported.items()}
@@ -90,6 +92,25 @@ class Replay:
         if "waiting" in state:
             self._findings.counts["client halves left waiting"] = int(state["waiting"][1])
         self._require_sum(waiting, self._waiting, "client", "the last checkpoint's waiting sum")
+
+    def _undone_before(self, generation: int) -> Tensors:
+        """Adds up the steps that a generation began with, and that a later rollback undid."""
+        record, total = self._record, {}
+        for earlier in (each for each in record.starts if each < generation):
+            later = (x for each, x in record.starts.items() if earlier < each <= generation)
+            end = min(later, key=lambda row: row["version"])
+            for side, key, shift in ("server", "version", 0), ("client", "merges", 1):
+                for number in range(record.ends[earlier][key] + shift, end[key] + shift):
+                    total = plus(total, self._shards(f"{side}-{earlier}-{number}")[1])
+        return total
+
+    def _shards(self, where: str) -> tuple[Tensors, Tensors]:
+        """Returns the sum and the change of one step."""
+        given, change = {}, {}
+        for file in (self._record.path / "tap").glob(f"{where}-*.pt"):
+            shard = self._read(file.stem)
+            given, change = given | shard["sum"], change | shard["change"]
+        return given, change
 
     def _read(self, name: str) -> Tensors:
         return torch.load(self._record.path / "tap" / f"{name}.pt")
@@ -164,10 +185,7 @@ class Replay:
 
     def _step(self, side: str, generation: int, number: int, wanted: Sum) -> Tensors:
         """Checks what the servers gave their optimizers, and returns the change."""
-        given, change, where = {}, {}, f"{side}-{generation}-{number}"
-        for file in (self._record.path / "tap").glob(f"{where}-*.pt"):
-            shard = self._read(file.stem)
-            given, change = given | shard["sum"], change | shard["change"]
+        given, change = self._shards(where := f"{side}-{generation}-{number}")
         if not given:
             return {}
         self._findings.counts[f"steps of the {side} block"] += 1
