@@ -10,7 +10,7 @@ python -m benchmarks.record 1 chats feedback --doctor
 python -m benchmarks.record --again runs/record/NAME
 ```
 
-It exits 0 if every promise held, 1 if one broke, and 3 with no verdict. A run has four servers, four
+It exits 0 if every promise held, 1 if one broke, and 3 with no verdict. A run has three to five servers, four
 offices, etcd and a random model of four layers. It takes about 4 GB of memory, up to 1.5 GB of disk,
 and 4 to 10 minutes on busy cores. The seed fixes the job and the draws, but not the timing, so the
 faults differ between runs. `tap.py` alone wraps the product's insides: mend it there when they move.
@@ -21,7 +21,7 @@ faults differ between runs. `tap.py` alone wraps the product's insides: mend it 
 |---|---|
 | once | Each micro-batch is once in each block, by the logs, by what its office was told, and by the last ledger. Each line of text has a token of its own, and is learnt no more often than its epochs. **Each sum that an optimizer was given is recomputed** by stock transformers, from the surviving trips and anchors. So is the sum that waits in the last checkpoint. |
 | fresh | Ages within K at the server, by the office's own changes of weights, and in merges. Lags within the age and `max_lag`, for anchors too. Gradients are recomputed on the weights that the logged lag names, so a wrong lag shows. |
-| saved | The weights are rebuilt from the surviving steps alone. Every server starts every generation from those, and the export equals them. Nothing that an office or `status` called saved is ever missing later, and no client half lacks its server half. |
+| saved | The weights are rebuilt from the surviving steps alone. Every server starts every generation from those, and the export equals them. Nothing that an office or `status` called saved is ever missing later, and no client half lacks its server half. After a server's death, offices are welcomed only to a committed step. A regrouping that keeps every member undoes nothing. |
 | private | A planted word and its token ids are in no decrypted message of an office. Neither that word, nor samples of activations, anchors and contributions, are on a server's disk. Excluded text is not sent. |
 | accepted | No trip, anchor or contribution without credit, nor a trip over the window. One ending for each trip on a live session. No drop as stale within K. Logged peaks within the budget. |
 | complete | Each line that was not held out, withdrawn or retired is in both blocks for every epoch. |
@@ -62,6 +62,24 @@ Two things were seen that break no check:
   sum's cover, which is the likely cause.
 - **Rounds that gained no answer cost the prose.** In seed 9 the held-out loss went from 5.32 to 5.52
   during the last rounds, with no answer right. The model is random, and there was no calm control.
+
+### After the rewrite of deaths, joins, rounds and the lag
+
+Seeds 12 to 14 ran on ba080515, and 15 on 1e1c7ec9, on crowded cores. With `large`, a join needs no
+checkpoint. `deaths` kills a member of each new generation or brings one back, with any disk.
+Seed 11 was lost to a mistake in the set-up.
+
+| seed | features | K | faults | generations | salvages, rollbacks | saved | anchors | worst sum, in gradients: server, shared | result |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 | deaths large long | 4 | 10 | 10 | 1, 4 | 3,750 | 0 | 0.000, 0.000 | **A join undid 65 trips.** The rest held |
+| 13 | chats large three | 4 | 16 | 9 | 0, 3 | 2,023 | 405 | 0.001, 0.010 | Held, with 410 client halves left waiting |
+| 14 | deaths large five chats | 10 | 10 | 13 | 4, 2 | 2,039 | 379 | 0.005, 0.036 | Held, with 463 left waiting |
+| 15 | deaths large three | 2 | 6 | 6 | 0, 3 | 1,256 | 0 | 0.000, 0.000 | Held |
+
+- **Two members of a long, large job rolled back when a third joined.** They confirmed a last merge
+  that neither had kept, since a tier of two exchanges no waiting sums. The check of regroupings was
+  added for this, after seeds 13 and 14 had begun. Seed 12 had no notes of deaths for the check of welcomes.
+- **With rounds, a fifth of the client halves ended in no weight,** as in seed 3.
 
 ## What the record cannot see
 
