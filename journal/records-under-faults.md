@@ -65,8 +65,8 @@ Two things were seen that break no check:
 
 ### After the rewrite of deaths, joins, rounds and the lag
 
-Seeds 12 to 14 ran on ba080515, and 15 on 1e1c7ec9, on crowded cores. With `large`, a join needs no
-checkpoint. `deaths` kills a member of each new generation or brings one back, with any disk.
+Seeds 12 to 14 ran on ba080515, 15 on 1e1c7ec9, and 16 and 17 on e9fa791a. With `large`, a join
+needs no checkpoint. `deaths` kills a member of each new generation or brings one back, with any disk.
 Seed 11 was lost to a mistake in the set-up.
 
 | seed | features | K | faults | generations | salvages, rollbacks | saved | anchors | worst sum, in gradients: server, shared | result |
@@ -75,11 +75,15 @@ Seed 11 was lost to a mistake in the set-up.
 | 13 | chats large three | 4 | 16 | 9 | 0, 3 | 2,023 | 405 | 0.001, 0.010 | Held, with 410 client halves left waiting |
 | 14 | deaths large five chats | 10 | 10 | 13 | 4, 2 | 2,039 | 379 | 0.005, 0.036 | Held, with 463 left waiting |
 | 15 | deaths large three | 2 | 6 | 6 | 0, 3 | 1,256 | 0 | 0.000, 0.000 | Held |
+| 16 | large | 4 | 18 | 8 | 3, 1 | 1,256 | 638 | 0.007, 0.023 | Held |
+| 17 | deaths large five | 4 | 5 | 5 | 3, 0 | 1,256 | 0 | 0.000, 0.000 | Held |
 
 - **Two members of a long, large job rolled back when a third joined.** They confirmed a last merge
   that neither had kept, since a tier of two exchanges no waiting sums. The check of regroupings was
-  added for this, after seeds 13 and 14 had begun. Seed 12 had no notes of deaths for the check of welcomes.
+  added for this, and run on every record. Seed 12 had no notes of deaths for the check of welcomes.
 - **With rounds, a fifth of the client halves ended in no weight,** as in seed 3.
+
+No rollback went behind a join without a checkpoint: each was followed by a commit within 3 s.
 
 ## What the record cannot see
 
