@@ -63,11 +63,13 @@ def _versions(run: Record) -> Iterator[Phase]:
     for step in run.events("server step", side="server"):
         steps[step["generation"], step["number"]].append(step)
     closed = {key: {x["node"]: x["time"] - step_seconds(x) for x in steps[key]} for key in steps}
+    rounds = {x["generation"] for x in run.events("server round")}
     for (generation, number), own in steps.items():
         if before := closed.get((generation, number - 1)):
             now, trips = closed[generation, number], {x["node"]: x["count"] for x in own}
-            yield Phase("a version's passes", median(before.values()), now, trips)
-            yield Phase("its exchange and step", min(now.values()), lasts(own))
+            where = " in a round" * (generation in rounds)
+            yield Phase(f"a version's passes{where}", median(before.values()), now, trips)
+            yield Phase(f"its exchange and step{where}", min(now.values()), lasts(own))
 
 
 def _checkpoints(run: Record) -> Iterator[Phase]:
@@ -91,17 +93,10 @@ def _end_of(run: Record, generation: int) -> float:
 
 def _regroupings(run: Record) -> Iterator[Phase]:
     for generation in sorted({x["generation"] for x in run.events("server resume")})[1:]:
-        resumes, ended = (
-            run.events("server resume", generation=generation),
-            _end_of(run, generation - 1),
-        )
-        name = f"regrouping at {ended - run.started:.0f} s, of {len(resumes)}"
-        yield Phase(f"{name}: met", ended, firsts(resumes))
-        yield Phase(
-            f"... and updated ({generation})",
-            ended,
-            firsts(run.events("server apply", generation=generation)),
-        )
+        ended = _end_of(run, generation - 1)
+        name = f"regrouping at {ended - run.started:.0f} s"
+        for until, kind in ("met", "server resume"), ("updated", "server apply"):
+            yield Phase(f"{name}: {until}", ended, firsts(run.events(kind, generation=generation)))
 
 
 def _scorings(run: Record) -> Iterator[Phase]:
