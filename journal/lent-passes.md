@@ -79,3 +79,17 @@ Lockstep derived a window of 1, so the largest office made its share of each bat
 
 That office's share of a batch is 7.4, and a wider window gains nothing. So the window is that share, rounded up, within the office's memory. All its trips are in one version, so the gradients stay exact.
 Four times the servers' budget gave 19.9. `compare` and the small scenarios still set a window of 1, so their ratios are against that lockstep.
+
+## In a drain
+
+In [a run at full size](where-the-time-goes.md), twelve servers stood idle for 38 s before a regrouping. The other had accepted 17 trips, and its host had slowed it to half of their pace: too little to count as slow.
+So in a drain, a server borrows if its backlog would end 3 s after the tier's mean. Mean seconds of five stops in the simulator, with four servers of four lanes, of which one has just slowed:
+
+| times slower | 1 | 1.7 | 2.5 | 5 |
+|---|---|---|---|---|
+| Before | 10.8 | 11.2 | 23.7 | 35.7 |
+| Borrowing | 10.7 | 11.6 | 18.9 | 35.7 |
+
+Only trips that have not begun can be lent, so the rest is its own passes. At five times it borrowed already. No real servers have run this.
+
+In that run, passes that a death had cut off from their generation also set two servers' pace, at three times the usual, and they lost their offices. We think that the regrouping stalled them. Such passes are no longer counted.

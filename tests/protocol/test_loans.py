@@ -163,3 +163,20 @@ def test_the_simulator_notices(mutate, promises, monkeypatch):
         for seed in range(36):
             simulate(draw_with_loans(seed))
     assert noticed.value.promise in promises
+
+
+def seconds_to_stop(slowdown, at=60):
+    """One server slows just before, though too little to count as slow."""
+    usual = scenario(*[9999] * 24, batch=48, max_lag=3)
+    world = World(replace(usual, costs=FOUR_LANES, server_compute=2))
+    world.tier.process.after(at - 10, world.tier.slow_down, "server-2", slowdown)
+    world.tier.process.after(at, world.tier.stop_for_good)
+    while world.tier.final is None:
+        world.clock.step()
+    return world.clock.now - at
+
+
+def test_a_drain_does_not_wait_for_one_servers_backlog(monkeypatch):
+    lending = seconds_to_stop(2.5)
+    monkeypatch.setattr(Broker, "_backlogs", lambda _: {})
+    assert lending < 0.9 * seconds_to_stop(2.5)

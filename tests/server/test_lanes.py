@@ -142,6 +142,13 @@ def test_a_pass_that_faults_in_new_memory_does_not_set_the_pace(one_core, monkey
         assert one_core.seconds_per_micro_batch == pace
 
 
+def test_nor_does_one_that_outlives_its_generation(one_core, monkeypatch):
+    done = Done([Outcome(graph="graph")], seconds=9)
+    monkeypatch.setattr(Lane, "run", lambda *_: one_core.discount_running() or done)
+    one_core._run(Task("forward", [Item(b"")]), torch.empty(0))
+    assert one_core.seconds_per_micro_batch == 0
+
+
 @pytest.mark.parametrize(
     ("mib", "values", "cores", "count"),
     [

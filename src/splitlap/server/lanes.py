@@ -220,7 +220,7 @@ class Lanes:
         self._entering, self._fetching = threading.Lock(), threading.Lock()
         self._in_micro_batches: Callable[[bytes], float] = lambda activation: 1
         self._recent_seconds = self._recent_trips = 0.0
-        self.seconds_per_micro_batch = 0.0
+        self.seconds_per_micro_batch = self._discounted_at = 0.0
 
     @property
     def count(self) -> int:
@@ -287,6 +287,10 @@ class Lanes:
     def forget_pace(self) -> None:
         with self._counting:
             self._recent_seconds = self._recent_trips = self.seconds_per_micro_batch = 0.0
+
+    def discount_running(self) -> None:
+        """Lets no pass that is under way set the pace. A regrouping can stall one for seconds."""
+        self._discounted_at = time.monotonic()
 
     def run(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
         if self.takes_turns:
@@ -374,7 +378,7 @@ class Lanes:
             lane, size = self._free.get(), sum(x.cost for x in task.items)
             peak = lane.peak_kib
             with self._counting:
-                self._running_since[lane] = time.monotonic()
+                began = self._running_since[lane] = time.monotonic()
                 self._kinds[lane] = task.kind, max(size, len(task.items))
             try:
                 done = lane.run(task, weights)
@@ -389,7 +393,7 @@ class Lanes:
         if self._base:
             self._base.require()
         # New memory faults in once, and can make a healthy server's first passes four times slower.
-        if lane.peak_kib - peak < WARM_UP_KIB:
+        if lane.peak_kib - peak < WARM_UP_KIB and began > self._discounted_at:
             has_graph = task.items[0].graph or any(each.graph for each in done.outcomes)
             share = SHARE_WITH_GRAPH if has_graph else SHARE_OF_TRIP[task.kind]
             of_server = 1 if self.apart else min(1, used.seconds / (ran or 1))

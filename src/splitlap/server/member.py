@@ -333,6 +333,7 @@ class Member:
 
     def close(self) -> None:
         self.poller.stop()
+        self.lanes.discount_running()
         self.replica._collective.close()  # before any work for a step is cancelled
         self.log.copy = None
         for effect in self.shard.shut_down():

@@ -1,7 +1,8 @@
 """Decides which servers may borrow other servers' lanes, and tells them where there is room.
 
 A server borrows if it is slow, or if it is busy with offices that have more than its share of the
-work, and are too large for a move to mend that.
+work, and are too large for a move to mend that. In a drain, which all wait for, it borrows if it
+would end well after the others.
 
 Offices with cuts of their own have little room to catch up, and servers' speeds drift sooner than
 moves can follow. So in such a job, if it has a lag, any server with more than its share borrows.
@@ -9,11 +10,12 @@ See journal/shares.md.
 """
 
 from collections import Counter
-from statistics import median_low
+from statistics import fmean, median_low
 
 from splitlap.protocol.leader.batching import Batching
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.leader.placement import LARGE_SHARE, TOLERANCE, Placement
+from splitlap.protocol.leader.spreading import LEAST_SAVED_SECONDS
 from splitlap.protocol.tier_messages import Borrow, Lender
 
 LEAST_BUSY = 0.4  # a server that limits its offices may still wait half the time for versions
@@ -39,13 +41,14 @@ class Broker:
         paces = self._placement.paces
         return paces | {server: paces[server] / reach for server, reach in self.reach.items()}
 
-    def review(self, now: float) -> list[str]:
+    def review(self, now: float, is_draining: bool = False) -> list[str]:
         """Works out who needs lanes. Returns the servers that are to be sent their `terms`."""
         placement, before = self._placement, self.reach
         paces = (report.load.seconds_per_micro_batch for report in placement.reports.values())
         self._usual_seconds = median_low([pace for pace in paces if pace] or [0])
         self._slow = {server for server in placement.servers if placement.is_slow(server, now)}
-        needs = self._overloads() | {x: max(1, placement.paces[x]) for x in sorted(self._slow)}
+        needs = self._overloads() | (self._backlogs() if is_draining else {})
+        needs |= {x: max(needs.get(x, 1), placement.paces[x]) for x in sorted(self._slow)}
         self._needed_at |= dict.fromkeys(needs, now)
         recent = (server for server, at in self._needed_at.items() if now - at < LINGER_SECONDS)
         self.reach = {server: needs.get(server, 1) for server in recent}
@@ -75,6 +78,14 @@ class Broker:
         """Returns whether a loan can have been open in it, so that its step must settle them."""
         settles, self._is_unsettled = self._is_unsettled, bool(self.reach)
         return settles
+
+    def _backlogs(self) -> dict[str, float]:
+        paces, tallies = self._placement.paces, self._batching.tallies
+        left = {
+            x: tally.open_trips * paces[x] * self._usual_seconds for x, tally in tallies.items()
+        }
+        even = fmean(left.values())
+        return {x: own / even for x, own in left.items() if own > even + LEAST_SAVED_SECONDS}
 
     def _overloads(self) -> dict[str, float]:
         placement, weigh, known = self._placement, self._measures.load_of, self._measures.accounts

@@ -428,7 +428,7 @@ class Leader(Core):
                 self._broadcast(self.weights)
         if self.progress:
             self.evaluator.expect(self.seconds / self.progress)
-        self._offer_lanes(self.broker.review(self.now), {})
+        self._offer_lanes(self.broker.review(self.now, self.plan.draining), {})
         if self.job.train.bound:  # with K = 0 all wait for a move, so those follow a commit
             self._move_clients()
         is_draining = self._request == "stopped" and self.batching.total("open_trips")
