@@ -63,7 +63,7 @@ def joined(notes: list[Marked]) -> Marked:
 def examples(read: detector.Reader, each: Marked | str) -> tuple[torch.Tensor, torch.Tensor]:
     """In prose, a capital and the model's word make a name, and lower case makes none."""
     text = each if isinstance(each, str) else each.text
-    found = read(text)
+    found = read(text, False)
     labels = {}
     for at, (start, person) in enumerate(zip(found.starts, found.chances[:, 1], strict=True)):
         if not (word := words.WORD.match(text, start)) or word[0].lower() in TITLES:
@@ -78,17 +78,17 @@ def examples(read: detector.Reader, each: Marked | str) -> tuple[torch.Tensor, t
     return found.states[list(labels)].half(), torch.tensor(list(labels.values()))
 
 
-def fit(parts: list[tuple[torch.Tensor, torch.Tensor]]) -> torch.Tensor:
-    """Logistic regression. The last weight is the bias."""
-    states, labels = (torch.cat(column).float() for column in zip(*parts, strict=True))
+def fit(parts: list[tuple[torch.Tensor, ...]], decay: float = DECAY) -> torch.Tensor:
+    """Logistic regression on states, labels and any emphasis. The last weight is the bias."""
+    states, *targets = (torch.cat(column).float() for column in zip(*parts, strict=True))
     weights = torch.zeros(states.shape[1] + 1, requires_grad=True)
     optimizer = torch.optim.LBFGS([weights], max_iter=120, line_search_fn="strong_wolfe")
 
     def loss() -> torch.Tensor:
         optimizer.zero_grad()
         logits = states @ weights[:-1] + weights[-1]
-        value = torch.nn.functional.binary_cross_entropy_with_logits(logits, labels)
-        (value := value + DECAY * weights[:-1].square().sum()).backward()
+        value = torch.nn.functional.binary_cross_entropy_with_logits(logits, *targets)
+        (value := value + decay * weights[:-1].square().sum()).backward()
         return value
 
     optimizer.step(loss)
