@@ -79,11 +79,12 @@ Seed 11 was lost to a mistake in the set-up.
 | 17 | deaths large five | 4 | 5 | 5 | 3, 0 | 1,256 | 0 | 0.000, 0.000 | Held |
 
 - **Two members of a long, large job rolled back when a third joined.** They confirmed a last merge
-  that neither had kept, since a tier of two exchanges no waiting sums. The check of regroupings was
+  that neither had kept, since a tier of two exchanges no waiting sums. That is mended. The check of regroupings was
   added for this, and run on every record. Seed 12 had no notes of deaths for the check of welcomes.
 - **With rounds, a fifth of the client halves ended in no weight,** as in seed 3.
 
-No rollback went behind a join without a checkpoint: each was followed by a commit within 3 s.
+No rollback went behind a join without a checkpoint, since a commit followed each before any death.
+`--doctor` found 26 of 27 forgeries of seed 17. It missed a denied lag, so a wrong lag may not show.
 
 ## What the record cannot see
 
