@@ -28,6 +28,7 @@ CHECKPOINTS_MOVED = 8  # whose time on the network each may take besides
 
 STOP_SECONDS = 90  # systemd's
 REVOKE_SECONDS = 16  # that the command waits for any server that it cannot tell
+LONGEST_OUTAGE_SECONDS = 360  # that a server stays in its generation without the registry
 
 
 def _is_draining(leader: Leader) -> bool:
@@ -247,6 +248,8 @@ class Tier:
                 since = max(server.rules.view.seen_at, server.process.paused_until)
                 is_blind = self.clock.now - since >= REVOKE_SECONDS
                 require(not (is_blind and server.member.links), "revoked", "{} kept offices", name)
+                is_in_time = self.clock.now - since < LONGEST_OUTAGE_SECONDS
+                require(is_in_time, "revoked", "{} rode out an outage for too long", name)
 
     def _require_passes(self, seconds: float, what: str, began_at: float) -> None:
         slowdown = max(factor for factor, at in self._slowed_at.items() if at >= began_at)

@@ -1,6 +1,7 @@
 """Planned stops, sick servers, sites and outages: quick seeds, and each rule broken in turn."""
 
 from itertools import product
+from math import inf
 from random import Random
 
 import pytest
@@ -14,7 +15,7 @@ from simulator.referee import Violation
 from simulator.scenario import Fault, OfficeSpec, Scenario
 from simulator.world import World
 from splitlap.job import Checkpoint
-from splitlap.protocol import generation, probation, replication
+from splitlap.protocol import generation, outage, probation, replication
 from splitlap.protocol.generation import Failover
 from splitlap.protocol.outage import Outage
 from splitlap.protocol.probation import Probation, Stalls
@@ -40,6 +41,7 @@ MUTATIONS = {
     "no outage is ridden out": (Outage, "may_ride", nothing, HARMLESS, "outage undid work"),
     "an old roster will do": (simulated, "knows_roster", lambda *_: True, HARMLESS, "kept offices"),
     "no drain when cut off": (generation, "CUT_OFF_DRAIN_SECONDS", 0, HARMLESS, "undid work"),
+    "an outage has no limit": (outage, "OUTAGE_SECONDS", inf, STORM, "an outage for too long"),
 }
 
 
