@@ -19,14 +19,20 @@ So only one machine matters, and every other must keep out of its way.
 
 ## The table
 
-Hours are projected from the largest office's pace over 30 to 70 s. A trip runs from its credit to its result.
+Hours are projected from the pace over 30 to 100 s: the largest office's, or the whole tier's if that is further behind. A trip runs from its credit to its result.
 
 | | hours | the largest office's uplink | half and 99% of all trips, s | of the largest office's |
 |---|---|---|---|---|
 | The middle of the job, steps of 1.5 s | **8.8** | 93% | 2.1, 6.0 | 5.0, 7.0 |
 | That in lockstep | 18.3 | 56% | 2.4, 3.3 | 2.7, 3.5 |
 | The first minute, steps of 1.5 s, before the changes; three runs | 46 to 83 | 17 to 22% | 28 to 32, 50 to 52 | 6 to 38, 30 to 40 |
-| The first minute, steps of 0.05 s, before the changes | 75 | 20% | 28, 39 | 26, 41 |
+| That with them | 9.3 | 96% | 2.0, 7.4 | 5.1, 7.6 |
+| That with no process for the lane, as is the default | 9.9 | 96% | 1.8, 6.5 | 5.2, 6.5 |
+| The first minute, steps of 0.05 s, before the changes; four runs | 34 to 75 | 20 to 32% | 18 to 28, 29 to 39 | 15 to 29, 17 to 41 |
+| That with them; three runs | 10.4 to 11.5 | 84 to 97% | 1.7 to 2.0, 10 to 11 | 4.9 to 5.1, 7 to 10 |
+| That with no process for the lane | **12.7** | **65%** | 7.0, 17.0 | 4.8, 17.0 |
+
+The whole job in miniature (`--part whole --step 1.5`, 5,860 trips, no process for the lane) took **99 s, against a limit of 85**. Half of the offices had ended after 79 s, and 90% after 93. The last was the largest, which has the most work, and whose uplink was 93% busy.
 
 | seconds of the largest office's mean trip | credit to tensor 1 | waits for a pass | forward | tensor 2 to tensor 3 | waits for a slot | backward |
 |---|---|---|---|---|---|---|
@@ -62,7 +68,9 @@ The overload ends by itself, so on a whole job this saves only its ten minutes o
 Four whole jobs in miniature, at skews of 0.3 to 0.9, took within 0.6% as long in that model with both rules as with neither.
 
 With real servers the first rule alone took the largest office from 0.51, 0.38 and 0.68 trips a second to 2.54, 2.98 and 2.14, in alternate runs with steps of 1.5 s.
-With steps of 0.05 s it did nothing: 0.42 and 0.40. That run is why there is a second.
+With steps of 0.05 s it did nothing: 0.42 and 0.40. That run is why there is a second. With both, and those steps, it went from 0.57, 0.92 and 0.52 to 3.58, 2.71 and 3.28.
+
+**Still open:** leads are unlimited for the first seconds, until the leader has judged who is the limit. With short steps that burst is probably what slowed the last row of the table, whose servers have less to spare.
 
 **Not kept.**
 - Admitting one version's trips until a step has been timed. It changed the start of every small job, for no gain there. The bound is 128 trips until then.
@@ -71,7 +79,7 @@ With steps of 0.05 s it did nothing: 0.42 and 0.40. That run is why there is a s
 
 ## What stands in the way of 4x lockstep
 
-**The link, and the goal cannot be met.** The overlapped job is at 1.1 times its limit, and lockstep keeps the same link 49 to 56% busy. So no overlap gives over 1.8 to 2.0x at equal bytes. We measured 1.9 and 2.0x by that office's trips, with steps of 0.05 and 1.5 s.
+**The link, and the goal cannot be met.** The overlapped job is at 1.1 times its limit, and lockstep keeps the same link 49 to 56% busy. So no overlap gives over 1.8 to 2.0x at equal bytes. We measured 1.9 and 2.0x by that office's trips, with steps of 0.05 s (the miniature's first 70 s) and of 1.5 s.
 For 4x it would need a trip in 0.14 s, and its box alone takes 0.17. Predicted rows would help both modes, and their coding would make the box the limit, at 0.30 s. A coder twice as quick would bring the job to about 7.5 hours.
 
 The benchmark's hours go by the largest office. With another draw of the links the second largest, at 21 Mbit/s, was 6% further behind in the model.
@@ -93,9 +101,10 @@ A GPU's lane shares the interpreter with the event loop, unless it is given a pr
 | That with up to 64, which fill evenly | 143 | 140 |
 
 Those runs filled passes by starting the kind with more trips waiting. That could keep a version's last gradient waiting for long, so the kinds now simply alternate, which gave passes of the same sizes.
+As it stands, the default made **87 and 96** on that idle machine, beside 161 and 166 with the process. On four cores shared with the offices it made 100 and 121.
 Holding the loop gains nothing with passes of 8 (36), and passes of 128 gained nothing more (102 against 107, and 83 against 113, on a busy machine).
 
-**What stands in the way of 150:** one interpreter. The loop takes 5 to 6.5 ms a trip, about half of it in TLS, and the passes' calls 3.4 to 4.4, one after the other. So the lane's process stays.
+**What stands in the way of 150:** one interpreter. The loop takes 4.3 to 6.5 ms a trip, about half of it in TLS, and the passes' calls 3.4 to 4.4, one after the other. So the lane's process stays.
 
 ## The guards, against release 0.4.0
 
