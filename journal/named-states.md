@@ -48,14 +48,17 @@ The first version made a visit to 5,000 offices 60% slower (7.4 to 12.0 ms), and
 crew's text eight times. With states as sets, the visit is 9% slower than before and the poll 20%,
 which is the price of filling the whole `Situation` each time.
 
+The training path no longer multiplies by truth values. About 85 such products are left elsewhere,
+most of them in the readers and in words for people.
+
 It also cost lines: see [the size of the source](source-size.md).
 
 ## Showing that nothing changed
 
 Each step left `python -m benchmarks.unchanged` identical. The leader and the trips were also compared
-on 68 and 63 seeds of each kind of fault. That command has no probe of the readers. So both versions
-ran 1,790 tests of `records/`, with a digest of every result: 5,249 snapshots, 422 pages and 43 RTF
-files were the same. So were 30,000 random RTF files and 8,000 random pages.
+on 68 and 63 seeds of each kind of fault. For `records/`, both versions
+also ran 1,790 tests, with a digest of every result: 5,249 snapshots, 422 pages and 43 RTF files were
+the same. So were the 5,000 random pages and 10,000 random RTF files of the new probe, `readers`.
 
 **A wrong guess.** The lockstep probe differed after the first step, which looked like a fault of the
 refactor. But it also differed between two runs of one commit, by 1e-6, on nine busy cores. On one

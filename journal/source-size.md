@@ -1,7 +1,7 @@
 # The size of the source
 
 The aim was that the source, outside the new features of 0.5.0, be smaller than 0.4.0's. **It is
-missed, by 5,822 lines.**
+missed, by 6,088 lines.**
 
 ## The count
 
@@ -13,30 +13,30 @@ rows were chosen by a model, and a commit that does two things is all in one.
 | | lines |
 |---|---|
 | Release 0.4.0 | 74,448 |
-| Commit 9d5bd13f | 88,172 |
-| Of those, new features | 7,902 |
-| The rest | 80,270 |
+| Commit 6d01629b | 88,548 |
+| Of those, new features | 8,012 |
+| The rest | 80,536 |
 
 | new feature | lines |
 |---|---|
-| Offices' checks of their answers, rounds and lessons | 1,899 |
+| Offices' checks of their answers, rounds and lessons | 1,952 |
 | The office's page | 1,508 |
 | Windows: `host/`, and uploads over many connections | 1,438 |
 | The check of recital, and removing an office | 1,056 |
 | Learning from feedback | 785 |
-| A derived rank that can widen, and a plan's needs | 531 |
-| A GPU's lane in a process of its own | 447 |
+| A derived rank that can widen, and a plan's needs | 557 |
+| A GPU's lane in a process of its own | 478 |
 | `--keep-words` and `--skip-doubtful` | 238 |
 
 | the rest's growth | lines |
 |---|---|
 | Refactors: named states, the worker, the step's length, `job/`, `records/` | 1,685 |
 | Readers and pseudonyms: chats' ratings and sources, tables' cells | 1,131 |
-| A slow etcd, revocations, and salvage beside the training | 915 |
+| A slow etcd, revocations, and salvage beside the training | 945 |
+| Speed | 764 |
 | Anchors that keep K, and a merge's cover | 694 |
 | Starting adapters, checked exports, and errors in job files | 555 |
-| Speed | 540 |
-| Commits of under eight lines | 161 |
+| Commits of under eight lines | 173 |
 | Deletions: peers older than 0.4.0, and a list that was written twice | -165 |
 | Made while merging | 306 |
 
