@@ -45,3 +45,5 @@ These landed together, so the runs do not separate them.
 
 **The projection.** Stand-in models needed 0.11 of the release's tokens at eight times its rank, with the lag. At the paces with all present that is 9.7 times sooner, and about 5 hours against 51.
 It leaves out rounds of answers, and the shorter lagging step that a high rank has had since. Nothing has trained phi-1_5 for long enough to confirm it.
+
+[Later runs](rank.md#the-lag) put the share at 0.22 with that shorter step, and at 0.14 with the step that replaced it. At these paces that is **7.7 times sooner, or 6.6 hours,** still without rounds.

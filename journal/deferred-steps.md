@@ -74,7 +74,7 @@ The large batch's other three columns still had that damping.
 
 - About 20 versions' worth of learning is always deferred. A checkpoint has it, but a salvage drops it with the momentum, so that it is never taken twice. That is under 1% of a night for each death, by arithmetic.
 - A job of a few hundred versions feels the wait: the second row keeps 97% of its gain with no lag, and SmolLM2's 48 versions keep 91%.
-- At a steady lag of 2 or 3 the bound is lower than the cap's was. With every lag 2, the slow momentum gained 0.568 on pythia-70m and never swung above its start. Sixteen real servers have a mean of 0.9.
+- At a steady lag of 2 or 3 the bound is lower than the cap's was. With every lag 3, pythia-70m at rank 128 still fell steadily, and gained 0.519. Under the cap it gained 0.314, and with neither it swung back to its first loss and ended at 0.500. Sixteen real servers have a mean of 0.9.
 - **phi-1_5 ran only at 4,096 tokens a version,** a tenth of a night's batch, and for 48 versions of its 2,600.
 
 ## The runs

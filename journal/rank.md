@@ -94,14 +94,15 @@ The scale models ran before that, at ranks that it does not touch, but for 64.
 | pythia-70m, rank 1 to 8: 0.574 | 0.22, between 0.526 at 0.43M and 0.586 at 0.86M | 0.10, between 0.551 at 0.26M and 0.592 at 0.43M |
 | pythia-14m, rank 16 to the true 128: 0.874 | 0.21, from 0.809 at 1.51M, by the slope on the right | **0.14**, between 0.849 at 1.51M and 0.894 at 2.34M |
 
-**So the projection is 0.14 of the tokens, or 7.1 times fewer, and not the 0.11 that we had published.** Under the cap it was 0.22. These are still the stand-ins, with one seed.
+**So the projection is 0.14 of the tokens, or 7.1 times fewer, and not the 0.11 that we had published.** Under the cap it was 0.22. A second seed at 0.14 gained 0.872.
+The second row is a longer and harsher stand-in than the 0.11 had, since its rank is the model's whole width.
 The full scale models take 7 and 19 core-hours an arm, and SmolLM2 ran only [for its lag](deferred-steps.md#what-each-rule-learns). A stand-in has 130 to 380 versions, and so feels the deferral more than a night's 2,600 would.
 
 Eight offices' chats on SmolLM2-135M-Instruct (`benchmarks.harness`, with no rounds) all gave every answer at rank 16 with no lag, and at rank 128 with every pass lagging by 1, under the earlier cap. Prose gained 0.107 and 0.129.
 
 ## The cover at rank 128
 
-It grows in proportion to the rank, and had been read only up to 64. On SmolLM2-135M at two layers, the reader got 3.3 points over its control at rank 128, and 3.5 at rank 64, against a bar of 5. phi-1_5 was not read at 128.
+It grows in proportion to the rank, and had been read only up to 64. On SmolLM2-135M at two layers, the reader got 3.3 points over its control at rank 128, and 3.5 at rank 64, against a bar of 5. On phi-1_5 at rank 128 it got 3.3 from the smallest merge, of 513 passages (38.8% against 35.5%), and 2.2 from twice that. Tokens in place were not read there.
 
 ## `uneven` is not mended
 
