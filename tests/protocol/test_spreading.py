@@ -88,3 +88,14 @@ def test_moves_shorten_the_longest_scoring_by_enough_or_are_not_made(seed):
     slack = 0 if moves else spreading.LEAST_SAVED_SECONDS
     assert longest(homes | moves) <= even + 1.5 + slack
     assert not moves or longest(homes | moves) <= longest(homes) - spreading.LEAST_SAVED_SECONDS
+
+
+def test_offices_that_are_late_because_they_score_do_not_all_get_credit():
+    offices = tuple(OfficeSpec(f"client-{n}", 9999, 2, compute=6) for n in range(60))
+    job = make_job(Train(sequence_length=TOKENS, window=12, batch=48, max_lag=3), 2**14)
+    world, most = World(Scenario(job, offices, server_compute=1)), 0
+    counts = world.referee.counts
+    while world.clock.now < 90:
+        world.clock.step()
+        most = max(most, counts["accept"] - counts["apply"] // 2)
+    assert most < 2 / 3 * len(offices)

@@ -556,9 +556,9 @@ class Shard(Core):
             self._has_just_held = False
 
     def _next_for_offices(self, relies_on_graphs: bool) -> Pass | HeldOutPass | None:
-        """Held-out passes and training's take turns too."""
+        """Held-out passes and training's take turns too, but in a drain all wait for the trips."""
         scoring, free_lanes = self.scoring, self.costs.lanes - len(self.running)
-        if self._has_just_scored:
+        if self._has_just_scored or self.desk.plan.draining:
             return self._next_training_pass(relies_on_graphs) or scoring.next_pass(free_lanes)
         return scoring.next_pass(free_lanes) or self._next_training_pass(relies_on_graphs)
 

@@ -158,7 +158,9 @@ class CreditDesk:
         by_bytes, most_open = self.budget.free // self.largest_trip, self.workload.most_open
         if most_open > len(self.sessions) * self.train.most_in_flight:
             return by_bytes
-        open_trips = sum(each.open_trips for each in self._awake if not each.is_stalled(now))
+        # An office that scores is late with its trips, and they would all come at once.
+        coming = (each for each in self._awake if each.is_scoring or not each.is_stalled(now))
+        open_trips = sum(each.open_trips for each in coming)
         return min(by_bytes, max(0, most_open - open_trips))
 
     def _update_rooms(self, now: float) -> None:
