@@ -99,3 +99,14 @@ The office with the most still to send now goes first. Seconds for a stop in the
 | **By the number that it has left** | 26.2 | 37.3 |
 
 Lending held-out passes would not have helped: the tail was no server's queue.
+
+## A drain of three minutes
+
+In [the second table's run](where-the-time-goes.md), two regroupings for a server that joined took 140 and 200 s from the last trip accepted. Both generations had begun with a scoring. Three things added up:
+
+1. Offices took 5 to 10 s to answer their credit, since they were scoring. So they counted as stalled, and their credit went to others, until nearly every office had some. Servers accepted 25 trips each on average, in place of 9.
+   An office that scores no longer counts as stalled there. In the simulator, with 120 offices whose passes take 6 s, the most trips under way fell from 120 to 64.
+2. The drain then shared the lanes with held-out passes, turn by turn. Trips now go first in a drain. That was not timed.
+3. The last 45 to 60 s were one server's. It now [borrows](lent-passes.md#in-a-drain).
+
+No real servers have run these three. Offices that are all slow for another reason can still draw too much credit.
