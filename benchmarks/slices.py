@@ -75,7 +75,8 @@ class Slice:
 
     def _undone(self, trips: list[Event]) -> list[Event]:
         """Picks the trips past a version from which a later generation resumed."""
-        starts = {resume["generation"]: resume["version"] for resume in self._logged["resume"]}
+        resumes = self._logged["resume"]
+        starts = {x["generation"]: x.get("salvaged_version", x["version"]) for x in resumes}
         return [
             trip
             for trip in trips

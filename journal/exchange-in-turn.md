@@ -31,5 +31,5 @@ The whole step of rank 64 on those machines, with no passes beside it. Medians o
 
 At rank 128, `benchmarks.studies.step_parts` gave 1.69 core-seconds before the kernel and 0.64 after. That is about 1.5% of a server.
 
-The step took 1.9 s in lockstep, and 4.4 s beside passes. So most of its time in the main job is spent waiting for a core and for the GIL, at the slowest of sixteen servers.
-Passes go on meanwhile, so that costs no pace. It adds about a third of a version to the lag.
+The step took 1.9 s in lockstep, and 5.0 s beside passes. So most of its time in the main job is spent waiting for a core and for the GIL, at the slowest of sixteen servers.
+Passes go on meanwhile, so that costs no pace. It adds about 0.4 of a version to the lag.

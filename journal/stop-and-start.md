@@ -102,7 +102,7 @@ Lending held-out passes would not have helped: the tail was no server's queue.
 
 ## A drain of three minutes
 
-In [the second table's run](where-the-time-goes.md), two regroupings for a server that joined took 140 and 200 s from the last trip accepted. Both generations had begun with a scoring. Three things added up:
+In [the second table's run](where-the-time-goes.md), two regroupings for a server that joined took 140 and 190 s from the last trip accepted. Both generations had begun with a scoring. Three things added up:
 
 1. Offices took 5 to 10 s to answer their credit, since they were scoring. So they counted as stalled, and their credit went to others, until nearly every office had some. Servers accepted 25 trips each on average, in place of 9.
    An office that scores no longer counts as stalled there. In the simulator, with 120 offices whose passes take 6 s, the most trips under way fell from 120 to 64.

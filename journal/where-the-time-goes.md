@@ -36,8 +36,8 @@ The limit is 25.3 trips a second, at 1,303 G multiply-adds each. A real job is n
 | Offices load, meanwhile | 29 | 32 | 38 | 69% | 3% | 1% | 27% | A crowded machine |
 | **A server's first update, from the start** | 102 | 107 | 110 | 20% | 3% | 5% | 72% | It waits for the last office. The tier's first came at 97 |
 | The first scoring, beside training | 23 | 34 | 36 | 75% | 2% | 10% | 12% | A slower machine |
-| A version's passes (median of 54, with a round's 12) | 8.5 | 8.6 | 8.7 | 64% | 4% | 5% | 27% | No tail: a version closes on whatever is done |
-| Its exchange and step, beside the next one's passes | 4.4 | 4.5 | 4.7 | 62% | 5% | 5% | 28% | All wait for the slowest |
+| A version's passes (median of 42) | 8.7 | 8.8 | 8.9 | 72% | 4% | 4% | 20% | No tail: a version closes on whatever is done |
+| Its exchange and step, beside the next one's passes | 5.0 | 5.1 | 5.2 | 69% | 4% | 5% | 22% | All wait for the slowest |
 | A checkpoint is gathered, beside training (median of 7) | 19 | 19 | 19 | 48% | 5% | 5% | 43% | Likewise. It is stored after 27 s |
 | From a server's death to an update | 24 | 25 | 34 | 26% | 4% | 3% | 67% | A slower machine |
 | From the regrouping for its return, after 27 s to drain and save | 18 | 21 | 24 | 31% | 3% | 6% | 59% | A slower machine |
@@ -75,3 +75,47 @@ No phase spent 0.5% on the disk.
 ## The second question
 
 Regroupings no longer save a checkpoint, rounds send only what is wrong, and the start, the step and a server's memory have changed. The benchmark also has the rank of a real billion tokens, 128. What is the table now? It needs the same machines.
+
+## The second table
+
+One run of 7c9945e3 at rank 128, with a clean audit. **These were other machines, and far slower:** Zen 4, with 54% of the first run's peak. Hosts took a fifth to a third of three servers' time.
+So its seconds do not compare with the first table's, and it does not show what any change gained. It shows the job on a slow, uneven tier, where it did badly. The offices left sooner, at 0.6 of the slice.
+
+| | seconds | trips | trips/s | the limit, s | times the limit |
+|---|---|---|---|---|---|
+| The whole run | 1,288 | 1,517 | 1.2 | 112 | 11.5 |
+| Training, all present, with the filling of two generations | 92 | 573 | 6.2 | 42 | 2.2 |
+
+The limit is 13.6 trips a second. A trip took 15 to 17 s, and the slowest 1% took 30 s, or 293 across a regrouping. No stretch with a quarter away was free of a drain.
+
+| phase | 50%, s | 90% | last | computing | sending | stolen | waiting | why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Offices prepare | 53 | 67 | 71 | 51% | 7% | 4% | 38% | More work, on a crowded machine |
+| Servers load | 5.4 | 35 | 39 | 13% | 2% | 8% | 78% | Three slower machines, which missed the first generation |
+| Offices load | 20 | 27 | 31 | 60% | 3% | 2% | 36% | A crowded machine |
+| A server's first update, from the start | 127 | 288 | 308 | 31% | 3% | 7% | 60% | Those three waited for a drain. The tier's first came at 113 |
+| A version's passes (median of 9) | 27 | 27 | 28 | 34% | 2% | 5% | 59% | Most of these were in drains |
+| Its exchange and step | 13 | 13 | 14 | 32% | 4% | 5% | 59% | All wait for the slowest |
+| A checkpoint is gathered (median of 4) | 31 | 32 | 32 | 39% | 5% | 9% | 46% | Likewise. It is stored after 51 s |
+| From a server's death to an update | 42 | 51 | 56 | 38% | 5% | 7% | 50% | They met after 12 s, and then saved. 269 trips were undone |
+| From the regrouping for its return, **after a drain of 190 s** | 16 | 24 | 29 | 60% | 3% | 6% | 31% | The one that returned |
+| The scoring of a `stop` | 65 | 99 | 102 | 52% | 2% | 7% | 39% | A slower machine |
+| `stop` | 142 | 178 | 182 | 37% | 3% | 6% | 55% | 80 s to drain and to finish two checkpoints, and that scoring |
+| A round of two offices, in 22 trips | 167 | 264 | 264 | 1% | 3% | 2% | 94% | The shares are the offices'. Each step took 24 s, with a third of the servers' cores at work |
+| From `resume` to the verdict | 406 | 428 | 465 | 32% | 3% | 8% | 56% | That round, and a scoring of 124 s |
+| `export` | 36 | 36 | 36 | 0% | 26% | 2% | 72% | |
+
+In training the servers' cores went to passes for 75%, were idle for 11% and stolen for 7%. A server took 14 to 17 GiB.
+
+- **Two drains took 330 of the run's first 550 s.** [Their three causes](stop-and-start.md#a-drain-of-three-minutes) were then mended, but only in the simulator.
+- In both runs, the round after `resume` called only the first one or two of the eight offices that needed it. The others were still loading again for the new limit.
+
+## What stands in the way
+
+| | measured | what binds |
+|---|---|---|
+| Training, within twice the limit | 1.7 and 2.2 times | The products' inner loop is half of the cores' time. [Handing over the GIL](idle-cores.md) idles 11 to 16% |
+| The first update, in a minute | 97 and 113 s; 74 s on four servers with 20 offices on a machine | Crowded offices time themselves for 35 to 70 s. Then the slowest server loads, and all touch gigabytes of new memory |
+| `stop`, in a minute | 114 and 182 s; 79 s in lockstep | A drain, a checkpoint and some 1,200 held-out passes, one after the other. Scoring beside the save was not built |
+| The release's 7.6 GiB | 13.7 at rank 64, and 17 at 128 | Graphs, three checkpoints and about ten copies of the adapter. No run shows what summing beside the step saved |
+| A server whose host slows it for a while | Idle for up to 70 s more, about 1.5% of the pace | Nothing times a server that has lost its offices, unless it sits out |
