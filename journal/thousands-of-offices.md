@@ -69,4 +69,15 @@ Above a thousand offices those events now share a visit, at most half a second l
 
 **Slow enrolment was partly the benchmark's.** Each light office collected the garbage of all the others in its process. Without that, 4,600 were invited and in after 92 s.
 
+**With anchors at work.** At 7c9945e3, on 32 cores that their host shared out: `many_offices 400 5000 --servers 16 --paces 0.08 0.15 --seconds 30 --away 600`, with the same batch, window and lag. One run.
+
+| offices | trips/s | anchors/s | anchors' weight for each trip, where 0.5 is full |
+|---|---|---|---|
+| 400 | 81.1 | | |
+| 5,000, all present | 79.4 | | |
+| A third away and changing, 30 s and the next 30 | 80.2, 81.4 | 5.0, 6.2 | 0.40, 0.48 |
+
+The leader's loop took 0.45 to 0.73 of a core. The paces allow 100 trips/s, so something else held both runs back, perhaps the offices' own processes, and that could hide a cost of up to a fifth.
+At the same commit 64 servers made 59.5 trips/s and 16 made 17.6, with `--paces 0.45 0.6`. That is **3.38 times, just under the goal of 3.4** and under the runs above. It was one run, with the 400 offices in two processes, and the fall is not explained.
+
 **Left for more machines.** At rank 128 a step's bytes alone take 1.6 s at a gigabit, and 64 such servers would fill a version in 1.8 s. So they need a quicker network or a larger batch. That is arithmetic.

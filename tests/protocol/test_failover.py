@@ -237,6 +237,7 @@ def large_job(step_compute=0):
 def test_a_large_job_leaves_a_slow_server_out_with_no_checkpoint_in_the_way(step_compute):
     world = run(large_job(step_compute), 120)
     world.tier.slow_down(members(world)[1], 10)
+    assert len(members(run(world, 220))) == 3
     applied = times(run(world, 520), "apply")
     before, after = (sum(at < x <= at + 100 for x in applied) for at in (20, 320))
     assert len(members(world)) == 3 and not world.tier.failures

@@ -175,6 +175,27 @@ def test_a_late_copy_of_a_salvage_is_no_copy_of_the_checkpoint_that_took_its_num
     assert taken.generation == 3 and (number, 3) in world.tier.machines[slow].disk
 
 
+def test_a_salvages_answer_that_comes_after_it_was_given_up_is_not_counted(monkeypatch):
+    world, begun, replicate = with_unsaved_work(world_of(4)), [], Failover.replicate
+    number, slow = world.referee.newest.record.number + 1, members(world)[2]
+
+    def with_late_answers(rules, checkpoint, now):
+        is_next = world.tier.rollbacks and checkpoint == number
+        for step in ("answer", "begin", "answer") if is_next else ("begin",):
+            if step == "begin":
+                replicate(rules, checkpoint, now)
+            else:
+                rules.heard(slow, f.Stored(number), now)
+                begun.append(list(rules.replication.holders))
+
+    monkeypatch.setattr(Failover, "replicate", with_late_answers)
+    world.tier.busy_disk(slow, 15)
+    world.tier.crash(members(world)[1], 100)
+    taken = run(world, 45).referee.committed[number].record
+    assert len(begun) == 2 and slow not in begun[0] + begun[1]
+    assert taken.generation == 3 and (number, 3) in world.tier.machines[slow].disk
+
+
 def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
     offices = tuple(OfficeSpec(f"client-{n}", 10**4, 0, rtt=0.5) for n in range(4))
     world = run(World(Scenario(make_job(JOB.train, every_seconds=100), offices, 4)), 60)

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 
 import lenders
-from altered_nodes import folder_of, with_known_gradients
+from altered_nodes import FOR_EVER, folder_of, with_known_gradients
 
 from splitlap.cli.main import main
 from splitlap.client.learner import Learner
@@ -16,6 +16,7 @@ from splitlap.job import Job
 from splitlap.protocol import generation
 from splitlap.protocol.leader.core import Leader
 from splitlap.protocol.lifecycle.commands import Save
+from splitlap.protocol.shard import session
 from splitlap.server.collective import Collective, CollectiveError
 from splitlap.server.copies import Copies
 from splitlap.server.member import Member
@@ -27,6 +28,7 @@ IN_EXCHANGE, IN_MERGE = "a follower in an exchange", "the leader in a merge"
 STORING, COMMITTING = "a survivor that is to store", "the survivors' leader before its commit"
 RETURN = "no death, but a server that returns and gets the work from memory"
 MISSED = "missed"  # the others have begun without the dead, which stay down till then
+HELD = "held"  # while it is there, the offices keep their last work for the one that returns
 MERGES_A_LIFE = 6  # of a generation, before one of its servers dies
 FEWEST_MERGED = 20  # so that most merges' sums wait
 
@@ -60,10 +62,20 @@ def start(words, then=main):
         )
         now.update(log=self.log, synced=self.log.path.stat().st_size)
         now["fate"] = next_death()  # so that two deaths in exchanges end two generations
-        if next_death() == RETURN and begun.salvage:
+        is_planned = now["fate"] == RETURN and begun.salvage and begun.salvage.is_planned
+        if is_planned and folder.name not in begun.salvage.holders:
+            (run / RETURN).touch()
+
+    def poll(self, at, real=Leader.poll):
+        """Holds the job open from when it has unsaved work, until it drains to hand that on."""
+        effects = real(self, at)
+        is_due = now.get("fate") == RETURN and self._has_new_work()
+        if is_due and self.plan.admitting and not self.evaluator.scoring:
+            (run / HELD).touch()
             (run / MISSED).touch()
-            if begun.salvage.is_planned and folder.name not in begun.salvage.holders:
-                (run / RETURN).touch()
+        else:
+            (run / HELD).unlink(missing_ok=True)
+        return effects
 
     def merged(self, *given, real=Member._merged):
         now["merges"] += 1
@@ -100,11 +112,14 @@ def start(words, then=main):
 
     def forward(self, seq, real=Learner._forward):
         is_late = 2 * seq > self.snapshot.per_epoch * self.job.train.epochs
-        time.sleep({None: 0, RETURN: 2}.get(next_death(), 0.2) * is_late)
+        time.sleep(0.2 if is_late and next_death() else 0)
+        while is_late and next_death() == RETURN and (run / HELD).exists():
+            time.sleep(0.05)
         return real(self, seq)
 
     if RETURN in deaths:
-        generation.QUICK_SAVE_SECONDS = 0
+        generation.QUICK_SAVE_SECONDS, Leader.poll = 0, poll
+        session.Session.short_patience = lambda *_: FOR_EVER  # or a held office would be expelled
         while (folder / "events.jsonl").exists() and not (run / MISSED).exists():
             time.sleep(0.05)
     Member.__init__, Member._merged = begin, merged

@@ -66,6 +66,8 @@ def start(words, regroups=False, crashes=False):
 
     def move_on(leader):
         if crashes and clock.stat().st_size == FIRST_NIGHT and not crashed.exists():
+            if "client-2" not in leader.anchoring.holders:
+                return
             crashed.write_text(str(leader.generation))
             holder = folder.with_name(leader.anchoring.holders["client-2"])
             os.kill(int((holder / "pid").read_text()), signal.SIGKILL)
