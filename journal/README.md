@@ -4,6 +4,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## The main job, and how it is measured
 
+- [Where the time goes](where-the-time-goes.md)
 - [The assistant's job at its real size](assistant-at-real-size.md)
 - [The main job at its real size](real-size.md)
 - [Measuring the main job](main-job.md)
@@ -31,6 +32,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Versions, credit and placement
 
+- [Where a quick tier's time goes](quick-tier.md)
+- [The step's exchange on sixteen machines](exchange-in-turn.md)
 - [What a quarter of the offices cost by leaving](anchors-over-the-tier.md)
 - [Servers as quick as a GPU's](quick-servers.md)
 - [The split](split.md)
@@ -57,6 +60,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## What is learnt
 
+- [Lessons: what an office sends in a round](lessons.md)
+- [A lagging step is deferred, not shortened](deferred-steps.md)
 - [Rank comes first](rank.md)
 - [Why rounds took so long](cheaper-rounds.md)
 - [Feedback: DPO and KTO across the split](feedback.md)
@@ -89,6 +94,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Passes, models and memory
 
+- [Idle cores under busy lanes](idle-cores.md)
 - [A real assistant's passes](an-assistants-passes.md)
 - [The adapter's products in bytes](pair-in-bytes.md)
 - [Making the step fit a larger adapter](larger-adapter.md)
@@ -123,6 +129,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Faults and storage
 
+- [Records under faults](records-under-faults.md)
 - [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [Regrouping from memory](regrouping-from-memory.md)
 - [The ledger: two sets, one session, one commit](ledger.md)
@@ -160,6 +167,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## An office's text
 
+- [The detector reads only likely words to the end](sieve.md)
 - [The snapshot](snapshot.md)
 - [Reading an office's files](readers.md)
 - [What only a picture of the page shows](rendered-pages.md)
@@ -210,6 +218,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Reviews
 
+- [Named states, and the most tangled functions](named-states.md)
+- [The size of the source](source-size.md)
 - [Reading the code and the manual afresh](design-review.md)
 - [What earns its place](what-stays.md)
 - [What the code assumes of its libraries](outside-assumptions.md)
