@@ -124,6 +124,13 @@ def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(
     assert [*copies.values()] == [2] * 6 and not sent(anew, chats, size)
 
 
+def test_a_server_that_asks_for_more_than_the_lesson_gets_no_more_text(office):
+    chats, lessons = office(range(6)), Lessons()
+    size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1))
+    assert sent(lessons, chats, 10 * size) == copies and max(copies.values()) <= SHORT_LESSON
+    assert (lessons.batch(chats, size).batch[1] < 0).all()
+
+
 def test_a_lesson_outlasts_a_restart_but_for_what_is_withdrawn(office, tmp_path):
     def labels(lessons, chats):
         return [lessons.batch(chats, index).batch[1].tolist() for index in range(SHORT_LESSON)]

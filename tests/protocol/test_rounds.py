@@ -232,6 +232,16 @@ def test_under_a_lag_an_office_has_rounds_before_it_can_vanish(lag, early):
     assert states(result) == ["learnt"]
 
 
+def test_an_office_with_some_answers_wrong_joins_an_early_round(monkeypatch):
+    def count_right(kind, taught, chats, is_taught):
+        return counted(kind, taught, chats, is_taught or kind == "noisy")
+
+    counted = office.count_right
+    monkeypatch.setattr(office, "count_right", count_right)
+    first, second, *_ = events(run("slow", "noisy", prose=600, max_lag=2), "round")
+    assert first["generation"] == second["generation"]
+
+
 def test_rounds_get_the_end_of_a_limit_and_never_pass_it():
     limit = 600 * TOKENS
     result = run("slow", prose=2000, max_tokens=limit)

@@ -53,6 +53,10 @@ class Count(Struct, frozen=True, array_like=True):
         return cls(marks.exact.n, right, wrong, loss, marks.lesson, marks.lacks_a_kind)
 
     @property
+    def has_long_lesson(self) -> bool:
+        return self.lesson > 2 * SHORT_LESSON
+
+    @property
     def has_far_to_go(self) -> bool:
         return self.lacks_a_kind or self.is_mostly_wrong
 
@@ -127,7 +131,7 @@ def _can_gain(checks: Sequence[Check]) -> bool:
     bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
     gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
     now = checks[-1].taught
-    is_dear = now.lesson > 2 * SHORT_LESSON and not now.has_far_to_go  # and would be as the last
+    is_dear = now.has_long_lesson and not now.has_far_to_go  # and would be as the last
     return checks[-1].passes < max(1, *gains) + (1 if is_dear else PATIENCE) or _has_slipped(checks)
 
 

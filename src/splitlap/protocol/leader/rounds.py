@@ -192,14 +192,17 @@ class Rounds:
     def _at_risk(self) -> set[str]:
         """Names, at a mark, those who would leave most of their answers wrong if they vanished.
 
-        Each keeps most of its rounds for the end.
+        Any other whose lesson is short joins them. Each keeps most of its rounds for the end.
         """
         if self._marks() <= self._book.marks:
             return set()
         standings = self._evaluator.standings()
         here = self._wanting() & self._directory.owners.keys()
-        unlearnt = (office for office in here if standings[office].is_clearly_unlearnt)
-        return {x for x in unlearnt if self._rounds_left(x) > 1 + self._book.calls(x)}
+        able = {x for x in here if self._rounds_left(x) > 1 + self._book.calls(x)}
+        if not (unlearnt := {office for office in able if standings[office].is_clearly_unlearnt}):
+            return set()
+        checks = self._evaluator.history.checks
+        return unlearnt | {x for x in able if not checks[x][-1].taught.has_long_lesson}
 
     def _rounds_left(self, office: str) -> int:
         return self._book.rounds_left(office, self._measures.job.train.most_rounds)
