@@ -54,7 +54,7 @@ class Count(Struct, frozen=True, array_like=True):
 
     @property
     def has_long_lesson(self) -> bool:
-        return self.lesson > 2 * SHORT_LESSON
+        return self.lesson > 3 * SHORT_LESSON  # its two parts may each fill one, with gaps
 
     @property
     def has_far_to_go(self) -> bool:
