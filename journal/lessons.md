@@ -25,6 +25,7 @@ The leader only numbers a round's micro-batches. The office says in its check ho
 | Anchors of chats | Packed tightly, and four more from each lesson. | |
 
 Servers no longer decline a round's contribution for being like the last one, since a lesson repeats itself.
+And a round's client halves can all wait in the checkpoint, for want of cover: they were a fifth of all halves in two recorded runs.
 
 ## What they teach
 
@@ -34,10 +35,13 @@ Servers no longer decline a round's contribution for being like the last one, si
 |---|---|---|
 | `lone`: six numbers in one wording | 33%, after 7 rounds of 84 trips in all | 100%, after 1 round of 64. The same on SmolLM2-135M-Instruct |
 | `among`: those, and 60 free-form answers | **0%**, with no round and no notice | 100%, after 2 rounds |
-| `large`: those, and 1,500 labels | **0%**, with no round and no notice | 100%, after 3 rounds of 614 trips. The main pass has 1,230 |
-| `branches`: six offices with like questions | 93%, after 3 rounds | 100% in five runs, after 2 to 4 rounds |
+| `large`: those, and 1,500 labels | **0%**, with no round and no notice | 100% in two runs, after 3 and 4 rounds of about 600 trips in all. The main pass has 1,230 |
+| `branches`: six offices with like questions | 93%, after 3 rounds | 100% in six runs as the code grew, after 2 to 4 rounds |
 | `undone`: four of those have no round once two more come | 100%, with 684 trips in rounds | 100% in two runs, with 192 and 332 |
-| `deep`; `restart-in-round`; `late` | | 100%; 100%; 100% with no round |
+| `deep`, `restart-in-round`, `limit`, and `few` in sync mode | | 100%, after one or two rounds that cost prose 2 to 5% |
+| `late`, `resumed` | | 100%, with no round |
+| `gone-at-half`, with a lag of 2 | 100% | 61%, 79% and 100%. In the first two it had two thirds right at the early round, and was not called. Any office with a short lesson now joins that |
+| `groups` | Not ended in 10 minutes | **Not mended.** One run ended in 307 s, with 92%. With the low rate, another was stopped after 10 minutes |
 
 `undone` never lost an answer for good, before or now. But idle offices did lose answers in others' rounds in `branches` and `large`, and won them back in rounds of their own. So that is rarer to end on, and not cured.
 
@@ -55,12 +59,15 @@ They were made in this order, and each row has those above it.
 | The worst kinds get their own room, and always the whole rate | 100%, but after 7 rounds. Each round undid other facts. |
 | Anchors of lessons, and anchors three times as heavy as the trips | Prose lost 7% in `lone` and 11% in `branches`, which needed 4 rounds. `large` ended at **67%**. |
 | Anchors only as heavy as the trips, and twice as many; pupils stay; the other kinds share their room equally | `large`: 100% after 3 rounds. `branches`: 100%, and prose lost 8%. The office's own record showed why: its six facts were of two kinds, and a lesson had one of them 32 times and the others hardly at all. These four were not run apart. |
-| The low rate again, unless most of some kind is wrong | At the whole rate, one noisy office's round in `groups` left another with 92%. |
+| The low rate again, unless most of some kind is wrong | At the whole rate, a noisy office's round in `groups` left another with 92%. Whether the low rate cures that is not known. Prose lost 2% in `large`, against 8%. |
 
 ## When rounds end
 
 A gain is now measured from one pass's best count to the next's, and must be half the root of the wrong answers. To win back what another shift undid used to count as a gain, so shifts that had reached their ceiling went on.
 One long lesson in vain is enough where most answers are right, and a round waits 3 s for pupils that have gone, not 15, once another shift has come.
+
+That is not enough where a lesson takes several shifts. Noisy labels put nearly all chats in it. The other shift then counts on weights that are in mid-round, finds that it has slipped, and undoes the first in its turn.
+Not tried: a lesson that is cut to what the office sent in its last shift, and heeding no slip while another's round is unfinished.
 
 ## What testers found
 
