@@ -206,7 +206,7 @@ We had blamed the hosts. But on four real servers' own machines, just after a sl
 | Adding eight trips' gradients | 0.6 | 0.5 | nothing |
 | Sending and receiving, by arithmetic | 1.2 | 1.0 | nothing |
 
-All are now timed on one core. By arithmetic that lengthens those four servers' version by 5 to 8%. One plan since, on a machine like those of a slower tier of sixteen, gave 4,298 tokens a second where the tier made 3,600: **19% too hopeful.**
-Its two modes timed the same trip at 1.81 and 1.41 s, so one plan's noise is as large as that error. The rest is cores that stand idle inside passes while the server's other threads have the interpreter.
+All are now timed on one core. By arithmetic that lengthens those four servers' version by 5 to 8%. One plan since, on a machine like those of a slower tier of sixteen, gave 4,298 tokens a second. The tier made 3,170 in its 92 calm seconds, so that was **35% too hopeful, and the target is still missed.** The plan takes all servers to be like the one that it times.
+Its two modes timed the same trip at 1.81 and 1.41 s, so one plan's noise is about as large as that error. It also leaves out cores that stand idle inside passes while the server's other threads have the interpreter.
 
 A trip of feedback is charged 0.45 of a trip for its pass on the starting model, and its finely coded tensors. That share is a forward pass's, and no job of feedback was timed against its plan.
