@@ -39,3 +39,9 @@ With today's rules one of SmolLM2's 32 answers still had a probability under 0.1
 
 At b3cae5ef, with `hours` and at defaults, which derived no lag, on eight shared cores: all 16 offices gave 100% in stock `transformers`. The model was handed over with no notice, and the audit was clean.
 Training took about 27 minutes, and the wait for sleeping offices' scores 4 more. No office needed a round. It has not run with `train.max_lag = 2`, nor since the rank, the reserve and the passes changed.
+
+## With a lag of 2
+
+At 54da0eaa, with `hours` and `train.max_lag=2`, in one run on five to thirteen shared cores: all 16 offices gave 100% in stock `transformers`. It ended as complete after 38 minutes, and an office fetched the model with no `approve`.
+Of the servers' gradients 56% lagged by one version and 8% by two. No office needed a round, so this says nothing of [lessons](lessons.md). The export was asked, and the audit run, by hand afterwards.
+The audit passed, but could not check some of one office's own steps, which was not traced. The job regrouped once at half time and called nobody.
