@@ -62,3 +62,30 @@ For scale, a like job of good ratings alone cost that sentence 1.21. The server 
 | That prose alone | 1 | 60.3% | 51.7% | 0 | 0 | +0.114 |
 
 **The task is too easy to tell the two apart by accuracy.** A job of prose alone gets 60%. Feedback alone harms prose, by DPO as much as in TRL in two seeds, and about twice as much in the third. Holding lone bad answers spares most of KTO's harm and costs no accuracy, but fewer bad answers fall than in TRL. TRL's DPO lowers the good answers too, which may be its untuned rate. No other skill of the model was measured.
+
+## A harder task, and holding every rated answer
+
+Two thirds of the pairs now rank 400 steps, of which each is seen about once. TRL runs in bf16, its default. On this task **DPO alone cost prose 0.50 nats**, ten times TRL's: the job takes 128 steps at 3e-3, and TRL 50 at 5e-4.
+
+Each option ran once in one process, with no links, and was scored on 150 pairs:
+
+| what is held to the starting model | accuracy | bad answers less likely | gain on prose |
+|---|---|---|---|
+| Lone bad answers, as before | 90.7% | 75% | -0.38 |
+| The questions too | 92.0% | 89% | -0.23 |
+| **Every rated answer** | 92.0% | 82% | -0.003 |
+
+I had expected the questions to matter most, since they are the prose. The chosen rule also deletes the test for a lone answer. Then `python -m benchmarks feedback`:
+
+| | seeds | accuracy | bad answers less likely | gain on prose |
+|---|---|---|---|---|
+| TRL's DPO | 1 to 3 | 92.7, 92.3, 89.7% | 100% | -0.04 to -0.06 |
+| DPO before | 1 | 94.7% | 96% | -0.50 |
+| DPO | 1 | 94.7% | 83% | -0.006 |
+| TRL's KTO | 1 to 3 | 91.7, 92.0, 91.0% | 87 to 90% | -0.10 to -0.12 |
+| KTO | 1 | 95.0% | 84% | -0.011 |
+| Both kinds, among prose | 1 | 94.0% | 86% | +0.073 |
+| That prose alone | 1 | 58.7% | 25% | +0.114 |
+
+**Beside feedback, prose keeps only 64% of its gain.** That job was not run without the hold, so it is not known whether the hold or the harder task costs the rest. Holding towards the start may well undo some of what the prose teaches.
+On pythia-14m, which has no rehearsal, 200 rows of feedback alone still cost prose 0.31 nats, and a job has no check that would show it. General skills were not measured.
