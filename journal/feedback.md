@@ -81,7 +81,7 @@ I had expected the questions to matter most, since they are the prose. The chose
 |---|---|---|---|---|
 | TRL's DPO | 1 to 3 | 92.7, 92.3, 89.7% | 100% | -0.04 to -0.06 |
 | DPO before | 1 | 94.7% | 96% | -0.50 |
-| DPO | 1 | 94.7% | 83% | -0.006 |
+| DPO | 1, 2 | 94.7, 91.7% | 83, 85% | -0.006, -0.012 |
 | TRL's KTO | 1 to 3 | 91.7, 92.0, 91.0% | 87 to 90% | -0.10 to -0.12 |
 | KTO | 1 | 95.0% | 84% | -0.011 |
 | Both kinds, among prose | 1 | 94.0% | 86% | +0.073 |

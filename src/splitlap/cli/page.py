@@ -22,7 +22,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--stand-in",
         action="store_true",
-        help="make way for the next `page`. Windows gives this while nobody is signed in",
+        help="make way for the next `page`. For a task that runs while nobody is signed in",
     )
     # Gains an office that carries on after a restart. Off, since it changes the user's desktop.
     # Give it once on the box that will stay in the office: journal/office-page.md.
