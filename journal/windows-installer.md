@@ -36,4 +36,4 @@ The download has 250 MB, with zlib. LZMA was not tried.
 
 Such a task has no credentials for shares. It trains on the stored snapshot, as when a share is down. So it only stands in: the page that starts at sign-in deletes a file, on which the stand-in ends and gives up the lock. The task also fires every ten minutes, since a sign-out ends the user's own page, and Windows' fast start fires no boot trigger.
 
-`page --stand-in` is built, but the installer does not yet register the task. Wine stores a task and never runs one.
+Wine stores the task but never runs one, and has no elevation. So the trigger, the S4U logon and the prompt have never run.

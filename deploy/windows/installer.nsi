@@ -1,4 +1,4 @@
-; Installs an office for one user, with no administrator. See journal/windows-installer.md.
+; Installs an office for one user, with no administrator but for the start at boot. See journal/windows-installer.md.
 
 Target amd64-unicode
 ManifestDPIAware true
@@ -13,6 +13,9 @@ AllowSkipFiles off
 !define APP_KEY "Software\Microsoft\Windows\CurrentVersion\Uninstall\splitlap"
 !define PYTHONW "$INSTDIR\python\pythonw.exe"
 !define PAGE "-m splitlap page"
+!define TASK '/TN "splitlap-$User"'
+
+Var User
 
 Name "splitlap"
 OutFile "${OUT}"
@@ -21,7 +24,7 @@ InstallDir "$LOCALAPPDATA\Programs\splitlap"
 
 !define MUI_ICON splitlap.ico
 !define MUI_UNICON splitlap.ico
-!define MUI_WELCOMEPAGE_TEXT "This installs splitlap for your account, or upgrades it and keeps your settings.$\n$\nIt starts whenever you sign in to Windows. It reads no document and sends nothing until you say so on its page."
+!define MUI_WELCOMEPAGE_TEXT "This installs splitlap for your account, or upgrades it and keeps your settings.$\n$\nIt starts with this computer, if you allow that when Windows asks, and otherwise when you sign in. It reads no document and sends nothing until you say so on its page."
 !define MUI_FINISHPAGE_TEXT "splitlap is installed. The shortcut on your desktop opens your office's page."
 !define MUI_FINISHPAGE_RUN "${PYTHONW}"
 !define MUI_FINISHPAGE_RUN_PARAMETERS "${PAGE}"
@@ -42,6 +45,7 @@ InstallDir "$LOCALAPPDATA\Programs\splitlap"
 
 ; With the Python in that folder. "error" means that there is none, so none is running either.
 !macro Stop with
+  Delete "$PROFILE\splitlap-office\standing-in"  ; that one may be out of reach, but then it ends
   nsExec::ExecToLog '"$INSTDIR\${with}\python.exe" "$INSTDIR\stop.py" "$INSTDIR\python"'
   Pop $0
   ${If} $0 != 0
@@ -50,7 +54,22 @@ InstallDir "$LOCALAPPDATA\Programs\splitlap"
   ${EndIf}
 !macroend
 
+; Only an administrator may change a task that starts with the box. If none does, the rest works.
+!macro Schedule words
+  nsExec::Exec '"$SYSDIR\schtasks.exe" ${words} ${TASK} /F'
+  Pop $0
+  ${If} $0 != 0
+  ${AndIfNot} ${Silent}
+    ExecShellWait runas "$SYSDIR\schtasks.exe" '${words} ${TASK} /F' SW_HIDE
+  ${EndIf}
+!macroend
+
+Function un.onInit
+  ReadEnvStr $User USERNAME
+FunctionEnd
+
 Function .onInit
+  ReadEnvStr $User USERNAME
   ${IfNot} ${IsNativeAMD64}
   ${OrIfNot} ${AtLeastWin10}
     !insertmacro Fail "splitlap needs 64-bit Windows 10 or later, on an Intel or AMD processor."
@@ -66,6 +85,7 @@ Section
   File python311._pth  ; with it, this Python ignores any other on the box
   SetOutPath "$INSTDIR"
   File stop.py
+  File task.py
   File splitlap.cmd
   File splitlap.ico
   DetailPrint "Trying it. This takes a minute or two."
@@ -101,9 +121,13 @@ Section
   WriteRegDWORD HKCU "${APP_KEY}" NoModify 1
   WriteRegDWORD HKCU "${APP_KEY}" NoRepair 1
   Exec '"${PYTHONW}" ${PAGE} --no-browser'
+  nsExec::ExecToLog '"$INSTDIR\python\python.exe" "$INSTDIR\task.py" "$INSTDIR\task.xml"'
+  Pop $0
+  !insertmacro Schedule `/Create /XML "$INSTDIR\task.xml"`
 SectionEnd
 
 Section Uninstall
+  !insertmacro Schedule /Delete
   !insertmacro Stop python
   DeleteRegValue HKCU "${START_KEY}" splitlap
   DeleteRegKey HKCU "${APP_KEY}"
@@ -113,6 +137,7 @@ Section Uninstall
   RMDir /r "$INSTDIR\new"
   RMDir /r "$INSTDIR\old"
   Delete "$INSTDIR\stop.py"
+  Delete "$INSTDIR\task.*"
   Delete "$INSTDIR\splitlap.*"
   Delete "$INSTDIR\uninstall.exe"
   RMDir "$INSTDIR"

@@ -31,6 +31,9 @@ def test_an_installed_office_trains_from_its_page_through_an_upgrade(wine, site,
     assert wine.launch(setup, "/S") == 0
     assert (user / "Desktop/splitlap.lnk").exists()
     assert wine.launch("reg", "query", STARTS, "/v", "splitlap") == 0
+    task = wine.prefix / f"drive_c/windows/system32/tasks/splitlap-{getpass.getuser()}"
+    assert task.exists()  # Wine keeps none of its action
+    assert "--stand-in" in (program / "task.xml").read_text("utf-16")
     manager = Manager(browser)
     manager.open(home)
     manager.fill("invite", str(site.folder / "windows.invite"))
@@ -63,5 +66,5 @@ def test_an_installed_office_trains_from_its_page_through_an_upgrade(wine, site,
     while program.exists():  # it goes on from a copy of itself
         time.sleep(0.5)
     assert wine.launch("reg", "query", STARTS, "/v", "splitlap") == 1
-    assert not (user / "Desktop/splitlap.lnk").exists()
+    assert not (user / "Desktop/splitlap.lnk").exists() and not task.exists()
     assert (home / "models/job-1/adapter_model.safetensors").exists()
