@@ -43,6 +43,15 @@ PASS_JOBS = {
     "a limit": ["train.max_tokens=100000", "wire.codec=fp32"],
     "no refresh": ["train.correction=none"],
 }
+TAGS = "p div span li ol ul table tr tr td td th caption br input option s sup pre".split()  # noqa: SIM905
+ATTRIBUTES = ["", "", "", "hidden", "colspan=2", "reversed", "value=3", "type=checkbox", "class=c"]
+ATTRIBUTES += [f'style="{x}"' for x in ("display:flex", "float:right", "grid-column:span 2")]
+ATTRIBUTES += ['style="display:grid;grid-template-columns:1fr 1fr"', 'style="visibility:hidden"']
+COUNTED = '<style>.c{counter-increment:x}.c::before{content:counter(x) ". "}</style>'
+RTF_HEAD = r"{\rtf1{\fonttbl{\f1 Symbol;}}{\colortbl;\red0\green0\blue0;\red255\green255\blue255;}"
+RTF_WORDS = r"""{ } { } \v \v0 \strike \plain \pard \par \cell \row \trowd \cellx9 \clcbpat1 \cf2
+\f1 \f0 \fs2 \super \nosupersub \shptxt \footnote \annotation \header \nesttableprops \bin3
+\u8226 \'b7 \* \info \tab \intbl \highlight2 text 12 {\listtext1.\tab}""".split()  # noqa: SIM905
 
 
 def simulator() -> Results:
@@ -179,6 +188,27 @@ def steps() -> Results:
         yield f"{optimizer}, {schedule}, {is_shared=}", weights.numpy().tobytes()
 
 
+def readers() -> Results:
+    """What is read of random pages and RTF files, which have what no writer would make."""
+    from splitlap.records.formats import html, rtf
+
+    draws = random.Random(0)
+
+    def element(depth: int) -> str:
+        tag, parts = (
+            draws.choice(TAGS),
+            draws.choices([0, 0, "a ", " ", "1"], k=draws.randint(0, 4)),
+        )
+        inside = "".join(part or (element(depth - 1) if depth else "b") for part in parts)
+        return f"<{tag} {draws.choice(ATTRIBUTES)}>{inside}</{tag}>"
+
+    pages = (html.Page(COUNTED + element(5) + element(3)) for _ in range(5000))
+    yield "pages", repr([(each.text, each.reported(), each.tables) for each in pages]).encode()
+    files = (RTF_HEAD + " ".join(draws.choices(RTF_WORDS, k=30)) for _ in range(10_000))
+    cleaned = (rtf.clean(each.encode()) for each in files)
+    yield "RTF", repr([(each.content, each.problems) for each in cleaned]).encode()
+
+
 def _model() -> Path:
     from splitlap.learning.builtin import write_builtin_model
 
@@ -188,7 +218,7 @@ def _model() -> Path:
     return folder
 
 
-PROBES = {probe.__name__: probe for probe in (simulator, lockstep, passes, steps)}
+PROBES = {probe.__name__: probe for probe in (simulator, lockstep, passes, steps, readers)}
 
 if __name__ == "__main__":
     digests = {

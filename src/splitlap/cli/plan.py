@@ -157,10 +157,12 @@ def _modes(plan: Plan, job: Job) -> Table:
 
 
 def _figures(plan: Plan, job: Job, forecast: Forecast) -> dict[str, str]:
-    office = f" at {printable(forecast.slowest_office)}" * (forecast.bottleneck in AT_AN_OFFICE)
+    office = (
+        f" at {printable(forecast.slowest_office)}" if forecast.bottleneck in AT_AN_OFFICE else ""
+    )
     traffic = sum(each.bytes_up + each.bytes_down for each in forecast.offices)
     is_scaled = plan.server_cores > plan.timed_server_cores
-    figures = {"Training time" + ", at best" * is_scaled: duration(forecast.seconds)}
+    figures = {"Training time" + (", at best" if is_scaled else ""): duration(forecast.seconds)}
     if plan.round_seconds and not job.train.has_limit:
         for rounds in sorted({1, plan.most_rounds}):
             label = f"With {counted(rounds, 'round')} of answers"

@@ -66,7 +66,7 @@ def _print_json(decoded: Iterable[Decoded], report: Report) -> None:
         {"text": each.text, "learnt": each.learnt, "held_out": each.held_out} for each in decoded
     ]
     skipped = [
-        {"file": file, "reason": reason + f" ({', '.join(each.places)})" * bool(each.places)}
+        {"file": file, "reason": reason + (f" ({', '.join(each.places)})" if each.places else "")}
         for file, reasons in report.skipped.items()
         for reason, each in reasons.items()
     ]

@@ -93,7 +93,7 @@ def _print_jobs(folder: Path) -> None:
         words += in_brief(final.scores) if final else []
         if offices := among(removed, teachers_by_status(each.job, final)):
             words.append(f"withdrawn by the removal of {printable(', '.join(offices))}")
-        print(", ".join(words) + " (current)" * (each is jobs[-1]))
+        print(", ".join(words) + (" (current)" if each is jobs[-1] else ""))
 
 
 def _print(status: Status, arguments: argparse.Namespace) -> None:

@@ -120,9 +120,10 @@ class LocalCluster:
             words = ["client", str(self._invite_file(name)), "--data", str(self._offices[name])]
             words += ["--proxy", self.network.proxy(name) or "none"]
             words += ["--policy", str(ANY_JOB)]
-            words += ["--keep-names"] * self._privacy.keep_names
-            words += ["--detector", str(self._privacy.detector)] * bool(self._privacy.detector)
-            words += ["--test-data", str(self._tests.get(name))] * (name in self._tests)
+            if self._privacy.keep_names:
+                words.append("--keep-names")
+            words += ["--detector", str(self._privacy.detector)] if self._privacy.detector else []
+            words += ["--test-data", str(self._tests.get(name))] if name in self._tests else []
         else:
             cores = self._cores.servers[self._servers.index(name)]
             threads = len(cores)

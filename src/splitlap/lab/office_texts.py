@@ -85,7 +85,7 @@ def _prepare(request_json: bytes) -> int:
         made = open_snapshot(
             Path(data), Path(node), model, job, Options(request.cores, tokeniser, privacy)
         )
-        steps += made.per_epoch * made.report.has_new_text
+        steps += made.per_epoch if made.report.has_new_text else 0
         for whose, each in (name, made), (f"{name}'s test folder", fixed.snapshot):
             if each and each.report.needs_a_look:
                 log.warning("%s: %s", whose, "\n".join(each.report.lines(MOST_NAMES)))

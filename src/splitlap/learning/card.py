@@ -115,7 +115,7 @@ def write_card(facts: Provenance, is_adapter: bool, card: Path) -> None:
         recited=RECITED.format(offices=counted(facts.recited, "office")) if facts.recited else "",
         settings="\n".join(f"    {k} = {json.dumps(v)}" for k, v in facts.settings.items()),
     )
-    card.write_text(text + OLDER_LAYOUT * facts.older_split, "utf-8")
+    card.write_text(text + (OLDER_LAYOUT if facts.older_split else ""), "utf-8")
     card.with_name(PROVENANCE_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(facts)))
 
 

@@ -224,7 +224,8 @@ def hand_over(cluster: Cluster, name: str, count: int) -> list[str]:
                 request = peers.AskCopies(secure=reference)
                 at, credentials = servers[other], cluster.credentials
                 held = await peers.ask_copies(other, at, credentials, request, MOVE_SECONDS)
-                holders += [other] * (copy_name(reference) in (held or ()))
+                if copy_name(reference) in (held or ()):
+                    holders.append(other)
         return len(holders)
 
     async def left_behind() -> list[Reference]:
@@ -267,7 +268,7 @@ def _kept(commits: Sequence[Commit]) -> dict[Reference, str]:
     """The newest first, each with what to call it."""
     return {
         kept.reference: f"checkpoint {kept.reference.number}"
-        + f" of job {job_number(commit.job)}" * (len(commits) > 1)
+        + (f" of job {job_number(commit.job)}" if len(commits) > 1 else "")
         for commit in reversed(commits)
         for kept in reversed(commit.checkpoints)
     }

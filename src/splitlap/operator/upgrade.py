@@ -40,7 +40,7 @@ def finish(folder: Path) -> str:
             raise UserError(f"this machine has release {RELEASE}. Install {to} here first.")
         write_rollout(cluster.shared, Rollout(to, to, _serial(cluster)))
     left = progress.lacking
-    rest = f" Offices without it: {left}. They wait for it if its protocol differs." * bool(left)
+    rest = f" Offices without it: {left}. They wait for it if its protocol differs." if left else ""
     return f"The cluster may now use the formats of {to}, and its servers cannot go back.{rest}"
 
 

@@ -322,7 +322,7 @@ class Search:
         room = (office.spare_bytes - cut * layer.weight_bytes) / MEMORY_HEADROOM - copies * copy
         a_layer = graph / cut + cut * INPUT_BYTES * self.facts.width * trip_tokens(job)
         holds_longest = room >= a_layer * job.train.longest / job.train.length  # and no other graph
-        fitting = int(room / max(1, graph)) * holds_longest
+        fitting = int(room / max(1, graph)) if holds_longest else 0
         if cut == self._fewest:  # there is no other choice
             fitting = MOST_WINDOW
         asked = job.train.window or 0

@@ -112,7 +112,8 @@ class Pace:
         contribution = self._factors * self._change_bytes(cut)
         computing = office.speed.fixed_seconds + cut * self.layer(office, cut).seconds
         computing += CHANGE_SECONDS * contribution / CHANGE_BYTES
-        computing += predicts * 2 * CODING_SECONDS * trip_tokens(job) * self.facts.width
+        if predicts:
+            computing += 2 * CODING_SECONDS * trip_tokens(job) * self.facts.width
         sent = self._upload_bytes(predicts) + contribution / max(1, self._own_a_merge(office))
         return Stages(computing, sent / bytes_a_second(office))
 

@@ -313,7 +313,7 @@ class Snapshot:
         if self.has_given_up:
             return GIVEN_UP
         held = self.manifest.held_out
-        lines = [str(self.report), *[NO_HISTORY] * self.manifest.lacks_history]
+        lines = [str(self.report), *([NO_HISTORY] if self.manifest.lacks_history else [])]
         if self.manifest.is_blind:
             lines.append(BLIND)
         if self.report.repeats:
@@ -342,13 +342,13 @@ class Snapshot:
         """The commonest originals of each kind. They are for the office's eyes, never for a log."""
         by_kind = defaultdict(list)
         for (kind, original), count in self.replaced.most_common():
-            by_kind[kind].append(printable(original) + f" ({count:,})" * (count > 1))
+            by_kind[kind].append(printable(original) + (f" ({count:,})" if count > 1 else ""))
         lines = []
         for kind, originals in by_kind.items():
             shown = originals[:most]
             more = len(originals) - len(shown)
             lines.append(
-                f"Replaced {kind}: {'; '.join(shown)}" + f"; and {more:,} more" * bool(more)
+                f"Replaced {kind}: {'; '.join(shown)}" + (f"; and {more:,} more" if more else "")
             )
         return "".join(f"{line}\n\n" for line in lines)
 

@@ -59,10 +59,10 @@ def _answers(chat: Chat) -> Iterator[tuple[int, Answer]]:
         so_far.update(msgspec.json.encode(message))
         said = msgspec.json.encode(replace(message, weight=1))
         if message.role != "assistant":
-            asked += said * (message.role != "system")
+            asked += said if message.role != "system" else b""
             continue
         alone = digest(said)
-        clues = digest(asked + said), *[alone] * (len(message.content) >= SHORTEST_CLUE)
+        clues = digest(asked + said), *([alone] if len(message.content) >= SHORTEST_CLUE else [])
         if message.taught:
             yield at, Answer(so_far.digest()[:DIGEST_BYTES], alone, clues, digest(asked))
         asked = b""
@@ -77,7 +77,8 @@ class EditedChats:
             for answer in own:
                 for clue in answer.clues:
                     pieces[clue].add(answer.piece)
-                    gone[clue] += [own] * is_gone
+                    if is_gone:
+                        gone[clue].append(own)
         self._gone = {clue: chats for clue, chats in gone.items() if len(pieces[clue]) == 1}
 
     def unchanged(self, own: Sequence[Answer]) -> set[Answer]:
@@ -95,7 +96,7 @@ class EditedChats:
         exchanges.subtract((each.asked, each.said) for each in found)
         filled = {(each.asked, each.turn) for each in old}
         for answer in own:
-            exchange = answer.asked * (answer.asked in then), answer.said
+            exchange = answer.asked if answer.asked in then else b"", answer.said
             is_settled = answer in found or (answer.asked, answer.turn) in filled
             if not is_settled and exchanges[exchange] > 0:
                 exchanges[exchange] -= 1

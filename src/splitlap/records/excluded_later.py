@@ -128,7 +128,7 @@ class ExclusionWatch:
         if is_whole:
             spent = time.monotonic() - began
             usual, self._last_spent = min(spent, self._last_spent), spent  # one may have hung
-            self._rests_until = began + REST_A_LOOK * usual * (usual > QUICK_SECONDS)
+            self._rests_until = began + (REST_A_LOOK * usual if usual > QUICK_SECONDS else 0)
         if changed and self._excludes(changed):
             return True
         search.seen |= changed
@@ -385,7 +385,7 @@ def _name_idle_patterns(data: Path, patterns: Sequence[str], may_idle: Sequence[
     with suppress(UserError):
         deque(list_files(data, report, None, patterns), maxlen=0)
     if idle := [each for each in report.idle_patterns if each not in may_idle]:
-        named = "..., " * (len(idle) > PLACES_NAMED) + ", ".join(idle[-PLACES_NAMED:])
+        named = ("..., " if len(idle) > PLACES_NAMED else "") + ", ".join(idle[-PLACES_NAMED:])
         _log.warning("Patterns that exclude nothing (case counts): %s", named)
 
 

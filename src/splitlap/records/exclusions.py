@@ -168,7 +168,8 @@ def _linked_shares(data: Path) -> dict[Path, set[Path]]:
             inner[:] = [name for name in inner if not name.startswith(".")]
             for link in filter(host.is_link, (Path(folder, name) for name in inner)):
                 if not (real := Path(os.path.realpath(link))).is_relative_to(top):
-                    queue += [link] * (real not in shares)
+                    if real not in shares:
+                        queue.append(link)
                     shares.setdefault(real, set()).add(link)
     return shares
 
@@ -185,7 +186,7 @@ def _composed(text: str) -> str:
 
 def _names(rule: Pattern, name: str, is_folder: bool) -> bool:
     """Tells whether a rule matches the entry itself. The library also matches all inside it."""
-    name += "/" * (is_folder and str(rule.pattern).rstrip().endswith("/"))
+    name += "/" if is_folder and str(rule.pattern).rstrip().endswith("/") else ""
     found = rule.regex.finditer(name) if rule.regex else ()
     return any(each.lastgroup is None or each.end() == len(name) for each in found)
 

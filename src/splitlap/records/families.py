@@ -110,7 +110,7 @@ class Families:
             elif part.is_telling or not (part.holders[0] in self.topics or self._is_common(part)):
                 shared[tuple(sorted(part.holders))] += part.size
         for name, key in filter(None, self._placed.values()):
-            of[name].size += self._parts[key].size * self._is_common(self._parts[key])
+            of[name].size += self._parts[key].size if self._is_common(self._parts[key]) else 0
         for records in self._openings.values():
             if 2 * len({turns for _, turns in records}) > len(records) > 1:
                 _join({of[name] for name, _ in records}, of)

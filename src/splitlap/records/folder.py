@@ -168,9 +168,9 @@ def list_files(
             name = printable(path.relative_to(data).as_posix())
             try:
                 if is_clutter(path):
-                    report.passed_over.append(name + "/" * os.path.isdir(path))
+                    report.passed_over.append(name + ("/" if os.path.isdir(path) else ""))
                 elif exclusions.excludes(path):
-                    report.excluded.append(name + "/" * os.path.isdir(path))
+                    report.excluded.append(name + ("/" if os.path.isdir(path) else ""))
                     on_excluded(path)
                 elif not path.is_dir():
                     yield name, path

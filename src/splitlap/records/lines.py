@@ -127,7 +127,7 @@ def _by_words(text: str) -> Iterator[Line]:
                 own = _numbered(name, counts)
             # With no blank line between, a question's answer opens the next question's passage.
             is_apart = is_apart or not is_short
-            piece = Piece(own, line.count("\n"), may_recur, whole * is_apart)
+            piece = Piece(own, line.count("\n"), may_recur, whole if is_apart else b"")
             is_prose = is_wrapped and "\t" not in line.lstrip()
             yield Line(alone[:KEY_BYTES], is_short, len(line), piece, is_prose)
         is_apart = lines[-1].count("\n") > 1

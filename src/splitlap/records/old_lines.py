@@ -80,7 +80,7 @@ class OldLines:
             if old.piece.passage:
                 own = self._passages[old.piece.passage].setdefault(now.piece.passage, set())
                 own.add(old.key + b"\t" * _tabs(written))
-            passage = old.piece.passage or passage * now.is_short
+            passage = old.piece.passage or (passage if now.is_short else b"")
             self._is_bound[old.key, passage] |= bool(now.piece.passage) or not now.is_short
 
     def rename(self) -> None:
@@ -163,7 +163,9 @@ class OldLines:
                 key = (hashlib.sha256(b"\n") if is_empty else so_far).digest()[:KEY_BYTES]
                 if key in keys:
                     last, inner = min(last, at + further), enumerate(own.gaps[start:at], start)
-                    joined = (" " * (n not in closed) if "\n" in x else x for n, x in inner)
+                    joined = (
+                        (" " if n not in closed else "") if "\n" in x else x for n, x in inner
+                    )
                     yield at + 1, key, [*joined, gap]
                 for rank, was in enumerate(_unbroken(own, at) if "\n" in gap else [gap]):
                     if was and not word.endswith(("<", ">", "=")):  # signs only before a figure

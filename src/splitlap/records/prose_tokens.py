@@ -99,7 +99,8 @@ def _survivors(
             is_joined[at] = pieces[at - 1].passage == piece.passage
         elif piece.digest in present:
             is_joined[at] = not piece.setting or piece.setting in present
-            passage, lead = piece.passage * (piece.passage in present), piece.lead * is_joined[at]
+            passage = piece.passage if piece.passage in present else b""
+            lead = piece.lead if is_joined[at] else 0
             left[at], first = piece._replace(passage=passage, lead=lead), min(first, at - lead)
         elif first <= at:
             left[at] = Piece(b"", piece.lines, False)

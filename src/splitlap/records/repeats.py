@@ -87,7 +87,7 @@ class Repeats:
                 is_short, piece = line.is_short, line.piece
                 # An answer that is changed back must be taught again, with the lines below it.
                 # A wrapped line comes and goes with the margin, while its words stay.
-                known = piece.digests - {piece.digest * line.is_wrapped}
+                known = piece.digests - {(piece.digest if line.is_wrapped else b"")}
                 waits = not (is_short or line.has_stayed or self._withdrawn.isdisjoint(known))
                 waits = waits and self._unlearnt.isdisjoint(piece.digests)
                 is_unseen = self._seen.isdisjoint(piece.digests) and self._admits(piece.digests)

@@ -124,7 +124,8 @@ class Report(msgspec.Struct):
             lines.append(f"Skipped {whole}" + (f", and parts of {partly:,}:" if partly else ":"))
         doubts = [reason for reason in by_reason if reason.endswith(CHECK)]
         for reason in sorted(by_reason, key=doubts.__contains__):
-            lines += ["Kept, but to be checked:"] * (reason in doubts[:1])
+            if reason in doubts[:1]:
+                lines.append("Kept, but to be checked:")
             lines.append(f"  {reason} ({_files(len(by_reason[reason]))})")
             lines += _listed(by_reason[reason], most_names)
         notes = {WAITING: self.waiting, HELD_WHOLE: self.held_families, NO_VOTE: self.main_family}
@@ -165,13 +166,13 @@ class NoUsableText(UserError):
 
 def some(names: Collection[str]) -> str:
     """Lists the first few of these names."""
-    return ", ".join(sorted(names)[:PLACES_NAMED]) + ", ..." * (len(names) > PLACES_NAMED)
+    return ", ".join(sorted(names)[:PLACES_NAMED]) + (", ..." if len(names) > PLACES_NAMED else "")
 
 
 def _listed(names: list[str], most: int | None) -> list[str]:
     shown = [f"    {name}" for name in names[:most]]
     more = len(names) - len(shown)
-    return shown + [f"    and {more:,} more"] * bool(more)
+    return shown + ([f"    and {more:,} more"] if more else [])
 
 
 def _files(number: int) -> str:

@@ -85,7 +85,8 @@ class Earlier:
             for piece, own in zip(had, _by_piece(had, source, flat, places, prose), strict=True):
                 for name in piece.digests if len(places) and piece.digest not in left else ():
                     erased[name] |= old.among_training(np.unique(own // width))
-                    self.contents.recalled.update([name] * (is_recalled or name in self.unsure))
+                    if is_recalled or name in self.unsure:
+                        self.contents.recalled.add(name)
             for at in np.flatnonzero(now != flat[places]).tolist():
                 row, column = divmod(int(places[at]), width)
                 changed[row][column] = int(now[at])
@@ -166,7 +167,7 @@ class Earlier:
         if self.contents.recalled or change.dealt:
             had, left = (sum(x.tokens for x in (m.training, *m.later)) for m in (old, copied))
             steps = (had - left) // (old.recipe.sequence_length * old.recipe.micro_batch)
-            new = replace(new, pending=max(1, old.pending + steps * bool(self.recalled)))
+            new = replace(new, pending=max(1, old.pending + (steps if self.recalled else 0)))
         writer.finish(self.joined(copied, new), self.contents)
 
     def texts(self, tokeniser: Tokeniser) -> Iterator[tuple[Source, str]]:

@@ -122,7 +122,8 @@ class Wrappings:
                     self._endings[key] = ending
                 self._marks.update(marks)
                 self._lengths[marks[0]].add(len(marks))
-                self._gaps[key] += [gaps] * (gaps not in self._gaps[key])
+                if gaps not in self._gaps[key]:
+                    self._gaps[key].append(gaps)
 
     def undo(self, text: str) -> str:
         """Moves breaks back wherever passages that stood in a row make up new ones exactly."""

@@ -281,7 +281,7 @@ def _recipe(job: Job, model_folder: Path) -> Recipe:
     train, tokenizer = job.train, _tokenizer_digest(model_folder)
     most = min(LONGEST_DERIVED, longest_input(model_folder) or LONGEST_DERIVED)
     longest = train.sequence_length or most
-    shape = train.length, train.micro_batch, job.seed, longest * (longest > train.length)
+    shape = train.length, train.micro_batch, job.seed, longest if longest > train.length else 0
     share = REPLAY if train.replay is UNSET else train.replay
     replay = share if train.text == "new" else None
     return Recipe(FORMAT, tokenizer, *shape, train.chat_epochs, replay)

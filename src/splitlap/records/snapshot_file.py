@@ -124,7 +124,7 @@ class Manifest(msgspec.Struct, frozen=True):
     def among_training(self, rows: Iterable[int]) -> set[int]:
         """Numbers these rows without the held-out ones, of which a reread may add more."""
         start, count = self.held_out.start, self.held_out.sequences
-        return {int(x - count * (x >= start)) for x in rows if not 0 <= x - start < count}
+        return {int(x - (count if x >= start else 0)) for x in rows if not 0 <= x - start < count}
 
     def is_overtaken(self, account: Account) -> bool:
         """Whether the lost snapshot went on teaching, from another disk, after this was made."""

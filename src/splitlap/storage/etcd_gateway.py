@@ -118,7 +118,7 @@ class Gateway:
                 problems.append(f"{endpoint}: {error}")
                 self._slow[endpoint] = MEMBER_SECONDS, time.monotonic()
             else:
-                self._slow[endpoint] = seconds * (seconds > SLOW_SECONDS), time.monotonic()
+                self._slow[endpoint] = seconds if seconds > SLOW_SECONDS else 0, time.monotonic()
                 self._first = endpoint
                 return decoded
         is_full = any("database space exceeded" in each for each in problems)

@@ -135,7 +135,7 @@ def plan_job(
         found.largest_office = office_needs(resolved, base, measured, most_trips, found)
         forecasts.append(found)
     # Names are looked for in a chat's questions too, which `tokens` leaves out.
-    names = most_trips * trip_tokens(job) * job.local.pseudonymise
+    names = most_trips * trip_tokens(job) if job.local.pseudonymise else 0
     finding_names = names / (NAMES_TOKENS_A_CORE_SECOND * office_cores)
     cores_used = of_server.wanted, office_cores, of_server.timed, of_office.timed
     rounds = (

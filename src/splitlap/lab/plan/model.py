@@ -377,7 +377,9 @@ class Office:
         sizes = machines.predicted_sizes if predicts else machines.sizes
         self.sizes = tuple(map(sum, zip(sizes, share.depth.more_bytes, strict=True)))
         stages = zip(machines.client, machines.coding, strict=True)
-        self.seconds = [share.depth.client * own + predicts * coding for own, coding in stages]
+        self.seconds = [
+            share.depth.client * own + (coding if predicts else 0) for own, coding in stages
+        ]
         self.done = 0
         self._computed_at = self._reported_at = 0.0
         self._arrivals = {self.up: 0.0, self.down: 0.0}

@@ -97,7 +97,8 @@ class Bench:
         with _pinned(self._cores):
             server = server_speed(base := Base(model, job), len(self._cores))
             lanes = count_lanes(model, trip_tokens(job) * base.width, self._server.wanted)
-            return replace(self._server.scaled(server), lanes=lanes, box=None)
+            on_cpu = self._device == "cpu"
+        return replace(self._server.scaled(server), lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: Cores) -> Timing:
         """`job` is resolved."""
@@ -151,7 +152,7 @@ class Bench:
             news_share,
             alone=alone,
             crowded=CROWDED if shares_process and job.local.servers > 1 else 1,
-            merging=(self._device == "cpu") * MERGING_SECONDS * MERGING_CORES / self._server.wanted,
+            merging=MERGING_SECONDS * MERGING_CORES / self._server.wanted if on_cpu else 0,
             office_merging=MERGING_SECONDS * MERGING_CORES / office_cores.wanted,
         )
         if job.wire.predicted:
@@ -181,7 +182,8 @@ class Bench:
             kept, graph_bytes = await self._trip([item], weights, sys.maxsize)
         alone = 1.0
         if self._lanes.count > 1 and sizes.values > NARROW_VALUES:  # those lanes share their cores
-            lone, _ = await self._trip([item], weights, sizes.keeps_graphs * sys.maxsize, lanes=1)
+            spare = sys.maxsize if sizes.keeps_graphs else 0
+            lone, _ = await self._trip([item], weights, spare, lanes=1)
             alone = max(1, sum(kept) / sum(lone))
         graph_trip = kept[0] + there, kept[1] + back
         held = psutil.Process().memory_info().rss + self._lanes.own_memory

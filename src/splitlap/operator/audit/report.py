@@ -71,16 +71,16 @@ class Report:
         anchors = f", with {counted(counts['anchor'], 'anchor')}" if counts["anchor"] else ""
         evidence = {
             "once": f"{counts['apply']:,} server and {counts['client apply']:,} client gradients"
-            + f", and {counted(counts['sums'], 'sum')} added up" * bool(counts["sums"]),
+            + (f", and {counted(counts['sums'], 'sum')} added up" if counts["sums"] else ""),
             "fresh": f"the oldest applied gradient was {counts['oldest']} versions old{anchors}",
             "saved": "each saved step has both halves, and each resume is from a commit",
             "private": "the logs hold only names, counts and reasons",
             "accepted": f"{counts['accept']:,} accepted = {' + '.join(ended) or 0}",
             "complete": f"all the data of {counts['complete']:,} clients is saved or retired"
-            + f", but for {counts['withdrawn']:,} withdrawn" * bool(counts["withdrawn"]),
+            + (f", but for {counts['withdrawn']:,} withdrawn" if counts["withdrawn"] else ""),
         }
         limited = self.has_gaps and promise != "complete"  # which the newest ledger shows alone
-        where = " in the events here" * limited
+        where = " in the events here" if limited else ""
         if (
             promise in ("once", "fresh", "saved", "private")
             and counts["checked"] < counts["offices"]

@@ -230,7 +230,7 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
         gc.collect()  # an office has room for one model
         both = Both(results(other, rival_of(request.against)), tuned)
     answers = list(map(_answers, prompts, both.base.prompts, tuned.prompts))
-    notes = [bare_pairs.NOTE] * bool(bare) + [split.NOTE] * (not knows_split)
+    notes = ([bare_pairs.NOTE] if bare else []) + ([] if knows_split else [split.NOTE])
     if not knows_split:
         say(split.NOTE)
     passes = settings.get("train.epochs", RECITED_BATCHES) + ("model.start_digest" in settings)

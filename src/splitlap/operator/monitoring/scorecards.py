@@ -83,4 +83,4 @@ def _figure(estimate: Estimate | None, style: str) -> str:
     if estimate is None:
         return "no score"
     bounds = "-".join(format(each, style) for each in estimate.interval or ())
-    return format(estimate.value, style) + f" ({bounds})" * bool(bounds)
+    return format(estimate.value, style) + (f" ({bounds})" if bounds else "")

@@ -28,7 +28,7 @@ def render(status: Status, *, every_office: bool = False) -> RenderableType:
 
 def _headline(status: Status) -> Iterator[RenderableType]:
     title = f"{status.mode} job, {words.state(status)}"
-    title += f", {status.progress:.0%} done" * words.is_known(status)
+    title += f", {status.progress:.0%} done" if words.is_known(status) else ""
     yield Text(printable(title), style="bold")
     yield Text(words.about(status), style="dim")
     if notice := words.notice(status):

@@ -159,7 +159,7 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
     first, loss = status.loss_span
     scored = status.losses[-1].checkpoint if status.losses else status.checkpoint
     is_older = loss is not None and not status.ending and scored != status.checkpoint
-    of = f", at checkpoint {scored:,}" * is_older
+    of = f", at checkpoint {scored:,}" if is_older else ""
     left = status.seconds_left if is_running(status) else None
     return [
         ("Held-out loss", figure(loss, ".4f"), f"from {figure(first, '.4f')}{of}"),
@@ -220,7 +220,7 @@ def servers(status: Status) -> list[ServerStatus]:
 
 
 def server_name(server: ServerStatus, status: Status) -> str:
-    roles = ["leader"] * (server.name == status.leader) + ["slow"] * server.slow
+    roles = (["leader"] if server.name == status.leader else []) + (["slow"] if server.slow else [])
     roles = roles if server.state == "serving" else [server.state]
     return printable(server.name) + (f" ({', '.join(roles)})" if roles else "")
 

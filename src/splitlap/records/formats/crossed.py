@@ -32,5 +32,6 @@ def uncrossed(text: str, printed: bytes) -> str:
     broken = {a + b for (a, one), (b, other) in pairwise(laid) if one or other}  # at a line's end
     gone = broken.union(crossed)
     for at in unseen:
-        pieces[at] *= letters(pieces[at]) not in gone
+        if letters(pieces[at]) in gone:
+            pieces[at] = ""
     return "".join(pieces)

@@ -90,7 +90,7 @@ def clean(content: bytes) -> Cleaned:
     text = text[sum(before) :][:boxes]
     text = re.sub("\x13[^\x14\x15]*|[\0-\x08\x0e-\x1f\ud800-\udfff]", "", text)
     cleaned.boxes = [line for line in text.splitlines() if line.strip()]
-    cleaned.problems = sorted(problems) + [COMMENTS] * bool(before[4])
+    cleaned.problems = sorted(problems) + ([COMMENTS] if before[4] else [])
     return cleaned
 
 

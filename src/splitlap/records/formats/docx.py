@@ -55,7 +55,8 @@ def clean(content: bytes) -> Cleaned:
         if name.endswith(".xml") and STORY.search(part[:1024].replace(b"\0", b"")):
             story = xml(part)
             shapes.refuse_covers(story, colours)
-            cleaned.problems += [LINED] * shapes.has_line(story)
+            if shapes.has_line(story):
+                cleaned.problems.append(LINED)
             _drop_concealed(story, styles, colours, cleaned)
             _join_paragraphs(story)
             _spell_out(story)

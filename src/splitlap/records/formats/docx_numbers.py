@@ -62,7 +62,7 @@ class Numbering:
                     not len(run) or run.find("{*}delText") is not None
                     for run in paragraph.iter("{*}r")
                 )
-                label += LABEL_END + EMPTIED * is_emptied
+                label += LABEL_END + (EMPTIED if is_emptied else "")
                 paragraph.find("{*}pPr").addnext(text_run(paragraph, label))
             _unnumber(paragraph.find("{*}pPr"))
             # A field may number a part of the paragraph, from the same list.

@@ -164,9 +164,14 @@ class Page:
             imports = any("@import" in (each.text or "").lower() for each in root.iter("style"))
             linked = imports or root.xpath(SHEET) or "<?xml-stylesheet" in source
             drawn = root.xpath("boolean(//svg//text[normalize-space()])")
-            self.problems = [CONCEALED] * self._concealed + [DRAWN] * drawn
-            self.problems += [UNFETCHED] * bool(linked) + [SYMBOLS] * self._has_symbols
-            self.problems += [COMMENTS] * self._has_comments
+            found = {
+                CONCEALED: self._concealed,
+                DRAWN: drawn,
+                UNFETCHED: linked,
+                SYMBOLS: self._has_symbols,
+                COMMENTS: self._has_comments,
+            }
+            self.problems = [problem for problem, is_there in found.items() if is_there]
         self.text = "\n".join(self._lines)
 
     def reported(self) -> list[Found]:

@@ -15,7 +15,7 @@ ORDINAL_ENDINGS |= {"nine": "ninth", "y": "ieth", "": "th"}
 def ordinal(number: int, first: str) -> str:
     """`first` is how the list would write one: 1, 01, a, A, i or I."""
     if first not in ("a", "A", "i", "I") or not 0 < number < 4000:
-        return str(number).zfill(2 * (first == "01"))
+        return str(number).zfill(2 if first == "01" else 0)
     text = ""
     if first in "aA":
         text = chr(ord("a") + (number - 1) % 26) * ((number + 25) // 26)
@@ -32,7 +32,7 @@ def in_words(number: int, is_ordinal: bool) -> str:
         return str(number)
     hundreds, rest = divmod(number, 100)
     small = UNITS[rest] if rest < 20 else f"{TENS[rest // 10 - 2]}-{UNITS[rest % 10]}".rstrip("-")
-    text = (f"{UNITS[hundreds]} hundred " * bool(hundreds) + small).strip()
+    text = ((f"{UNITS[hundreds]} hundred " if hundreds else "") + small).strip()
     if is_ordinal:
         ending = next(each for each in ORDINAL_ENDINGS if text.endswith(each))
         return text.removesuffix(ending) + ORDINAL_ENDINGS[ending]

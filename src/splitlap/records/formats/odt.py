@@ -73,7 +73,8 @@ def _visit(element: Any, around: Properties, styles: dict[Any, Any], cleaned: Cl
     floats = tag in SHAPES + LINES and attributes.get("anchor-type", "as-char") != "as-char"
     if floats and look.get("wrap", "run-through") == "run-through":
         _refuse_cover(element, look, styles)
-        cleaned.problems += [LINED] * any(_is_line(each, styles) for each in element.iter("{*}*"))
+        if any(_is_line(each, styles) for each in element.iter("{*}*")):
+            cleaned.problems.append(LINED)
     switches = [child for child in element if str(child.tag).endswith("}hidden-paragraph")]
     if (
         (tag == "section" and attributes.get("display", "true") != "true")

@@ -183,7 +183,8 @@ def _page(document: Any, index: int, problems: list[str]) -> Page:
             words.append(Word("", left, right, bottom + (top - bottom) / 4, top - bottom))
     printed = pdf_layout.without_holes(words)
     words = without_balloons(printed)
-    problems += [COMMENTS] * (len(words) < len(printed))
+    if len(words) < len(printed):
+        problems.append(COMMENTS)
     _, bottom, _, top = _turn_box(frame, angle)
     lines_drawn = [_turn_box(box, angle) for box in marks.of_kind("line")]
     words = list(walled(words, lines_drawn))

@@ -104,7 +104,8 @@ def text(whole: list[Page], problems: Problems, on_pages: dict[str, list[str]]) 
     Fills `on_pages` with the passages that each page has a part in.
     """
     pages = _without_line_numbers(whole, problems)
-    problems += [(None, NUMBERED)] * (pages != whole)
+    if pages != whole:
+        problems.append((None, NUMBERED))
     sizes = Counter(round(word.size) for page in pages for word in page.words)
     usual = max(sizes, key=sizes.__getitem__, default=0)
     body: list[Line] = []
@@ -496,8 +497,8 @@ def _joined(above: str, below: str, seen: Container[str] = ()) -> str:
     if broken := re.search(r"(\w[\w-]*)[-\xad\u2010]$", above[-80:]):
         if above.endswith("\xad") or _is_one_word(broken[1], below, seen):
             return above[:-1]
-        return above + " " * bool(re.match(r"(and|or|to) ", below))  # "pre- and post-trial"
-    return above + " " * (not re.search(r"\S[\u2013\u2014/]$", above[-2:]))
+        return above + (" " if re.match(r"(and|or|to) ", below) else "")  # "pre- and post-trial"
+    return above + ("" if re.search(r"\S[\u2013\u2014/]$", above[-2:]) else " ")
 
 
 def _continues(above: Line, line: Line) -> bool:

@@ -253,7 +253,8 @@ def _aligned(
         end = _end(parted, at)
         words, below = [[word] for word in lines[at]], parted[at + 1 : at + NEAR]
         is_whole = len(parted[at]) == 1 and not lines[at][0].walls
-        doubts += [(at, UNPARTED)] * (is_whole and _heads_tightly(words, below))
+        if is_whole and _heads_tightly(words, below):
+            doubts.append((at, UNPARTED))
         # A wrapped cell's words are left to join the line above. A lone cross or sum is not.
         apart = list(enumerate(_unjoined(parted[at:end], list(map(_reach, parted[at]))), at))
         table = {n: parted[n] for n, row in apart if len(row) > 1 or _has_only_signs(lines[n])}
@@ -261,13 +262,15 @@ def _aligned(
         if len(table) > 1:
             # With no gutter beside it, a cell of several lines is not read by itself.
             is_tight = any(len(row) > len(parted[n]) > 1 for n, row in apart)
-            doubts += [(at, WRAPPED)] * (is_tight and max(table) - at >= len(table))
+            if is_tight and max(table) - at >= len(table):
+                doubts.append((at, WRAPPED))
             laid, needs_tabs = _placed(*table.values())
             for index, (placed, is_unheaded) in zip(table, laid, strict=True):
                 if not needs_tabs:
                     plain[index] = placed
                     continue
-                doubts += [(index, UNHEADED)] * is_unheaded
+                if is_unheaded:
+                    doubts.append((index, UNHEADED))
                 for n in range(index + 1, end) if is_tight else ():
                     if n in table or not (cell := _continued(placed, lines[n])):
                         break

@@ -245,7 +245,8 @@ def _shape(content: bytes, in_margin: bool, cleaned: Cleaned) -> Colour | None:
         if is_picture or not clear:
             refuse_cover(*sides, fill, behind)
         is_bare = clear and said.get(b"shapeType") not in (PICTURE, TEXT_BOX)
-        cleaned.problems += [LINED] * (is_bare or is_thin(*sides))
+        if is_bare or is_thin(*sides):
+            cleaned.problems.append(LINED)
     return fill
 
 

@@ -78,7 +78,7 @@ def _without_leaders(grey: Any, words: list[Placed]) -> Any:
     grey, paper = grey.copy(), np.median(grey[::9, ::9])
     for word, following in pairwise([*words, *words[-1:]]):
         is_level = abs(following.baseline - word.baseline) < word.size / 2
-        reach = word._replace(right=max(word.right, following.left * is_level))
+        reach = word._replace(right=max(word.right, following.left if is_level else 0))
         low, high = reach.cut_from(grey, 0.25, 0.15, 0), reach.cut_from(grey, 0.7, -0.25, 0)
         is_clear = np.pad((high > 0.75 * paper).all(0), 1)
         for start, end in np.flatnonzero(np.diff(is_clear)).reshape(-1, 2):

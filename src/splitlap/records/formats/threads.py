@@ -90,7 +90,8 @@ def _messages(text: str, to: str, doubts: list[Found], marked: bool) -> list[str
         if start[2] and not _are_headers(start[2], len(messages) > 1 and not messages[-1].strip()):
             messages[-1] += start[2]
         elif start[1] and not _is_attribution(start[0], to):
-            doubts += [("body", Unusable(INTRODUCED))] * (LEADS_IN in start[0])
+            if LEADS_IN in start[0]:
+                doubts.append(("body", Unusable(INTRODUCED)))
             messages[-1] += start[0]
         elif not (start[1] and marked):
             messages.append("")

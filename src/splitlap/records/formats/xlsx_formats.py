@@ -32,7 +32,7 @@ def shown(value: Any, number_format: str) -> str:
         if isinstance(value, datetime.timedelta) and value.days < 0:
             signed = ["".join(each) for each in sections[:2] if "@" not in each] or [""]
             above, below = (xlsx_dates.shown(-value, signed[at], _literal) for at in (0, -1))
-            return "-" * (above == below) + below
+            return ("-" if above == below else "") + below
         return xlsx_dates.shown(value, "".join(sections[0]), _literal)
     if isinstance(value, datetime.datetime) and value.time() == datetime.time():
         return value.date().isoformat()
@@ -76,7 +76,7 @@ def _number(value: float, sections: list[list[str]]) -> str:
         return plain
     # A section that is only red keeps its sign, since the colour is not learnt.
     is_marked = has_own and _frame(section) != _frame(sections[0])
-    return "-" * (value < 0 and not is_marked and bool(text)) + text
+    return ("-" if value < 0 and not is_marked and text else "") + text
 
 
 def _applies(section: list[str], value: float) -> bool:
@@ -94,7 +94,7 @@ def _fraction(size: Decimal, shape: re.Match[str]) -> str:
     said = f"{over}/{under}"
     # A reference's format, such as 0000/000, is a fraction's by mistake.
     if (shape["whole"] and (whole or not rest)) or (under == 1 and shape["under"][0] == "0"):
-        said = f"{whole}" + f" {rest}/{under}" * bool(rest)
+        said = f"{whole}" + (f" {rest}/{under}" if rest else "")
     around = shape.string[: shape.start()], shape.string[shape.end() :]
     return said.join("".join(map(_literal, TOKEN.findall(each))) for each in around).strip()
 
@@ -123,7 +123,7 @@ def _digits(size: Decimal, token: str) -> str:
     size = size.quantize(Decimal(1).scaleb(-len(places)), ROUND_HALF_UP, Context(MAX_PREC))
     before, _, after = (f"{size:,f}" if "," in whole else f"{size:f}").partition(".")
     after = after.rstrip("0").ljust(places.count("0"), "0")
-    return before.lstrip("0").zfill(whole.count("0")) + f".{after}" * bool(after)
+    return before.lstrip("0").zfill(whole.count("0")) + (f".{after}" if after else "")
 
 
 def _frame(section: list[str]) -> str:

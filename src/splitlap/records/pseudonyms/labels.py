@@ -153,7 +153,7 @@ def _at_risk(chats: Chats, find: Finder, study: Study) -> list[Answers]:
             )
             chief = max(own or standing or [""], key=lambda x: ("?" in x, asked[_wording(x)]))
             for value in VALUE.finditer(texts[2]):
-                ending = [f"What is the {value['field']}?"] * bool(value["field"])
+                ending = [f"What is the {value['field']}?"] if value["field"] else []
                 question = " ".join((own or standing) + ending)[-CONTEXT:]
                 yield sets[_wording(chief), value["field"]], value, digest, texts, question
 

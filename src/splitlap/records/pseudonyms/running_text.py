@@ -38,7 +38,7 @@ def running(text: str) -> Iterator[Lead]:
         for stretch in STRETCH.finditer(text, start, line.end()):
             is_joined = last in JOINS or stretch[0][0] in JOINS
             goes_on = not breaks or (breaks == "\n" and _wraps(above, said))
-            yield " " * (not is_joined) if goes_on else breaks, stretch.span()
+            yield ("" if is_joined else " ") if goes_on else breaks, stretch.span()
             last, breaks = stretch[0][-1], ";" if is_item else ""
         if line[0].strip() or not counted:  # a transcript may be double-spaced
             above, breaks = said, breaks + "\n"

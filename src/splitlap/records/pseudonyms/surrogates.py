@@ -210,7 +210,7 @@ class Surrogates:
             drawn = self._others.setdefault((Kind.BIRTH, key), str(self._choose(range(1, 13))))
             if match["month"]:
                 return _cased(calendar.month_name[int(drawn)], match[0])
-            return drawn.zfill(2 * bool(is_padded))
+            return drawn.zfill(2 if is_padded else 0)
 
         return DATE_PART.sub(part, original)
 
