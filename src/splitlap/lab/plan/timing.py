@@ -97,7 +97,6 @@ class Bench:
         with _pinned(self._cores):
             server = server_speed(base := Base(model, job), len(self._cores))
             lanes = count_lanes(model, trip_tokens(job) * base.width, self._server.wanted)
-            on_cpu = self._device == "cpu"
         return replace(self._server.scaled(server), lanes=lanes, box=None)
 
     def time(self, model: Path, job: Job, office_cores: Cores) -> Timing:
@@ -136,7 +135,8 @@ class Bench:
         costs = sizes.costs(learnt.size, lanes, len(weights) + len(client_weights))
         block_bytes = len(codec.encode_block(client_weights))
         news_share = Learnt(block.layout, job, with_a=False).layout.size / learnt.size
-        shares_process = self._device == "cpu" and sizes.values > NARROW_VALUES  # with the lanes
+        on_cpu = self._device == "cpu"
+        shares_process = on_cpu and sizes.values > NARROW_VALUES  # with the lanes
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
             costs,
