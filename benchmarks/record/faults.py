@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from random import Random
 
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
@@ -36,6 +37,10 @@ class Faults:
         """Returns when the time is up or the job has ended, and every node is back."""
         if "deaths" in self._features:
             return self._run_deaths(time.monotonic() + seconds)
+        if "joins" in self._features:
+            return self._run_joins(time.monotonic() + seconds)
+        if "laggard" in self._features:
+            return self._run_laggards()
         began, running = time.monotonic(), []
         gaps = (0.1, 1.2) if "storm" in self._features else (1, 4)
         with ThreadPoolExecutor(len(OFFICES) + len(SERVERS) + 1) as pool:
@@ -78,6 +83,40 @@ class Faults:
             wait_for(lambda before=before: self._newest_start()["generation"] > before, 45)
         for node in dead:
             cluster.start(node)
+
+    def _wait_for_start(self, test: Callable[[dict], bool], seconds: float) -> bool:
+        wait_for(lambda: test(self._newest_start()) or self._status().get("ending"), seconds)
+        return test(self._newest_start())
+
+    def _run_joins(self, deadline: float) -> None:
+        """Two deaths leave too few for a salvage, so the rollback goes behind the join."""
+        cluster, draw = self._cluster, self._draw
+        for count in cycle([1, 2]):
+            if time.monotonic() > deadline or self._status().get("ending"):
+                return
+            start = self._newest_start()
+            for node in (dead := draw.sample(start["members"], min(count, len(start["members"])))):
+                say("kill", node, start["members"], "handed on" * start["is_handed_on"])
+                cluster.kill(node)
+                cluster.note("fault", node=node, what="kill")
+            self._wait_for_start(lambda x, start=start: x["generation"] > start["generation"], 45)
+            for node in dead:
+                self._change_disk(node, draw.choice(["return", "wipe", "restore"]))
+                cluster.start(node)
+            self._wait_for_start(lambda x: len(x["members"]) == len(self._servers), 60)
+            time.sleep(draw.choice([0, 0, 0.5, 2]))
+
+    def _run_laggards(self) -> None:
+        """First a follower is slow until it sits out, and then the leader."""
+        for rank in -1, 0:
+            node = self._newest_start()["members"][rank]
+            (mark := self._cluster.folder / "tap" / f"{node}.slow").touch()
+            self._cluster.note("fault", node=node, what="laggard")
+            say("laggard", node)
+            has_left = self._wait_for_start(lambda x, node=node: node not in x["members"], 45)
+            say(node, "sits out" if has_left else "is still a member")
+            mark.unlink()
+            self._wait_for_start(lambda x, node=node: node in x["members"], 45)
 
     def _stop_and_resume(self) -> None:
         mode = "async" if "sync" in self._features else "sync"

@@ -26,6 +26,8 @@ FEATURES = {
     "five": "five servers",
     "large": "servers regroup as if checkpoints were large, so a join has none",
     "deaths": "only servers' deaths, some just after a join, and few planned checkpoints",
+    "joins": "as deaths, but one or two servers die at once after each join. Add large",
+    "laggard": "one server's passes take 20 times as long, twice, and nothing else fails",
     "sqlite": "SQLite for the registry, instead of etcd",
 }
 OFFICES = ("o0", "o1", "o2", "o3")
@@ -79,6 +81,7 @@ def job_keys(features: set[str], draw: Random) -> dict[str, object]:
         },
         "sync": {"train.mode": "sync", "train.window": draw.choice([1, 2])},
         "deaths": {"checkpoint.every_seconds": 600},
+        "joins": {"checkpoint.every_seconds": 600},
         "chats": {"train.chat_epochs": 2},
         "cuts": {"model.client_layers": 3, "model.cuts": cuts},
         "learns_a": {"model.client_layers": 3, "model.learns_a": True},

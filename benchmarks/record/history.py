@@ -83,7 +83,13 @@ def _check_resumptions(record: Record, findings: Findings) -> None:
         if has_crashed or not start["is_handed_on"]:
             is_saved = saved_at.get(fields["checkpoint"], inf) >= start["version"]
             findings.require(is_saved, "saved: resumed from unsaved work", generation, fields)
-    findings.counts["handed on"] = sum(x["is_handed_on"] for x in record.starts.values())
+    handed = {x: start for x, start in record.starts.items() if start["is_handed_on"]}
+    committed = {event["generation"] for event in record.logged("commit")}
+    findings.counts["handed on, and ended with no commit"] = len(handed.keys() - committed)
+    findings.counts["handed on, and undone"] = sum(
+        record.ends[x]["version"] < start["version"] for x, start in handed.items()
+    )
+    findings.counts["handed on"] = len(handed)
 
 
 def _trips(record: Record, traffic: Traffic, findings: Findings) -> list[Pass]:

@@ -3,7 +3,7 @@
 This is the only file that knows the product's insides. At an office it notes each decrypted
 message, the tokens behind each tensor 1, and each change of the weights. At a server it notes each
 generation's start, each close, each anchor, and what the optimizers were given and returned.
-It changes nothing, but for the one threshold that the feature `large` sets.
+It changes nothing, but for one threshold with `large`, and the time of passes with `laggard`.
 """
 
 import hashlib
@@ -26,6 +26,7 @@ from splitlap.cli.main import main
 
 FOLDER, NODE = Path("tap").absolute(), os.environ["RECORD_NODE"]
 UNNOTED = {"Load", "Probe", "Echo", "Want", "Arrive"}
+SLOWDOWN = 20
 CANARY = "Quaglietti"
 CANARY_IDS = [ord(letter) - 30 for letter in CANARY]  # as in texts.py, which is slow to import
 CANARIES = [CANARY.encode(), *(struct.pack(f"<{len(CANARY)}{x}", *CANARY_IDS) for x in "BHiq")]
@@ -151,6 +152,7 @@ def tap_server() -> None:
     from splitlap.learning.optimizer import BlockOptimizer
     from splitlap.learning.screening import ContributionScreen
     from splitlap.protocol import generation
+    from splitlap.server.lanes import Lane
     from splitlap.server.member import Member
 
     if os.environ["RECORD_LARGE"]:
@@ -220,6 +222,14 @@ def tap_server() -> None:
         if share != 1:
             put("Shortened", office=office, seqs=plain(seqs), share=share)
         return share
+
+    @around(Lane, "run")
+    def run(original, *given):
+        done = original(*given)
+        if (FOLDER / f"{NODE}.slow").exists():
+            time.sleep((SLOWDOWN - 1) * done.seconds)
+            done.seconds *= SLOWDOWN
+        return done
 
     @around(os, "execv")
     def start_again(original, program, words):

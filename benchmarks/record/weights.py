@@ -4,6 +4,8 @@
    generation must start from those, and the export must be those.
 2. Each sum that an optimizer was given must be that of the history's trips and anchors, each once,
    as stock transformers computes them on the rebuilt weights that the logged lag names.
+3. No other lag may explain the servers' sum far better. Where the weights move slowly, a wrong lag
+   changes a sum by less than the tolerance, though by far more than rounding.
 """
 
 import re
@@ -22,6 +24,8 @@ TOLERANCE = 0.3  # of the shortest gradient in a sum
 # A gradient that is shorter than these shares may be lost in fp32's rounding, and is counted so.
 OF_LONGEST, OF_SUM = 3e-3, 1e-4
 ROUNDING = 0.01  # of the shortest step, between weights that should be the same
+NOISE = 1e-5  # of a sum's length: an error that fp32 explains
+BETTER_FIT = 0.5  # of the error, that another lag may not remove
 KEPT_VERSIONS = 8
 
 
@@ -46,6 +50,7 @@ class Sum:
     total: Tensors = field(default_factory=dict)
     lengths: list[float] = field(default_factory=list)
     tokens: dict[int, list[int]] = field(default_factory=dict)  # of each gradient, by layer
+    error: Tensors = field(default_factory=dict)  # what the optimizer was given, less the total
 
     def add(self, gradient: Tensors, tokens: int) -> None:
         for layer in set(map(layer_of, gradient)):
@@ -130,6 +135,7 @@ class Replay:
                 self._take(each, for_passes[version - each.lag], start["job"], passes)
             if step := self._step("server", generation, version, passes):
                 self._server = plus(before, step)
+                self._require_lags(joining, for_passes, start, passes)
             elif any(x.joins_server and not x.anchor and tokens_of(x.text) for x in joining):
                 self._findings.require(False, "complete: a version with no step", close)
             if close["merge"]:
@@ -140,18 +146,49 @@ class Replay:
             for_passes[version + 1] = server | self._shared[self._merges - close["trails"]]
             for_passes.pop(version - KEPT_VERSIONS, None)
 
+    def _require_lags(
+        self, joining: list[Pass], for_passes: dict[int, Tensors], start: dict, wanted: Sum
+    ) -> None:
+        """Gives each pass in turn the lag that fits best, and sees how much error that removes."""
+        error, moved = wanted.error, []
+        if length(error) <= NOISE * length(wanted.total):
+            return
+        self._findings.counts["sums tried with other lags"] += 1
+        for each in (x for x in joining if x.joins_server):
+            others = {}
+            for lag in range(start["max_lag"] + 2):
+                if weights := for_passes.get(each.version - lag):
+                    others[lag] = self._for_server(each, self._of(each, weights, start["job"])[1])
+            errors = {x: plus(plus(error, others[each.lag]), others[x], -1) for x in others}
+            error = errors[best := min(errors, key=lambda x, errors=errors: length(errors[x]))]
+            moved += [(each.office, each.lag, best)] * (best != each.lag)
+        left, where = length(error) / length(wanted.error), joining[0]
+        case = f"server-{where.generation}-{where.version}", left, moved
+        self._findings.require(left > BETTER_FIT, "fresh: other lags fit a sum better", *case)
+
+    def _cut_of(self, each: Pass) -> int:
+        return 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
+
+    def _of(self, each: Pass, weights: Tensors, job: dict) -> tuple[Tensors, Tensors]:
+        """Returns a pass's plain and emphasised gradient."""
+        if not (each.anchor and self._frozen):
+            own = self._shared[each.text["block"][1]]
+            weights = weights | self._layers(own, 0, self._cut_of(each))
+        target = each.anchor and self._read(f"target-{each.anchor['target']}")
+        return self._stock.gradients(each.text, weights, emphases(each.text, job), target)
+
+    def _for_server(self, each: Pass, gradient: Tensors) -> Tensors:
+        weight = each.anchor["weight"] if each.anchor else 1
+        return scaled(self._layers(gradient, self._cut, None), weight)
+
     def _take(self, each: Pass, weights: Tensors, job: dict, server: Sum) -> None:
         """Adds one pass to its version, and to the merges that its parts join."""
-        own = 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
-        if not (each.anchor and self._frozen):
-            weights = weights | self._layers(self._shared[each.text["block"][1]], 0, own)
-        target = each.anchor and self._read(f"target-{each.anchor['target']}")
-        emphasis, tokens = emphases(each.text, job), tokens_of(each.text)
-        plain, emphasised = self._stock.gradients(each.text, weights, emphasis, target)
+        own, emphasis, tokens = self._cut_of(each), emphases(each.text, job), tokens_of(each.text)
+        plain, emphasised = self._of(each, weights, job)
         self._findings.counts["gradients recomputed"] += 1
         if each.joins_server:
             weight = each.anchor["weight"] if each.anchor else 1
-            server.add(scaled(self._layers(emphasised, self._cut, None), weight), tokens)
+            server.add(self._for_server(each, emphasised), tokens)
             served = self._evened(self._layers(emphasised, own, self._cut))
             self._by_merge[self._merges + 1].append(
                 (scaled(served, weight / max(emphasis)), tokens)
@@ -217,7 +254,8 @@ class Replay:
     def _require_sum(self, given: Tensors, wanted: Sum, side: str, where: str) -> None:
         lengths = wanted.lengths or [1e-9]
         unit = max(min(lengths), OF_LONGEST * max(lengths), OF_SUM * length(wanted.total))
-        off = length(plus(given, wanted.total, -1)) / unit
+        wanted.error = plus(given, wanted.total, -1)
+        off = length(wanted.error) / unit
         self._findings.counts["gradients too short to see"] += sum(
             each < TOLERANCE * unit for each in lengths
         )
