@@ -5,7 +5,6 @@ import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
 from random import Random
 
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
@@ -38,7 +37,7 @@ class Faults:
         if "deaths" in self._features:
             return self._run_deaths(time.monotonic() + seconds)
         if "joins" in self._features:
-            return self._run_joins(time.monotonic() + seconds)
+            return self._run_joins()
         if "laggard" in self._features:
             return self._run_laggards()
         began, running = time.monotonic(), []
@@ -88,23 +87,30 @@ class Faults:
         wait_for(lambda: test(self._newest_start()) or self._status().get("ending"), seconds)
         return test(self._newest_start())
 
-    def _run_joins(self, deadline: float) -> None:
-        """Two deaths leave too few for a salvage, so the rollback goes behind the join."""
+    def _run_joins(self) -> None:
+        """Members stop at their first step after a join, so that no commit comes before they die.
+
+        One death leaves enough of four for a salvage. After two, a rollback goes behind the join.
+        """
         cluster, draw = self._cluster, self._draw
-        for count in cycle([1, 2]):
-            if time.monotonic() > deadline or self._status().get("ending"):
-                return
+        doomed = [draw.choice(self._servers)]
+        for count in [*draw.sample([1, 2], 2), 0]:
             start = self._newest_start()
-            for node in (dead := draw.sample(start["members"], min(count, len(start["members"])))):
+            for node in (dead := doomed):
                 say("kill", node, start["members"], "handed on" * start["is_handed_on"])
                 cluster.kill(node)
                 cluster.note("fault", node=node, what="kill")
+                (cluster.folder / "tap" / f"{node}.doomed").unlink(missing_ok=True)
             self._wait_for_start(lambda x, start=start: x["generation"] > start["generation"], 45)
+            alive = [x for x in self._servers if x not in dead]
+            for node in (doomed := draw.sample(alive, min(count, len(alive)))):
+                (cluster.folder / "tap" / f"{node}.doomed").touch()
             for node in dead:
                 self._change_disk(node, draw.choice(["return", "wipe", "restore"]))
                 cluster.start(node)
-            self._wait_for_start(lambda x: len(x["members"]) == len(self._servers), 60)
-            time.sleep(draw.choice([0, 0, 0.5, 2]))
+            if doomed:
+                self._wait_for_start(lambda x: x["is_handed_on"], 60)
+                time.sleep(draw.choice([0.5, 2]))
 
     def _run_laggards(self) -> None:
         """First a follower is slow until it sits out, and then the leader."""

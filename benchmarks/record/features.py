@@ -26,7 +26,7 @@ FEATURES = {
     "five": "five servers",
     "large": "servers regroup as if checkpoints were large, so a join has none",
     "deaths": "only servers' deaths, some just after a join, and few planned checkpoints",
-    "joins": "as deaths, but one or two servers die at once after each join. Add large",
+    "joins": "only deaths of one or two servers, between a join and its commit. Add large",
     "laggard": "one server's passes take 20 times as long, twice, and nothing else fails",
     "sqlite": "SQLite for the registry, instead of etcd",
 }

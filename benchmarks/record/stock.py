@@ -26,20 +26,17 @@ class Piece(NamedTuple):
     labels: list[int]
     is_chat: bool
     rating: float | None  # what its office multiplied it by, if it is feedback
-    is_held: bool  # to the starting model: a bad answer with no partner
 
 
 def pieces(text: dict) -> Iterator[Piece]:
-    ratings, before = iter(text.get("weights") or ()), None
+    ratings = iter(text.get("weights") or ())
     for row, opens in enumerate(text["opens"]):
         edges = sorted({0, len(opens), *(at for at, does in enumerate(opens) if does)})
         for first, end in pairwise(edges):
             span, is_chat = slice(first, end), bool(opens[first])
             rating = next(ratings, None) if is_chat else None
-            is_held = rating is not None and rating < 0 and before != -rating
             inputs, labels = text["inputs"][row][span], text["labels"][row][span]
-            yield Piece(row, span, inputs, labels, is_chat, rating, is_held)
-            before = rating
+            yield Piece(row, span, inputs, labels, is_chat, rating)
 
 
 def emphases(text: dict, job: dict) -> list[float]:
@@ -85,8 +82,9 @@ class Stock:
         if target is not None:
             return towards(self._model.get_output_embeddings()(target[piece.row, piece.span]))
         loss = cross_entropy(logits, labels[learnt], reduction="sum")
-        loss = loss if piece.rating is None else piece.rating * loss
-        return loss + towards(self._logits(piece, self._start)) if piece.is_held else loss
+        if piece.rating is None:
+            return loss
+        return piece.rating * loss + towards(self._logits(piece, self._start))  # the hold
 
     def gradients(
         self, text: dict, weights: Tensors, emphasis: list[float], target: Tensor | None

@@ -3,13 +3,14 @@
 This is the only file that knows the product's insides. At an office it notes each decrypted
 message, the tokens behind each tensor 1, and each change of the weights. At a server it notes each
 generation's start, each close, each anchor, and what the optimizers were given and returned.
-It changes nothing, but for one threshold with `large`, and the time of passes with `laggard`.
+It changes nothing, but for one threshold with `large`, and the faults of `laggard` and `joins`.
 """
 
 import hashlib
 import itertools
 import json
 import os
+import signal
 import struct
 import sys
 import threading
@@ -174,11 +175,15 @@ def tap_server() -> None:
         bounds = {"bound": train.bound, "max_lag": train.lag_bound}
         place = {"checkpoint": record.number, **member.closed}
         place["members"] = list(order.members)  # the first leads
-        place["is_handed_on"] = bool(order.salvage and order.salvage.is_planned)
+        place["is_handed_on"] = member.is_handed_on = bool(
+            order.salvage and order.salvage.is_planned
+        )
         put("Start", generation=order.generation, job=job, **bounds, **place)
 
     @around(Member, "_step")
     def close(original, member, step):
+        if member.is_handed_on and (FOLDER / f"{NODE}.doomed").exists():
+            signal.raise_signal(signal.SIGSTOP)
         original(member, step)
         fields = {"merge": step.close.merge, "trails": member._served_ages[0]}
         fields["predicts"] = bool(member.shard.pipeline.max_lag)

@@ -16,7 +16,7 @@ import torch
 from safetensors.torch import load_file
 
 from benchmarks.record.history import History, Pass
-from benchmarks.record.lines import tokens_of
+from benchmarks.record.lines import marks_of, tokens_of
 from benchmarks.record.record import Findings, Record
 from benchmarks.record.stock import Stock, Tensors, emphases
 
@@ -25,7 +25,7 @@ TOLERANCE = 0.3  # of the shortest gradient in a sum
 OF_LONGEST, OF_SUM = 3e-3, 1e-4
 ROUNDING = 0.01  # of the shortest step, between weights that should be the same
 NOISE = 1e-5  # of a sum's length: an error that fp32 explains
-BETTER_FIT = 0.5  # of the error, that another lag may not remove
+BETTER_FIT = 0.5  # of that error, which other lags must leave
 KEPT_VERSIONS = 8
 
 
@@ -43,6 +43,10 @@ def plus(first: Tensors, second: Tensors, times: float = 1) -> Tensors:
 
 def scaled(tensors: Tensors, times: float) -> Tensors:
     return plus({}, tensors, times)
+
+
+def flat(tensors: Tensors, names: list[str]) -> torch.Tensor:
+    return torch.cat([tensors[name].flatten() for name in names]).double()
 
 
 @dataclass
@@ -149,22 +153,21 @@ class Replay:
     def _require_lags(
         self, joining: list[Pass], for_passes: dict[int, Tensors], start: dict, wanted: Sum
     ) -> None:
-        """Gives each pass in turn the lag that fits best, and sees how much error that removes."""
-        error, moved = wanted.error, []
-        if length(error) <= NOISE * length(wanted.total):
+        """Fits a sum's error by what other lags would change, which rounding is nothing like."""
+        if length(wanted.error) <= NOISE * length(wanted.total):
             return
         self._findings.counts["sums tried with other lags"] += 1
+        names, changes, version = sorted(wanted.error), [], joining[0].version
+        lags = [x for x in range(start["max_lag"] + 2) if version - x in for_passes]
         for each in (x for x in joining if x.joins_server):
-            others = {}
-            for lag in range(start["max_lag"] + 2):
-                if weights := for_passes.get(each.version - lag):
-                    others[lag] = self._for_server(each, self._of(each, weights, start["job"])[1])
-            errors = {x: plus(plus(error, others[each.lag]), others[x], -1) for x in others}
-            error = errors[best := min(errors, key=lambda x, errors=errors: length(errors[x]))]
-            moved += [(each.office, each.lag, best)] * (best != each.lag)
-        left, where = length(error) / length(wanted.error), joining[0]
-        case = f"server-{where.generation}-{where.version}", left, moved
-        self._findings.require(left > BETTER_FIT, "fresh: other lags fit a sum better", *case)
+            found = {x: self._of(each, for_passes[version - x], start["job"])[1] for x in lags}
+            own = flat(found[each.lag], names)
+            changes += [flat(gradient, names) - own for gradient in found.values()]
+        error, basis = flat(wanted.error, names)[:, None], torch.stack(changes, 1)
+        fit = basis @ torch.linalg.lstsq(basis, error, driver="gelsd").solution
+        left = float((error - fit).norm() / error.norm())
+        where = f"server-{start['generation']}-{version}"
+        self._findings.require(left > BETTER_FIT, "fresh: other lags fit a sum better", where, left)
 
     def _cut_of(self, each: Pass) -> int:
         return 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
@@ -177,10 +180,6 @@ class Replay:
         target = each.anchor and self._read(f"target-{each.anchor['target']}")
         return self._stock.gradients(each.text, weights, emphases(each.text, job), target)
 
-    def _for_server(self, each: Pass, gradient: Tensors) -> Tensors:
-        weight = each.anchor["weight"] if each.anchor else 1
-        return scaled(self._layers(gradient, self._cut, None), weight)
-
     def _take(self, each: Pass, weights: Tensors, job: dict, server: Sum) -> None:
         """Adds one pass to its version, and to the merges that its parts join."""
         own, emphasis, tokens = self._cut_of(each), emphases(each.text, job), tokens_of(each.text)
@@ -188,7 +187,10 @@ class Replay:
         self._findings.counts["gradients recomputed"] += 1
         if each.joins_server:
             weight = each.anchor["weight"] if each.anchor else 1
-            server.add(self._for_server(each, emphasised), tokens)
+            server.add(scaled(self._layers(emphasised, self._cut, None), weight), tokens)
+            kinds = self._record.end["texts"][each.office]["kinds"]
+            if any(kinds[str(mark)] == "chat" for mark in marks_of(each.text)):  # not feedback
+                weight = min(1, weight)  # in a merge, a chat's anchor is at most a trip
             served = self._evened(self._layers(emphasised, own, self._cut))
             self._by_merge[self._merges + 1].append(
                 (scaled(served, weight / max(emphasis)), tokens)
