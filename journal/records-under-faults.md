@@ -20,7 +20,7 @@ faults differ between runs. `tap.py` alone wraps the product's insides: mend it 
 | promise | check |
 |---|---|
 | once | Each micro-batch is once in each block, by the logs, by what its office was told, and by the last ledger. Each line of text has a token of its own, and is learnt no more often than its epochs. **Each sum that an optimizer was given is recomputed** by stock transformers, from the surviving trips and anchors. So is the sum that waits in the last checkpoint. |
-| fresh | Ages within K at the server, by the office's own changes of weights, and in merges. Lags within the age and `max_lag`, for anchors too. Gradients are recomputed on the weights that the logged lag names, so a wrong lag shows. |
+| fresh | Ages within K at the server, by the office's own changes of weights, and in merges. Lags within the age and `max_lag`, for anchors too. Gradients are recomputed on the weights that the logged lag names, and no other lags may fit a sum's error. |
 | saved | The weights are rebuilt from the surviving steps alone. Every server starts every generation from those, and the export equals them. Nothing that an office or `status` called saved is ever missing later, and no client half lacks its server half. After a server's death, offices are welcomed only to a committed step. A regrouping that keeps every member undoes nothing. |
 | private | A planted word and its token ids are in no decrypted message of an office. Neither that word, nor samples of activations, anchors and contributions, are on a server's disk. Excluded text is not sent. |
 | accepted | No trip, anchor or contribution without credit, nor a trip over the window. One ending for each trip on a live session. No drop as stale within K. Logged peaks within the budget. |
@@ -84,7 +84,31 @@ Seed 11 was lost to a mistake in the set-up.
 - **With rounds, a fifth of the client halves ended in no weight,** as in seed 3.
 
 No rollback went behind a join without a checkpoint, since a commit followed each before any death.
-`--doctor` found 26 of 27 forgeries of seed 17. It missed a denied lag, so a wrong lag may not show.
+`--doctor` found 26 of 27 forgeries of seed 17. It missed a denied lag: see below.
+
+### Deaths after joins, slow servers, and wrong lags
+
+Seeds 17 to 19 ran on 49b71b71, 20 on 8d50593f, and the rest on cf51eb09. With `joins`, members stop
+at their first step after a join without a checkpoint, and are killed there. In seed 17 they did not
+stop yet, and the commit came first, after 0.3 s. Seeds 21 and 22 were ended early to mend that.
+
+| seed | features | K | faults | generations | salvages, rollbacks | saved | anchors | worst sum, in gradients: server, shared | result |
+|---|---|---|---|---|---|---|---|---|---|
+| 17 | joins large | 4 | 3 | 4 | 1, 1 | 1,256 | 0 | 0.000, 0.000 | Held |
+| 18 | sync large | 0 | 24 | 9 | 6, 0 | 1,256 | 72 | 0.001, 0.006 | Held |
+| 19 | chats feedback | 10 | 28 | 21 | 7, 3 | 1,978 | 665 | 0.003, 0.022 | Held once the checker knew two new rules, with 436 left waiting |
+| 20 | laggard large long | 4 | 2 | 5 | 0, 0 | 3,750 | 0 | 0.000, 0.000 | Held. A follower and then the leader sat out within 5 s, and came back. Nothing was undone |
+| 23 | joins large | 2 | 4 | 5 | 1, 1 | 1,256 | 2 | 0.001, 0.009 | Held, with a rollback behind a join |
+| 24 | sync joins large | 0 | 4 | 7 | 2, 1 | 1,256 | 0 | 0.000, 0.000 | Held, with one join salvaged and one rolled back |
+
+- **The sums' tolerance hid wrong lags, so the earlier runs do not show that logged lags are true.**
+  With every lag of seed 17 denied, it noticed 1 of 286 versions: the median sum was off by 0.03 of a
+  gradient. Now an error above 0.00001 of a server's sum is fitted by what other lags would change,
+  and that may not remove half of it. This notices all 286, and no other version.
+- **Seed 19 first failed on 119 sums.** Every rated answer is now held to the starting model, and a
+  chat's anchor has at most a trip's weight in a merge. The checker follows both, with the same tolerance.
+
+`--doctor` found 27 of 27 forgeries of seed 17, 30 of 30 of seed 18, and 33 of 33 of seed 19.
 
 ## What the record cannot see
 
