@@ -26,6 +26,7 @@ OF_LONGEST, OF_SUM = 3e-3, 1e-4
 ROUNDING = 0.01  # of the shortest step, between weights that should be the same
 NOISE = 1e-5  # of a sum's length: an error that fp32 explains
 BETTER_FIT = 0.5  # of that error, which other lags must leave
+LEAST_SHARE = 0.1  # of what another lag changes. A wrong lag takes 1, and rounding under 0.001
 KEPT_VERSIONS = 8
 
 
@@ -153,7 +154,7 @@ class Replay:
     def _require_lags(
         self, joining: list[Pass], for_passes: dict[int, Tensors], start: dict, wanted: Sum
     ) -> None:
-        """Fits a sum's error by what other lags would change, which rounding is nothing like."""
+        """Fits a sum's error by what other lags would change."""
         if length(wanted.error) <= NOISE * length(wanted.total):
             return
         self._findings.counts["sums tried with other lags"] += 1
@@ -164,10 +165,11 @@ class Replay:
             own = flat(found[each.lag], names)
             changes += [flat(gradient, names) - own for gradient in found.values()]
         error, basis = flat(wanted.error, names)[:, None], torch.stack(changes, 1)
-        fit = basis @ torch.linalg.lstsq(basis, error, driver="gelsd").solution
-        left = float((error - fit).norm() / error.norm())
-        where = f"server-{start['generation']}-{version}"
-        self._findings.require(left > BETTER_FIT, "fresh: other lags fit a sum better", where, left)
+        shares = torch.linalg.lstsq(basis, error, driver="gelsd").solution
+        left, most = float((error - basis @ shares).norm() / error.norm()), shares.abs().max()
+        case = f"server-{start['generation']}-{version}", left, float(most)
+        holds = left > BETTER_FIT or most < LEAST_SHARE
+        self._findings.require(holds, "fresh: other lags fit a sum better", *case)
 
     def _cut_of(self, each: Pass) -> int:
         return 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
