@@ -100,11 +100,17 @@ stop yet, and the commit came first, after 0.3 s. Seeds 21 and 22 were ended ear
 | 20 | laggard large long | 4 | 2 | 5 | 0, 0 | 3,750 | 0 | 0.000, 0.000 | Held. A follower and then the leader sat out within 5 s, and came back. Nothing was undone |
 | 23 | joins large | 2 | 4 | 5 | 1, 1 | 1,256 | 2 | 0.001, 0.009 | Held, with a rollback behind a join |
 | 24 | sync joins large | 0 | 4 | 7 | 2, 1 | 1,256 | 0 | 0.000, 0.000 | Held, with one join salvaged and one rolled back |
+| 25 | chats feedback large | 2 | 34 | 22 | 3, 2 | 1,943 | 808 | 0.001, 0.006 | Held, with 424 left waiting |
+| 26 | joins large three | 10 | 4 | 5 | 0, 2 | 1,256 | 4 | 0.002, 0.020 | **One office's contribution was on the servers' disks.** The rest held. No join was without a checkpoint |
 
+- **A waiting sum can be a single office's.** In seed 26 the last checkpoint's was one contribution of
+  five micro-batches, and the sampled bytes of its payload were in all three copies.
 - **The sums' tolerance hid wrong lags, so the earlier runs do not show that logged lags are true.**
   With every lag of seed 17 denied, it noticed 1 of 286 versions: the median sum was off by 0.03 of a
   gradient. Now an error above 0.00001 of a server's sum is fitted by what other lags would change,
-  and that may not remove half of it. This notices all 286, and no other version.
+  and that may not remove half of it. This noticed all 286, and no other version.
+  It also fitted rounding in nine sums of seeds 25 and 26, by under 0.001 of a change in seed 26, so the
+  fit must now take a tenth of one. Both then passed it, and all 149 denials in seed 26 were noticed.
 - **Seed 19 first failed on 119 sums.** Every rated answer is now held to the starting model, and a
   chat's anchor has at most a trip's weight in a merge. The checker follows both, with the same tolerance.
 
