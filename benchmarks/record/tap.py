@@ -3,13 +3,14 @@
 This is the only file that knows the product's insides. At an office it notes each decrypted
 message, the tokens behind each tensor 1, and each change of the weights. At a server it notes each
 generation's start, each close, each anchor, and what the optimizers were given and returned.
-It changes nothing, but for the one threshold that the feature `large` sets.
+It changes nothing, but for one threshold with `large`, and the faults of `laggard` and `joins`.
 """
 
 import hashlib
 import itertools
 import json
 import os
+import signal
 import struct
 import sys
 import threading
@@ -26,6 +27,7 @@ from splitlap.cli.main import main
 
 FOLDER, NODE = Path("tap").absolute(), os.environ["RECORD_NODE"]
 UNNOTED = {"Load", "Probe", "Echo", "Want", "Arrive"}
+SLOWDOWN = 20
 CANARY = "Quaglietti"
 CANARY_IDS = [ord(letter) - 30 for letter in CANARY]  # as in texts.py, which is slow to import
 CANARIES = [CANARY.encode(), *(struct.pack(f"<{len(CANARY)}{x}", *CANARY_IDS) for x in "BHiq")]
@@ -151,6 +153,7 @@ def tap_server() -> None:
     from splitlap.learning.optimizer import BlockOptimizer
     from splitlap.learning.screening import ContributionScreen
     from splitlap.protocol import generation
+    from splitlap.server.lanes import Lane
     from splitlap.server.member import Member
 
     if os.environ["RECORD_LARGE"]:
@@ -172,11 +175,15 @@ def tap_server() -> None:
         bounds = {"bound": train.bound, "max_lag": train.lag_bound}
         place = {"checkpoint": record.number, **member.closed}
         place["members"] = list(order.members)  # the first leads
-        place["is_handed_on"] = bool(order.salvage and order.salvage.is_planned)
+        place["is_handed_on"] = member.is_handed_on = bool(
+            order.salvage and order.salvage.is_planned
+        )
         put("Start", generation=order.generation, job=job, **bounds, **place)
 
     @around(Member, "_step")
     def close(original, member, step):
+        if member.is_handed_on and (FOLDER / f"{NODE}.doomed").exists():
+            signal.raise_signal(signal.SIGSTOP)
         original(member, step)
         fields = {"merge": step.close.merge, "trails": member._served_ages[0]}
         fields["predicts"] = bool(member.shard.pipeline.max_lag)
@@ -220,6 +227,14 @@ def tap_server() -> None:
         if share != 1:
             put("Shortened", office=office, seqs=plain(seqs), share=share)
         return share
+
+    @around(Lane, "run")
+    def run(original, *given):
+        done = original(*given)
+        if (FOLDER / f"{NODE}.slow").exists():
+            time.sleep((SLOWDOWN - 1) * done.seconds)
+            done.seconds *= SLOWDOWN
+        return done
 
     @around(os, "execv")
     def start_again(original, program, words):

@@ -4,6 +4,8 @@
    generation must start from those, and the export must be those.
 2. Each sum that an optimizer was given must be that of the history's trips and anchors, each once,
    as stock transformers computes them on the rebuilt weights that the logged lag names.
+3. No other lag may explain the servers' sum far better. Where the weights move slowly, a wrong lag
+   changes a sum by less than the tolerance, though by far more than rounding.
 """
 
 import re
@@ -14,7 +16,7 @@ import torch
 from safetensors.torch import load_file
 
 from benchmarks.record.history import History, Pass
-from benchmarks.record.lines import tokens_of
+from benchmarks.record.lines import marks_of, tokens_of
 from benchmarks.record.record import Findings, Record
 from benchmarks.record.stock import Stock, Tensors, emphases
 
@@ -22,6 +24,9 @@ TOLERANCE = 0.3  # of the shortest gradient in a sum
 # A gradient that is shorter than these shares may be lost in fp32's rounding, and is counted so.
 OF_LONGEST, OF_SUM = 3e-3, 1e-4
 ROUNDING = 0.01  # of the shortest step, between weights that should be the same
+NOISE = 1e-5  # of a sum's length: an error that fp32 explains
+BETTER_FIT = 0.5  # of that error, which other lags must leave
+LEAST_SHARE = 0.1  # of what another lag changes. A wrong lag takes 1, and rounding under 0.001
 KEPT_VERSIONS = 8
 
 
@@ -41,11 +46,16 @@ def scaled(tensors: Tensors, times: float) -> Tensors:
     return plus({}, tensors, times)
 
 
+def flat(tensors: Tensors, names: list[str]) -> torch.Tensor:
+    return torch.cat([tensors[name].flatten() for name in names]).double()
+
+
 @dataclass
 class Sum:
     total: Tensors = field(default_factory=dict)
     lengths: list[float] = field(default_factory=list)
     tokens: dict[int, list[int]] = field(default_factory=dict)  # of each gradient, by layer
+    error: Tensors = field(default_factory=dict)  # what the optimizer was given, less the total
 
     def add(self, gradient: Tensors, tokens: int) -> None:
         for layer in set(map(layer_of, gradient)):
@@ -130,6 +140,7 @@ class Replay:
                 self._take(each, for_passes[version - each.lag], start["job"], passes)
             if step := self._step("server", generation, version, passes):
                 self._server = plus(before, step)
+                self._require_lags(joining, for_passes, start, passes)
             elif any(x.joins_server and not x.anchor and tokens_of(x.text) for x in joining):
                 self._findings.require(False, "complete: a version with no step", close)
             if close["merge"]:
@@ -140,18 +151,48 @@ class Replay:
             for_passes[version + 1] = server | self._shared[self._merges - close["trails"]]
             for_passes.pop(version - KEPT_VERSIONS, None)
 
+    def _require_lags(
+        self, joining: list[Pass], for_passes: dict[int, Tensors], start: dict, wanted: Sum
+    ) -> None:
+        """Fits a sum's error by what other lags would change."""
+        if length(wanted.error) <= NOISE * length(wanted.total):
+            return
+        self._findings.counts["sums tried with other lags"] += 1
+        names, changes, version = sorted(wanted.error), [], joining[0].version
+        lags = [x for x in range(start["max_lag"] + 2) if version - x in for_passes]
+        for each in (x for x in joining if x.joins_server):
+            found = {x: self._of(each, for_passes[version - x], start["job"])[1] for x in lags}
+            own = flat(found[each.lag], names)
+            changes += [flat(gradient, names) - own for gradient in found.values()]
+        error, basis = flat(wanted.error, names)[:, None], torch.stack(changes, 1)
+        shares = torch.linalg.lstsq(basis, error, driver="gelsd").solution
+        left, most = float((error - basis @ shares).norm() / error.norm()), shares.abs().max()
+        case = f"server-{start['generation']}-{version}", left, float(most)
+        holds = left > BETTER_FIT or most < LEAST_SHARE
+        self._findings.require(holds, "fresh: other lags fit a sum better", *case)
+
+    def _cut_of(self, each: Pass) -> int:
+        return 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
+
+    def _of(self, each: Pass, weights: Tensors, job: dict) -> tuple[Tensors, Tensors]:
+        """Returns a pass's plain and emphasised gradient."""
+        if not (each.anchor and self._frozen):
+            own = self._shared[each.text["block"][1]]
+            weights = weights | self._layers(own, 0, self._cut_of(each))
+        target = each.anchor and self._read(f"target-{each.anchor['target']}")
+        return self._stock.gradients(each.text, weights, emphases(each.text, job), target)
+
     def _take(self, each: Pass, weights: Tensors, job: dict, server: Sum) -> None:
         """Adds one pass to its version, and to the merges that its parts join."""
-        own = 1 if each.anchor and self._frozen else self._cuts.get(each.office, self._cut)
-        if not (each.anchor and self._frozen):
-            weights = weights | self._layers(self._shared[each.text["block"][1]], 0, own)
-        target = each.anchor and self._read(f"target-{each.anchor['target']}")
-        emphasis, tokens = emphases(each.text, job), tokens_of(each.text)
-        plain, emphasised = self._stock.gradients(each.text, weights, emphasis, target)
+        own, emphasis, tokens = self._cut_of(each), emphases(each.text, job), tokens_of(each.text)
+        plain, emphasised = self._of(each, weights, job)
         self._findings.counts["gradients recomputed"] += 1
         if each.joins_server:
             weight = each.anchor["weight"] if each.anchor else 1
             server.add(scaled(self._layers(emphasised, self._cut, None), weight), tokens)
+            kinds = self._record.end["texts"][each.office]["kinds"]
+            if any(kinds[str(mark)] == "chat" for mark in marks_of(each.text)):  # not feedback
+                weight = min(1, weight)  # in a merge, a chat's anchor is at most a trip
             served = self._evened(self._layers(emphasised, own, self._cut))
             self._by_merge[self._merges + 1].append(
                 (scaled(served, weight / max(emphasis)), tokens)
@@ -217,7 +258,8 @@ class Replay:
     def _require_sum(self, given: Tensors, wanted: Sum, side: str, where: str) -> None:
         lengths = wanted.lengths or [1e-9]
         unit = max(min(lengths), OF_LONGEST * max(lengths), OF_SUM * length(wanted.total))
-        off = length(plus(given, wanted.total, -1)) / unit
+        wanted.error = plus(given, wanted.total, -1)
+        off = length(wanted.error) / unit
         self._findings.counts["gradients too short to see"] += sum(
             each < TOLERANCE * unit for each in lengths
         )
