@@ -344,3 +344,16 @@ A tester who wrote none of these read `git diff 37dc5a19 ba080515`. The shifts' 
 | simulator/server `_checked` | "Undone work came back" also allows the last generation's own start. It writes the `salvage` line into each old member's log itself | as strict for the first, which a salvage that outlasts a death needs. The simulated audit cannot notice that real line's loss |
 | simulator/member `_merged` | Unchanged in this: a merge always has its tensors | a gap: the real `_at_merge` can return None, which is how the rollback on a join to two members got through. It was closed in e9fa791a |
 | simulator/rounds, answers | Follow the lessons. "claimed" offices report a falling loss | as strict |
+
+Another tester read the later changes, up to cf51eb09, and found that no assertion had become looser in them.
+
+| test | against 37dc5a19 |
+|---|---|
+| `test_failover`, the slow server | As strict. It must be out within 100 s. |
+| `test_membership`, the outage's limit | The mutation is back. Read, and not run. |
+| `mortals.RETURN` | It is held open by the leader's state, and not by sleeps. It turns expulsion off. |
+| `test_salvage`, a late copy | Still **looser.** It delivers a late answer only before the next poll, and one after it would count as a holder. No real path to that was found. |
+| `test_rounds`, an office's terms | Still **looser.** An office no longer bounds a round's number of trips, and sends empty ones beyond its lesson. `test_lessons` bounds the text. |
+| `benchmarks/record` | **Looser** on purpose: a chat may come 32 times in a round, and a job may end as diverged. Stricter on lags, which it could not see before seed 18. |
+
+`benchmarks/pseudonyms/errors.json` allows more needless replacements since [the sieve](sieve.md), and no more misses. That had no independent check.
