@@ -4,6 +4,8 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## The main job, and how it is measured
 
+- [The main job's time to the release's quality](time-to-quality.md)
+- [The guards of 0.5.0](guards-of-0.5.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The assistant's job at its real size](assistant-at-real-size.md)
 - [The main job at its real size](real-size.md)
@@ -32,6 +34,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Versions, credit and placement
 
+- [A server, or all offices, slow for a while](slow-for-a-while.md)
 - [Where a quick tier's time goes](quick-tier.md)
 - [The step's exchange on sixteen machines](exchange-in-turn.md)
 - [What a quarter of the offices cost by leaving](anchors-over-the-tier.md)
@@ -60,6 +63,9 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## What is learnt
 
+- [What release 0.5 learns, and two misses that stay](what-the-release-learns.md)
+- [Answers under each pattern of absence](answers-by-pattern.md)
+- [Long answers, large offices and late pupils](long-answers.md)
 - [Lessons: what an office sends in a round](lessons.md)
 - [A lagging step is deferred, not shortened](deferred-steps.md)
 - [Rank comes first](rank.md)
@@ -129,6 +135,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Faults and storage
 
+- [The sum that waits is locked](locked-sums.md)
 - [Records under faults](records-under-faults.md)
 - [Deaths, pauses and slow servers at peak](failures-at-peak.md)
 - [Regrouping from memory](regrouping-from-memory.md)
@@ -154,6 +161,7 @@ Each entry has a design decision's problem, the options that were tried, and the
 
 ## Scores and exports
 
+- [Scoring beside the save, and what else a round waits for](scoring-beside-the-save.md)
 - [The check for recital before release](recital.md)
 - [Removing an office's text](removal.md)
 - [When a job counts as ruined](divergence.md)

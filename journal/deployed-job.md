@@ -45,3 +45,24 @@ Training took about 27 minutes, and the wait for sleeping offices' scores 4 more
 At 54da0eaa, with `hours` and `train.max_lag=2`, in one run on five to thirteen shared cores: all 16 offices gave 100% in stock `transformers`. It ended as complete after 38 minutes, and an office fetched the model with no `approve`.
 Of the servers' gradients 56% lagged by one version and 8% by two. No office needed a round, so this says nothing of [lessons](lessons.md). The export was asked, and the audit run, by hand afterwards.
 The audit passed, but could not check some of one office's own steps, which was not traced. The job regrouped once at half time and called nobody.
+
+## With feedback
+
+Half of the offices now also have pairs and ratings, 400 in all. Both runs were at defaults, which derived a lag of 1.
+
+| commit | servers | ending | answers | of 300 new pairs, the better is preferred | minutes |
+|---|---|---|---|---|---|
+| 275d0bef | two of 3 cores, on 8 shared with other jobs | Complete, and handed over. It was asked, and its logs audited, by hand. | 100% for each of the 16 | 91% | 43 |
+| d2639895 | four of 2 cores, on 5 to 13 | Complete, and handed over with no notice. The audit was clean at every office. | 100% for each of the 16 | 83% | 26 |
+
+The difference in the pairs was not traced. The second run had one round, at a mark: 8 offices, 143 trips, 25 steps, 249 anchor passes.
+
+| minutes | first run | second |
+|---|---|---|
+| Until the first step: names are replaced, and the job gathers | 3 | 3 |
+| The main pass, of about 2,200 trips | 30 | 17 |
+| The round, while the other offices wait | 4 | 2.5 |
+| Scores from offices that were asleep | 6 | 4 |
+
+In the first run anchors took 48% of the lanes' time, and trips 35%. Each lane's thread was on a core for only half of the time that it was busy, and slept some 2,700 times a second, which points to the GIL.
+So a server used 1.6 of its 3 cores, and the study now has more and smaller servers.

@@ -73,3 +73,9 @@ It now waits for the first office.
 
 A step makes several fresh tensors of the whole block. With `THP_MEM_ALLOC_ENABLE=1` those operations took half as long alone, and a trip at rank 128 had 1,400 page faults and not 20,000.
 But a whole step took 1.7 and 2.3 core-seconds against 2.5 and 2.1, on a busy machine. That showed no gain, so it is not set.
+
+## The pause again
+
+One more run of a paused follower, on three shared cores: the slowest 1% took 21.3 s, against 2.8 when calm and a target of 14.4. All 48 offices were welcomed within a second of the 6 s of silence, so the regrouping is not the cost.
+240 trips that had been begun before the pause were run after it, five for each office: those in flight, those since the last merge, and replays. The three survivors ran about 20 a second. That is 12 s, and the last trip of the queue waits for all of it.
+The target leaves room for about half of them. Only a generation that outlives a member would spare the survivors' own, which are three quarters.

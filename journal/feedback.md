@@ -87,5 +87,76 @@ I had expected the questions to matter most, since they are the prose. The chose
 | Both kinds, among prose | 1 | 94.0% | 86% | +0.073 |
 | That prose alone | 1 | 58.7% | 25% | +0.114 |
 
-**Beside feedback, prose keeps only 64% of its gain.** That job was not run without the hold, so it is not known whether the hold or the harder task costs the rest. Holding towards the start may well undo some of what the prose teaches.
-On pythia-14m, which has no rehearsal, 200 rows of feedback alone still cost prose 0.31 nats, and a job has no check that would show it. General skills were not measured.
+Two faults were left. Beside feedback, prose kept only 64% of its gain, and 72% in a second run. And on pythia-14m, 200 rows of feedback alone cost prose 0.31 nats, which no check showed.
+
+## A few rated tokens took a whole step
+
+The mixed job has about 610 trips, of which 39 are prose. A trip of feedback has about 12 tokens with a loss, so seven batches in ten have about 60, and the rest over 500. A step divides its sum by its tokens.
+Each option ran once in one process, with the product's layers, optimizers and step lengths, no codec, and 150 pairs to score. That script was not kept.
+
+| SmolLM2-135M-Instruct, each change by itself | gain on prose | accuracy | the gradient's length: feedback alone, with prose |
+|---|---|---|---|
+| The prose alone, as its own job | +0.110 | 63% | |
+| The mixed job | +0.096 | 94% | 0.82, 0.25 |
+| Its feedback's gradients set to 0 | +0.159 | 49% | 0.04, 0.27 |
+| **Wrong guess:** no hold to the starting model | +0.101 | 91% | 0.88, 0.33 |
+| The offices' layer frozen | +0.089 | 94% | |
+| A third of the rate | +0.039 | 91% | |
+| Every sum divided by the job's mean tokens | +0.162 | 92% | 0.24, 0.77 |
+| **A trip of feedback counts as a whole micro-batch** | +0.163 | 92% | 0.02, 0.06 |
+
+**The cause was SOAP's variances.** The batches with no prose had over three times the length, and were most of the steps. So they filled the variances, by which the steps of prose were divided too. The hold cost nothing.
+The loss was also larger than it had looked. The mixed job has a higher rate and holds less prose out, so its prose can gain 0.16, and not 0.11.
+
+Dividing by the job's mean does as well, but would change every job of chats, [which it harms](steps-of-few-tokens.md). Counting the trip as whole touches only steps that have feedback.
+
+The same count mends the second fault. A step on few tokens is shortened only once the job has had a fuller batch, since chats alone must be learnt by heart in few steps. Feedback alone never had one, so 36 tokens took the step of 1,500. Now it is its own fullest batch.
+
+| pythia-14m, DPO alone unless it says | gain on prose | accuracy |
+|---|---|---|
+| As it was | -0.28 | 91% |
+| A whole micro-batch in the divisor only | -0.20 | 90% |
+| And shorter steps of the server block | -0.11 | 93% |
+| **And shorter merges** | -0.04 | 93% |
+| KTO, as it was; now | -0.30; -0.05 | 88%; 90% |
+| Among prose, as it was; now | +0.005; +0.10 | 90%; 89% |
+| That prose alone | +0.077 | |
+
+Holding the questions too halved the harm, at either of two rates. It was not taken: beside prose it would hold the very text that is being learnt. SmolLM2's weights are large, so its steps stay whole. phi-1_5's are as small as Pythia's, and feedback has not been run on it.
+
+On real nodes, with three offices and 400 pairs, pythia-14m's prose lost **0.77 nats before and 0.13 now**, one run each. That job derives rank 64, where the runs above had 16, since the rule for the rank counts a trip's padding as text. 0.13 is still a cost, and is near the line at which the check below withholds a model.
+
+The count travels with a step's sums, so it is left out in a job that release 0.4.0 began. Adam and SGD keep the plain mean, since neither was scored.
+
+## Checking feedback alone
+
+A rate that somebody sets can still ruin the model, and the job has no held-out loss. An office with no held-out text already scores one taught micro-batch, and most offices finding it 0.15 nats worse withholds the model. Feedback had no text to give that check.
+
+| pythia-14m: gain on | unseen opinions | the questions | **the rehearsal's answers, read as prose** |
+|---|---|---|---|
+| DPO, as it was | -0.28 | +0.26 | -0.37 |
+| DPO, with the divisor only | -0.20 | +0.25 | -0.24 |
+| DPO now | -0.04 | +0.16 | -0.05 |
+| KTO, as it was | -0.30 | +0.27 | -0.43 |
+| KTO now | -0.05 | +0.13 | -0.07 |
+
+The plan had been to score the questions, but they got likelier while prose was ruined. Better answers are no measure either, since sound DPO may lower them. The public text follows the harm, and would have withheld all three harmed models.
+An assistant rehearses those answers as chats, so there the check may flatter. It shows only what 500 tokens of English can, and not the loss of one skill.
+
+## Three seeds
+
+`python -m benchmarks feedback` at 18d65c75. The rows are unchanged, so the figures of TRL are those above. The instructions are those of `splitlap evaluate`.
+
+| seeds 1, 2 and 3 | accuracy, % | bad answers less likely, % | gain on prose | instructions followed, of 168 |
+|---|---|---|---|---|
+| The starting model | | | | 127 |
+| TRL's DPO | 92.7, 92.3, 89.7 | 100 | -0.06, -0.05, -0.04 | |
+| DPO | 92.7, 92.3, 95.0 | 81, 78, 88 | -0.005, -0.009, -0.012 | 123, 126, 130 |
+| TRL's KTO | 91.7, 92.0, 91.0 | 87 to 90 | -0.10, -0.10, -0.12 | |
+| KTO | 93.7, 93.0, 93.7 | 81, 82, 82 | -0.008, -0.014, -0.008 | 125, 120, 125 |
+| Both kinds, among prose | 94.0, 93.7, 93.3 | 86, 82, 85 | +0.141, +0.163, +0.157 | 127, 128, 124 |
+| That prose alone | 46.7, 54.7, 59.7 | 11, 19, 26 | +0.107, +0.108, +0.113 | 133, 127, 129 |
+
+Accuracy is at least TRL's at every seed, and fewer bad answers fall. Prose keeps 132 to 151% of its gain. Feedback does not help it: the mixed job has a higher rate, and holds less prose out.
+KTO follows two to seven fewer instructions at each seed, which may be a small real cost. TRL's models were not asked.
+Ten of these twelve runs passed their audit. The checkpoints of the first seed's DPO and mixed runs were deleted before theirs, so *saved* and *complete* could not be shown there.

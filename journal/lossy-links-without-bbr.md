@@ -75,17 +75,16 @@ was not traced. A job may so choose smaller uploads for an office that does not 
 
 ## Costs, and what is not known
 
-- Up to 96 connections an office, each with a handshake. The window has as many on a clean link.
-  Growing each strand's depth would save those, and was not tried.
+- Up to 96 connections an office, each with a handshake. A clean link has them for its first 8 MiB.
 - Processor time, with both ends and the shaper in one run: 8.6 s against 5.1 s on B, and 11.8 s
   against 7.8 s on A, for 38 s each. That was before pieces were made smaller.
 - Beside the rival, an office's step took 2.2 s, against 1.5 s with BBR and 1.6 s with one connection.
 - Windows' own TCP has never run. Nor has a router that shares by connection, a policer, or a
   firewall that counts connections.
 
-## Fewer strands on a clean link: two attempts that failed
+## Fewer strands on a clean link
 
-Both began with 12 strands, and added more by the share of pieces that came late, giving each strand half of what TCP keeps in flight at that loss. One run each, with four offices and the shaper on one core.
+Three attempts failed. The first two began with 12 strands, and added more by the share of pieces that came late, giving each strand half of what TCP keeps in flight at that loss. One run each, with four offices and the shaper on one core.
 
 | | strands on two clean links | ms a step there | ms a step on A, B, C and D |
 |---|---|---|---|
@@ -93,7 +92,18 @@ Both began with 12 strands, and added more by the share of pieces that came late
 | The first 12 are forgiven, and a window grows only once it has been carried | 56, 86 | 417, 208 | 408, 400, 211, 267 |
 
 A trace showed why. The window overshoots a clean link's queue of one round trip, and those losses are real. Pieces behind a strand's own slow start are late too. So lateness cannot tell a lossy link from a full one, and both were taken out.
-What remains to try is to time the plain connection before any strand is opened, and to keep the strands only if they beat it.
+
+The third began wide and shed strands as the run without a loss grew. It ignored a loss in or after a round with a queue, which does tell the two apart. But pieces that wait inside TCP look like a queue, so the window and TCP fought: 22 to 96 strands, and steps of 1,251, 500, 938 and 263 ms, against 366, 235, 313 and 214.
+
+**Kept: leave a clean link to TCP.** After 8 MiB with no such loss, the braid closes every strand. The server's heartbeats already report the rate within messages, so the office counts the time that one connection loses against the strands' rate. If that passes 15% of its time by 2 s, it braids again, and wants twice the clean run before the next trial. An office that sends seldom is slower after each pause, but loses little, and stays on one connection.
+`transport full --offices 4 --upload-by braid`, old and new at once on one core each, one run:
+
+| A, C, D, B | strands before | now | ms a step before | now |
+|---|---|---|---|---|
+| `--loss 0` | 58, 90, 75, 96 | 0, 0, 0, 0 | 395, 246, 313, 208 | 312, 197, 231, 234 |
+| With their losses | 59, 96, 72, 96 | 60, 0, 70, 96 | 465, 247, 290, 377 | 426, 241, 278, 377 |
+
+The way back, when a clean link turns lossy, has run only in tests with made-up reports.
 
 ## The timing of a link
 
@@ -106,6 +116,7 @@ What remains to try is to time the plain connection before any strand is opened,
 | Waiting until every strand is open, up | 9.4 | 44 | 5.6 | 29 |
 | **And growing only to twice what a round has carried, up** | 23 | 31 | 27 | 30 |
 | The same, both ways | 17, 16 | 33, 38 | 4.4, 3.1 | 24, 24 |
+| **And the server queues eight echoes, both ways** | 16, 18, 20 | 40, 35, 37 | 26, 15, 31 | 26, 25, 26 |
 
 The wait had been ten round trips, and a server needs longer for 200 handshakes. Then the window doubled on rounds of one piece, to four to seven times what the link holds. Taking the best long stretch of the timing, in place of its last, gained nothing.
-Both ways at once, as a job times it, one link in four still reads a tenth of its rate. The server then stops reading for most of a second, and why was not found.
+Both ways at once, as a job times it, one link in four still read a tenth of its rate. The wrong guesses were the window, and the server's BBR: its socket was idle, with 400 kB of probes unread. The server waited for each echo to leave, which takes five turns of its loop, and many strands make a turn long. So the probe timed the loop.

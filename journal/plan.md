@@ -210,3 +210,25 @@ All are now timed on one core. By arithmetic that lengthens those four servers' 
 Its two modes timed the same trip at 1.81 and 1.41 s, so one plan's noise is about as large as that error. It also leaves out cores that stand idle inside passes while the server's other threads have the interpreter.
 
 A trip of feedback is charged 0.45 of a trip for its pass on the starting model, and its finely coded tensors. That share is a forward pass's, and no job of feedback was timed against its plan.
+
+## Timed on sixteen machines
+
+After [the third table's run](where-the-time-goes.md#the-third-table), each server's machine planned the job. Twelve had finished when they were given back. They gave 10.7 to 19.5 trips a second, and 17.0 in the middle. The tier had made 10.8, and 12.6 in its calmest 80 s.
+
+| cause | measured | now |
+|---|---|---|
+| Passes were timed for 3 s, which is two trips on each lane | A rehearsed chat comes once in 32 trips, and took 3 to 5% of real lanes' time. Most plans met none, nor any slow spell of their host. A few met one, and were far too gloomy | The job's usual passes are timed eight times on each lane, or for 30 s |
+| Lanes stall while the tier's threads have the interpreter | 11 to 16% of the cores, in [three runs](idle-cores.md) | 12%, where lanes are threads beside an exchange |
+| Slow servers stood idle | 7% of the lanes' time | [Mended in the tier](slow-for-a-while.md) |
+
+Four more machines then planned it with both changes (0b9bb825), beside [the fourth table's](where-the-time-goes.md#the-fourth-table) and of their kind, before that tier's pace was known.
+
+| | four plans | the tier | too hopeful by |
+|---|---|---|---|
+| Overlapped, trips a second | 8.6 to 9.5 | 8.1 | **6 to 18%, within the fifth** |
+| Without the 12%, by arithmetic | 9.7 to 10.8 | | 20 to 34% |
+| Lockstep | 5.5 to 8.8 | 4.8 | 14 to 83% |
+| A server's memory, GiB | 21.7 and 23.7, in the two that finished | 16.4, and 19.8 in the third table's run | It is an upper bound |
+
+That is one check. The tier had a later commit, whose lanes stall for only 6%, and its other threads took 8% of the cores where the plan counts about 4. So the sum is about right, and its parts no longer are.
+**Lockstep is still far too hopeful.** Its versions wait for the slowest server, real ones differed twofold, and the plan takes all to be like the one that it times. So it understates what overlap gains.

@@ -62,3 +62,20 @@ pythia-14m, one run each:
 | The same, checkpoint 9 | | Withheld: 8, 6 and 8 of about 116 passages, and 29 of 167 names. `evaluate` found the same passages, and 28 names |
 
 **A faulty office.** A server drops a count that it did not ask for, as from an office that has taught nothing, or that exceeds the tokens which it ran for that office. It cannot tell a plausible lie from the truth, since it has no labels. Requiring a second office to agree was rejected: one small office can be the only one that is recited.
+
+## The cost in `assistant`
+
+This is a count of passes, and no timing. A forward pass is taken as a third of a trip, and the tier as making 12 trips a second.
+
+| job | the check's passes | its share |
+|---|---|---|
+| A billion distinct tokens, once | 400, at the end | 0.007% of 1.95 million trips |
+| Twelve hours of that | The same | 0.03% |
+| A timed slice of `assistant`, which ends in its first epoch | The same, at its stop | About 11 s |
+| All 51 epochs of `assistant`'s 20 MB | Up to 3,200 for each evaluation | See below |
+
+Evaluations on the way are spaced at 30 times their own length, so all scoring gets a thirtieth of the time, with the check or without it. The check makes them rarer, and takes up to eight ninths of that share. Only the 14 that epochs call for add time: at most 15,000 trips, or 0.8%.
+
+## A clause that many offices each have once
+
+After two passes it looks to each office like its own text, recited. Leaving out each office's worst document would clear it, but would also clear a model that recites one long secret, and fails with two clauses. Only comparing offices' texts could tell, which *private* forbids. So it stays an expected failure, and `approve` is the way out.

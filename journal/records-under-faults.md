@@ -116,6 +116,45 @@ stop yet, and the commit came first, after 0.3 s. Seeds 21 and 22 were ended ear
 
 `--doctor` found 27 of 27 forgeries of seed 17, 30 of 30 of seed 18, and 33 of 33 of seed 19.
 
+## With locked sums
+
+Another tester ran seeds 27 to 37 while [sums were being locked](locked-sums.md). They added restarts of all servers, a backup, an office under Wine, and the recomputing of offices' scores. Three planted faults were found: a key on a disk, a sum that was opened twice, and a score of stale weights.
+
+| seed | it found | since |
+|---|---|---|
+| 27 | 591 of 1,985 client halves waited at the end, which is not "the last few" | *Complete* now says that a round's halves wait too. The behaviour is unchanged |
+| 27 | Other lags fitted one sum better | The checker's own: two like gradients cancelled. It now leaves such a fit out |
+| 30 | **A locked sum was applied 9 steps late, with K = 2** | Fixed in 88afd828 |
+| 32, 36 | **20 saved client halves were dropped,** since no office that could open them came | Invites carry one secret, since 9a3770f8. Those of 0.4.0 do not |
+| 36 | **With `chat_epochs`, chats served as prose anchors,** and escaped the cap on their weight | Fixed in 972e9279 |
+
+## On the release's code
+
+A third tester ran these at 3bfdca3f.
+
+| seed | features | K | faults | generations | saved | anchors | result |
+|---|---|---|---|---|---|---|---|
+| 39 | chats feedback rank windows | 4 | 30 | 15 | 1871 | 793 | held |
+| 36 | amnesia three sqlite chats feedback sync | 0 | 3 | 10 | 881 | 449 | held |
+| 27 | chats feedback rank | 10 | 23 | 18 | 1966 | 566 | held |
+| 40 | joins large --doctor | 10 | 4 | 4 | 1256 | 0 | held |
+| 43 | deaths five | 4 | 4 | 5 | 1256 | 0 | held |
+| 31 | blackouts windows three | 4 | 3 | 6 | 1256 | 3 | held |
+| 38 | strangers three sqlite learns_a | 4 | 1 | 2 | 542 | 189 | held |
+| 41 | sgd cuts resume | 4 | 19 | 10 | 1884 | 0 | held |
+| 42 | tight rereads away one_layer | 2 | 16 | 10 | 1446 | 91 | held |
+| 44 | wide lanes laggard | 10 | 2 | 2 | 346 | 0 | held |
+
+Seed 41 ended by saying that the offices' layers had not learnt, though the checker saw 13 steps of them. Plain SGD counted no steps, so with frozen servers a resumed job even ended as failed. It now counts them, which changes no weight. Seed 41 then held with the right ending, and the other nine were not run again.
+
+No run logged a `refuse`. Seed 36 ended with 881 server halves and 875 client halves. All of its epochs' text was in both blocks, so the six are taken to be a round's, but its folder was gone and a repeat showed no gap.
+
+## A leader that missed a stop
+
+In one of three runs of the suite side by side, `test_one_sick_server` (seed 10) never stopped. The leader's disk hung, and it trained on for 220 s after the order was in the registry. It let its own offices go 12 s after one of its commits, so its looks had ended there.
+By reading, the cause is this. A look's first read of etcd brings the commit too, and what the server had seen was noted only after that. A commit of its own in between made the registry look outdated, and the report of that lists the disk's copies, which hung.
+What it has seen is now noted first. A test in test_slow_answers makes that order, and fails without the change. The fault test is unchanged, and the record was not taken again. A registry that really is outdated, beside a hung disk, would still end the looks.
+
 ## What the record cannot see
 
 - Whether the model is good. This one learns none of its answers.
@@ -127,4 +166,4 @@ stop yet, and the commit came first, after 0.3 s. Seeds 21 and 22 were ended ear
 - Refusals under overload. `tight` filled 97% of a budget, but offices were told `Busy` once in all these runs.
 - Memory beyond what servers log, traffic between servers, TLS, and whether a copy was fsynced.
 - A rank that grows, rehearsal, limits, hours, retired micro-batches, large folders' parts, a second
-  job, pseudonyms, Windows, GPUs, loss of power, and more than four offices.
+  job, pseudonyms, a real Windows, GPUs, loss of power, and more than four offices.

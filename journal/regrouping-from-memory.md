@@ -84,3 +84,36 @@ Keeping each version instead would spare nothing, since a trip whose office's ha
 At one death a day, 30 s is 0.03%.
 
 **Two survivors of three roll back,** since a step is saved only with three copies.
+
+## The save in a death's way
+
+A later run at rank 128 (a checkpoint of 1.2 GB, 16 machines of four cores) killed a follower. No office was let in for 26 s:
+
+| seconds | spent on |
+|---|---|
+| 3.3 | The election, the leader's hash of its offer, and only then the followers' |
+| 3.6 | Meeting, and building the optimizers |
+| 4.6 | The leader builds the files, and hashes one after another |
+| 12.5 | Each holder builds them, hashes them to compare, hashes them again to write, and writes one after another |
+| 2.3 | The commit |
+
+So two thirds were one core hashing and faulting pages in, while three stood idle. Now each file is hashed once, beside the others, the files are written side by side, and their buffers have huge pages. Survivors hash their offers as soon as the generation fails.
+
+| 1.2 GB on three cores here, three runs in a row | sealing | a holder's store |
+|---|---|---|
+| Before | 1.8, 1.7, 1.7 s | 7.1, 3.4, 3.6 s |
+| Now | 1.7, 0.7, 0.8 s | 3.5, 1.3, 1.4 s |
+
+Each first run touches memory that the machine had not used. The changes were timed only together.
+The floor is now SHA-256 of the optimizer's file, twice in turn, and the disk. A digest in pieces would use every core, but needs a new manifest. A salvage could also leave out its zeroed momentum, a sixth of the bytes.
+
+## A death while the start is scored
+
+A merge was not offered while the start's score held up a barrier, so such a death rolled back. That was the first 5 s of a job, and up to 15 s after each restart: just when a second death is likeliest.
+[The first try](server-loss.md#the-first-death-of-a-large-job) had lost the base's score. Since then, a leader scores a base that checkpoints have overtaken, and has offices score whichever kept checkpoint they lack for a comparison. So the rule had outlived its reason, and was deleted.
+
+## Deferred steps count as missed
+
+A salvage drops what [a lag had deferred](deferred-steps.md), up to 20 versions' worth, but counted only the 2 of the momentum towards its one version in eight. With a death every 30 versions, and a checkpoint just before each, half of the learning would have gone unnoticed, by SOAP's own recurrence.
+They now count, though no more than the versions since the last salvage. Without that limit, the joins of a job's first minutes would spend the allowance, and every merge would wait for the moments.
+To take the deferred part at once in a planned regrouping was not tried: it is a step of up to 13 times the usual length.

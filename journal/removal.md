@@ -39,3 +39,18 @@ After a `recover` from an older backup the registry knew neither the later jobs 
 ## A merged base
 
 No job of the same base is clean then. The merged export's card has the fingerprint of its own base and the digest of its start, which name the job that made it. The search goes on from that job, or else from that base.
+
+## From end to end
+
+`python -m benchmarks.studies.removal` runs a cluster on loopback, with pythia-14m, SQLite and three offices. Each has three facts, which stock `transformers` asks in five new wordings each. Two runs gave the same shares.
+
+| export | the first office's facts | the second's | the leaver's |
+|---|---|---|---|
+| Job 1 | 100% | 0% | 0% |
+| Job 2, from job 1, in which the second's and the leaver's facts are new | 100% | 100% | 100% |
+| Job 3, from job 2 | 100% | 100% | 100% |
+| **The retraining, from job 1** | **100%** | **100%** | **0%** |
+| That job, after an older registry was put back and recovered | 100% | 100% | 0% |
+
+The second office's facts were the risk: the retraining teaches only new text, and the office had taught them once already.
+Ten ways to `export`, `fetch` or `submit` a withdrawn model were refused after the removal, after the retraining and after the recovery, and `resume` and `approve` before the retraining. Between the restore and `recover` all are refused too, though most only because the registry is outdated or no server answers.

@@ -330,6 +330,8 @@ A tester who wrote none of these read `git diff 37dc5a19 ba080515`. The shifts' 
 | protocol/test_open_limits: a copy that was never committed | The leader's case now passes. The follower's stays xfail | stricter |
 | protocol/test_rounds: `..._a_pupil_that_has_gone...` | Expects one more round for the office that stayed | as strict: still an exact list, for a changed rule |
 | protocol/test_rounds: `..._no_round_beyond_its_terms...` | The server asks for exactly the chats' count, where it asked for 20 of an office with 12 | **looser**: this no longer shows that an office refuses numbers beyond its own. The new test of a lesson's length checks the leader's cap |
+| protocol/test_answers: `test_free_form_answers_need_no_round` | Near misses among free-form answers now ask for a round, and the state without any is `free-form` | as strict, for a changed rule |
+| protocol/places-0.3.0.txt | Two fields are renamed, in the same places | as strict |
 | protocol/test_spreading: `test_so_it_does_if_the_stop_meets_a_scoring` | No longer xfail. A new strict xfail says that the stop still waits the scoring out | stricter on paper, but the cause that the old xfail named is still open |
 | protocol/test_poor_links, test_absent_offices, test_ruin_in_turns, test_tiny_laggard, test_verdicts, test_loans; server/test_gathering_outage, test_lost_checkpoints | Renames and mocks | as strict |
 | protocol/test_lag: `test_lanes_wait_for_no_version...` | Without lag under 0.6, not 0.7 | stricter |
@@ -357,3 +359,25 @@ Another tester read the later changes, up to cf51eb09, and found that no asserti
 | `benchmarks/record` | **Looser** on purpose: a chat may come 32 times in a round, and a job may end as diverged. Stricter on lags, which it could not see before seed 18. |
 
 `benchmarks/pseudonyms/errors.json` allows more needless replacements since [the sieve](sieve.md), and no more misses. That had no independent check.
+
+## With locked sums, long facts, and scoring beside the save
+
+A tester who wrote none of them read these, from daea5802 to c0741fdf.
+
+| test or checker | change | verdict |
+|---|---|---|
+| test_rounds: `..._no_round_beyond_its_terms` | An office bounds a round's trips again | stricter, which ends the looseness above |
+| test_waiting_merges: `test_a_checkpoint_holds_no_sum_of_too_few...` (xfail) | Replaced by the passing tests of test_locked_sums, and an xfail for 0.4.0's invites | stricter |
+| test_open_limits: `..._while_the_start_is_scored` (xfail) | Passes in test_salvage, with more assertions | stricter |
+| test_system_membership, test_system_survivors | No sum may be in the clear, and all must open. They open them with the product's code | stricter, with the same tolerances |
+| test_lessons, test_page | More assertions | stricter |
+| test_crew, test_copies, test_upkeep, test_lost_checkpoints, test_chat_table, test_families, test_probe | Mocks and patches follow the code | as strict |
+| simulator/tier | The time allowed grows by `copy_seconds`, which is 0 in every old scenario | as strict |
+| simulator/member | A score that runs ahead is compared with the barrier's merges, and not with a committed checkpoint | a little **looser** there. test_scoring_ahead covers the commit |
+| test_lone_answers: `..._labels_among_long_notes...` | Its labels alternated at random, which is a grid, and now follow a word | **looser**: the old input fails under the new rule for grids |
+| test_braid's fixture | Turns off the trial of one connection for the older tests | **looser**: no test drives that trial from real reports |
+| `benchmarks/record`: locks and scores | Searches every disk for open sums and keys, and recomputes offices' scores | stricter |
+| `benchmarks/record`: waiting sums | Accepts a locked sum that is never applied, if no office with its key was there and the ending has its exact count | mixed |
+| `benchmarks/record`: `_require_lags` | Leaves out a lag whose change is over four times the error, after a false alarm in seed 27 | **looser**: wrong lags that nearly cancel are missed |
+
+After that reading, no fault test was changed or deleted. In test_statements, which is new in this release, an expected failure was narrowed and two examples of advice were reworded to fit the rule for policies.

@@ -119,3 +119,92 @@ In training the servers' cores went to passes for 75%, were idle for 11% and sto
 | `stop`, in a minute | 114 and 182 s; 79 s in lockstep | A drain, a checkpoint and some 1,200 held-out passes, one after the other. Scoring beside the save was not built |
 | The release's 7.6 GiB | 13.7 at rank 64, and 17 at 128 | Graphs, three checkpoints and about ten copies of the adapter. No run shows what summing beside the step saved |
 | A server whose host slows it for a while | Idle for up to 70 s more, about 1.5% of the pace | Nothing times a server that has lost its offices, unless it sits out |
+
+## The third question
+
+The job has never run at rank 128 beside release 0.4.0, and the second table's long drains were mended only in the simulator. On the same machines, what is the pace of this version, of the release and of lockstep? Does a join still stall the tier, and what does a round cost?
+A join's drain and a round's steps wait for the slowest of 16 real servers, which one machine cannot hold. So it needs the job's own 32 machines: once to find what binds, and once more after the changes.
+The servers' machines then each run `splitlap plan`, to show how much of its error is the machine that it times.
+
+## The third table
+
+One run of daea5802's product and one of release 0.4.0 just after it, on the same machines, with clean audits. All were Zen 5, with a limit of 23.5 trips a second. Hosts took a fifth of two servers' time.
+
+| | daea5802, rank 128 | the release, rank 16 |
+|---|---|---|
+| Trips a second, all present; times the limit | 10.8; 2.2 | 9.5; 2.5 |
+| With a quarter away | 11.4 | 7.1 |
+| Lanes busy | 90 to 98% | 57 to 64% |
+| A trip, s; the slowest 1%, before any fault | 13; 32 | 13; 40 |
+| The first update; `stop`, s | 109; 154 | 132; 53 |
+| A server's memory, GiB | 16 to 20 | 5.5 to 7.6 |
+
+| phase of daea5802 | 50%, s | 90% | last | computing | sending | stolen | waiting | why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Offices prepare | 47 | 56 | 69 | 54% | 7% | 4% | 34% | A crowded machine |
+| Servers load | 4.8 | 25 | 28 | 14% | 1% | 4% | 80% | Two slower machines, which missed the first generation |
+| A server's first update, from the start | 115 | 181 | 182 | 33% | 3% | 4% | 60% | Those two joined after a drain of 25 s |
+| A version's passes (median of 27) | 12.6 | 12.9 | 13.0 | 71% | 5% | 2% | 22% | |
+| Its exchange and step | 8.1 | 8.1 | 8.3 | 65% | 5% | 3% | 27% | All wait for the slowest |
+| A checkpoint is gathered (median of 5) | 46 | 47 | 48 | 60% | 6% | 4% | 30% | Likewise. It is stored after 62 s |
+| From a server's death to an update | 39 | 47 | 49 | 34% | 3% | 3% | 60% | They met after 5 s, and then saved |
+| From the regrouping for its return, after a drain of 37 s | 12 | 15 | 24 | 44% | 4% | 4% | 47% | The one that returned |
+| The scoring of a `stop` | 33 | 46 | 84 | 56% | 2% | 5% | 37% | A slower machine |
+| `stop` | 103 | 116 | 154 | 35% | 4% | 4% | 58% | A drain, two checkpoints, and that scoring |
+| A step of a round (median of 8) | 13.1 | 13.2 | 13.8 | 39% | 5% | 3% | 53% | Forty anchors' passes, and then the exchange |
+| From `resume` to the verdict | 273 | 294 | 296 | 26% | 5% | 3% | 66% | A round of eight steps, a checkpoint and two scorings |
+| `export` | 38 | 38 | 38 | 0% | 24% | 8% | 68% | |
+
+- **Joins no longer stall the tier for minutes.** The servers held 140 to 180 trips throughout, and the two drains took 25 and 37 s.
+- A trip took a server 1.0 to 1.3 s, and 1.4 to 1.9 while a checkpoint or a scoring was under way. Up to a third of the cores then stood idle under busy lanes.
+- Lanes waited for offices 7% of the time. All of that was three servers that [had been slow for a while](slow-for-a-while.md).
+
+## The fourth table
+
+Four arms ran in turn on one set of machines, once each, and every audit was clean. **All were Zen 4,** with a limit of 13.1 trips a second, so these seconds do not compare with the third table's.
+Hosts took 4 to 8% of the servers' time, and the most in lockstep's arm, which flatters overlap a little. The slices were not repeated.
+
+| `assistant`, 260 s | c0741fdf, rank 128 | release 0.4.0, rank 16 | lockstep (0b9bb825), rank 128 | target |
+|---|---|---|---|---|
+| Trips a second, all present | **8.1** | 6.4 | 4.8 | 1.6 times lockstep: met, at 1.69 |
+| Times the limit | 1.6 | 2.1 | 2.5 | 2: met |
+| With a quarter away | 7.9 | 3.1 | 3.0 | 90% remains: met, at 97% |
+| Longest without a trip then, s | 0.9 | 53 | 14 | 5: met |
+| Lanes busy, all present; a quarter away | 100%; 100% | 72%; 46% | 59%; 51% | 95%: met |
+| A trip, s; the slowest 1% | 18; 37 | 20; 44 | 28; 114 | |
+| The first update, s | 160 | 145 | 110 | 60: **missed** |
+| `stop`, s | 101 | 74 | 95 | 60: **missed** |
+| A server's memory, GiB | 16.4 | 6.8 | 15.4 | |
+
+The pace is 1.26 times the release's, so the goal of three times over all of the text is **missed**. The slice is early in its job, where anchors weigh little.
+In training, the servers' cores went to passes for 81% of the time, and to the exchange, the loop and the kernel for 8%. They were idle for 6%, where the second table's like machines had 11%, and stolen for 5%.
+No server [was left idle as slow](slow-for-a-while.md), though they differed by 1.6 times. That may only mean that none was slow enough.
+
+`whole` then ran on dc24df96, for 360 s. By then one server's host took half of its time, and it was five times as slow as the others. The tier made 7.6 trips a second with all present, which is 1.5 times that hour's limit, and 6.7 with a quarter away, which is **88%**.
+Lanes were 94 to 99% busy. With its death and its join, the slice kept 5.2 trips a second. A server took up to 18.4 GiB.
+
+| phase | 50%, s | 90% | last | computing | sending | stolen | waiting | why the last was last |
+|---|---|---|---|---|---|---|---|---|
+| Offices prepare | 55 | 77 | 113 | 44% | 6% | 10% | 41% | A slower machine |
+| Servers check, time and probe the model, meanwhile | 45 | 90 | 104 | 16% | 3% | 9% | 72% | Not found. It was mostly idle |
+| Servers load | 5.5 | 40 | 41 | 10% | 2% | 8% | 79% | Two slower machines, which missed the first generation |
+| Offices load | 22 | 31 | 51 | 52% | 3% | 6% | 39% | A slower machine |
+| **A server's first update, from the start** | 184 | 247 | 275 | 27% | 3% | 8% | 62% | Those two. The tier's first came at 174 |
+| A version's passes (median of 20) | 16.9 | 17.1 | 17.2 | 77% | 4% | 5% | 14% | |
+| Its exchange and step, beside the next one's passes | 7.4 | 7.5 | 7.9 | 74% | 5% | 5% | 15% | All wait for the slowest |
+| A checkpoint is gathered (median of 5) | 29 | 30 | 30 | 63% | 5% | 10% | 22% | Likewise. It is stored after 41 s |
+| From a server's death to an update | 29 | 40 | 45 | 47% | 2% | 9% | 42% | The slow server. They met after 4 s, and then saved |
+| From the regrouping for its return, after a drain of 32 s | 15 | 28 | 29 | 61% | 3% | 12% | 24% | The slow server |
+| The scoring of a `stop` | 55 | 66 | 89 | 73% | 2% | 4% | 21% | More work |
+| **`stop`** | 173 | 199 | 206 | 35% | 3% | 4% | 58% | It met a scoring, whose last few offices took until 118 s in three goes. Then came its own |
+| From `resume` to the verdict | 177 | 205 | 213 | 40% | 3% | 4% | 52% | A checkpoint and two scorings of all offices |
+| `export` | 47 | 47 | 47 | 0% | 24% | 23% | 53% | |
+
+**No round ran,** though the stop had named offices that needed one. The job was resumed with 30 s to go, and made no trip in them. Probably the offices were still loading, but that was not traced. So a round's step was timed only in the third table.
+
+| what stands in the way | measured | what binds |
+|---|---|---|
+| The pace | 1.5 to 1.6 times the limit | Passes, which have 77 to 81% of the cores. Hosts take 5 to 8%, and 6 to 7% is idle |
+| The first update, in a minute | 109 to 174 s | The last of 400 crowded offices, then the slowest server's loading, with the others idle |
+| `stop`, in a minute | 101 to 206 s | A drain of 20 s, and 400 offices' held-out passes, for a minute. A scoring that is under way doubles it |
+| A death | 29 s to the next update, and 374 trips undone | The save that follows it, during which no trip is accepted |

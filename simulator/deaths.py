@@ -46,7 +46,7 @@ def _one_at_a_time(seed: int, rng: Random) -> Result:
     scenario = Scenario(job, tuple(offices), rng.choice([4, 5, 8]), faults, seed=seed)
     world = World(replace(scenario, block_bytes=rng.choice([2**16, 2**23, 2**26])))
     tier = world.tier
-    while not world.referee.counts["apply"]:  # for 5 s more, the first score forbids a salvage
+    while not world.referee.counts["apply"]:
         run_for(world, 1)
     for server in rng.sample(tier.servers, 2):
         await_all(world)

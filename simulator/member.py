@@ -167,7 +167,8 @@ class Member:
         self._connections: dict[int, Connection] = {}
         self._numbers = count()
         self._open_version = self._newest_weights = start.record.version
-        self._saved = self._scored = saved
+        self._saved = saved
+        self._scored = self._merges_at_barrier = self._merges_closed = start.merges
         self._computed_at: dict[object, int] = {}
         self._closes = 0  # as they are read, which may be a poll before they are carried out
         self._output_in: dict[Key, int] = {}
@@ -218,13 +219,18 @@ class Member:
             require(known, "saved", "uncommitted checkpoint {} was announced", message.checkpoint)
             self._saved = self.referee.committed[message.checkpoint]
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
-            self._scored = first = self.referee.committed[message.kept]
+            first = self.referee.committed[message.kept]
+            self._scored = first.merges
             self.shard.start_scoring(message, Symbol.of(shared=Shared(first.client, first.merges)))
             self.poller.soon()
             return
         elif isinstance(message, t.StartEvaluation):
-            self._scored = self._saved
-        self._closes += isinstance(message, t.Close)
+            self._scored = self._merges_at_barrier if message.is_ahead else self._saved.merges
+        elif isinstance(message, t.Close):
+            self._closes += 1
+            self._merges_closed += message.merge
+            if message.barrier is not None:
+                self._merges_at_barrier = self._merges_closed
         self.shard.from_leader(message, self.clock.now)
         self.poller.soon()
 
@@ -328,9 +334,7 @@ class Member:
                 self.replicas.step(self._open_version, close, keeping, self.process, stepped)
             case s.HeldOutPass(requests):
                 merges = {read(payload).shared.merges for _, payload in requests}
-                require(
-                    merges == {self._scored.merges}, "saved", "two checkpoints' halves were scored"
-                )
+                require(merges == {self._scored}, "saved", "two checkpoints' halves were scored")
                 self._compute(effect, [Outcome(Symbol.of()) for _ in requests], [])
             case s.Fold(_, offer):
                 self.replicas.fold(read(offer.payload).terms, self._open_merge)
@@ -439,7 +443,7 @@ class Member:
             self.process.after(self.scenario.tier_delay * self.rng.uniform(0, 10), self._merged)
         if close.barrier is not None:
             seconds = 10 * self.scenario.tier_delay + self.rng.uniform(0, 0.05)
-            self.process.after(seconds, self.to_leader, t.Copied(""))
+            self.process.after(seconds + self.scenario.copy_seconds, self.to_leader, t.Copied(""))
 
     def _merged(self) -> None:
         before = self.replicas.shared[self._newest_merge]

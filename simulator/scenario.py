@@ -60,6 +60,7 @@ class Scenario:
     drafts: bool = False
     server_compute: float = 0.005  # seconds for one micro-batch in one pass
     step_compute: float = 0  # seconds for a server's part of a step
+    copy_seconds: float = 0  # for a server to put a checkpoint together, after its step
     tier_delay: float = 0.001
     tier_rate: float = 125e6  # bytes a second, from each server
     block_bytes: int = 2**16  # of the server block, in fp32

@@ -260,5 +260,6 @@ class Tier:
         moving = CHECKPOINTS_MOVED * self.scenario.checkpoint_bytes / self.scenario.tier_rate
         slowdown = max(machine.slowdown for machine in self.machines.values())
         stepping = STEPS_AWAITED * self.scenario.step_compute * slowdown
+        moving += self.scenario.copy_seconds
         waited = self.clock.now - max(began_at, self._calm_since) - moving - stepping
         require(waited < seconds, "progress", "{} took {:.0f} s", what, waited)

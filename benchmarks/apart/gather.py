@@ -31,7 +31,10 @@ from splitlap.storage.files import write_file
 def gather(out: Path, logs: list[Path]) -> None:
     """Arms without logs keep the results that they have."""
     order = Order.read(out)
-    files = {file.name: file for folder in logs for file in folder.rglob("*@*.tar.xz")}
+    files: dict[str, Path] = {}
+    for file in (file for folder in logs for file in folder.rglob("*@*.tar.xz")):
+        if not files.setdefault(file.name, file).samefile(file):
+            raise UserError(f"{files[file.name]} and {file} are of two runs. Give only one's logs.")
     arms = [name for name in order.arms if any(file.startswith(f"{name}@") for file in files)]
     request = order.request(Path(), out, arms or ["none"])
     bench = _Gathering(request, order, files)

@@ -43,6 +43,9 @@ def _start(run: Record) -> Iterator[Phase]:
     decided, began = firsts(run.events("server decision")), firsts(run.events("server resume"))
     loaded = firsts(run.events("server layers"))
     texts = {x["client"]: x["per_epoch"] for x in run.events("server profile") if "client" in x}
+    yield Phase("first update, from the start", run.started, firsts(run.events("server apply")))
+    if not decided:  # release 0.4.0 logs none of these points
+        return
     yield Phase("offices prepare", run.started, introduced, texts)
     yield Phase("servers check the model", run.started, firsts(run.events("server model")))
     yield Phase("... and time and probe it", run.started, firsts(run.events("server probe")))
@@ -50,7 +53,6 @@ def _start(run: Record) -> Iterator[Phase]:
     yield Phase("servers load", min(decided.values()), loaded)
     yield Phase("offices load", min(decided.values()), firsts(run.events("office layers")))
     yield Phase("servers meet", median(loaded.values()), began)
-    yield Phase("first update, from the start", run.started, firsts(run.events("server apply")))
 
 
 def step_seconds(step: Event) -> float:

@@ -38,8 +38,8 @@ def measure(
         shares = exact_shares(model, adapter, folder / "test.json")
         right = {office: round(100 * share) for office, share in shares.items() if office != "all"}
         found |= {"worst": min(right.values()), "right": right}
-    if (folder / "test" / "prose.jsonl").exists():
-        found["prose"] = round(gains(job, folder / "test", adapter, ["prose"])["prose"], 4)
+    if kinds := sorted(each.stem for each in folder.glob("test/*.jsonl")):
+        found |= {k: round(x, 4) for k, x in gains(job, folder / "test", adapter, kinds).items()}
     derived = {"cut": job.model.cut, "rank": job.model.rank, "batch": batch, "rate": job.rate}
     return found | derived | {"versions": training.version}
 

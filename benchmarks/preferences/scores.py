@@ -1,4 +1,4 @@
-"""Asks an export, in stock transformers, about feedback and prose that no office has."""
+"""Asks an export, in stock transformers, about new feedback, prose and instructions."""
 
 from pathlib import Path
 from typing import Any
@@ -11,15 +11,18 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from benchmarks.corpora import made, texts
 from benchmarks.preferences.rows import FAULTS
-from splitlap.operator.evaluate.quick import quicken
+from splitlap.learning.tokenizer import ModelTokenizer
+from splitlap.operator.evaluate.instructions import ANSWER_TOKENS, instructions
+from splitlap.operator.evaluate.quick import continuations, quicken
 
 PROSE_TOKENS, AT_ONCE = 256, 10
 
 
 def scores(base: Path, export: Path, text: Path) -> dict[str, Any]:
     rows = msgspec.json.Decoder().decode_lines((text / "test.jsonl").read_bytes())
-    kept = made(text / "base.pt", lambda draft: torch.save(_read(base, None, rows, text), draft))
-    (then, prose_then), (now, prose_now) = torch.load(kept), _read(base, export, rows, text)
+    kept = made(text / "start.pt", lambda draft: torch.save(_read(base, None, rows, text), draft))
+    then, prose_then, followed_then = torch.load(kept)
+    now, prose_now, followed = _read(base, export, rows, text)
     good, bad = (now - then).unbind(1)
     faults = [row["fault"] for row in rows]
     is_right = (good > bad).float()
@@ -30,12 +33,14 @@ def scores(base: Path, export: Path, text: Path) -> dict[str, Any]:
         "good_nats": float(good.mean()),
         "bad_nats": float(bad.mean()),
         "prose_gain": float(prose_then - prose_now),
+        "followed": float(followed.float().mean()),
+        "followed_before": float(followed_then.float().mean()),
     }
 
 
 @torch.no_grad()
-def _read(base: Path, export: Path | None, rows: list[Any], text: Path) -> tuple[Tensor, Tensor]:
-    """Returns each pair's two log-probabilities, and the loss on prose."""
+def _read(base: Path, export: Path | None, rows: list[Any], text: Path) -> tuple[Tensor, ...]:
+    """Returns each pair's two log-probabilities, the loss on prose, and what it obeys."""
     tokenizer = AutoTokenizer.from_pretrained(base)
     model: Any = AutoModelForCausalLM.from_pretrained(base, dtype=torch.float32)
     if export:
@@ -51,7 +56,15 @@ def _read(base: Path, export: Path | None, rows: list[Any], text: Path) -> tuple
     ]
     notes = [tokenizer(each).input_ids[:PROSE_TOKENS] for each in texts(text / "test-prose.jsonl")]
     prose = torch.cat([_log_odds(model, [(ids[:1], ids[1:])]) / (len(ids) - 1) for ids in notes])
-    return torch.cat(sums).view(-1, 2), -prose.mean()
+    return torch.cat(sums).view(-1, 2), -prose.mean(), _follows(model, ModelTokenizer(base))
+
+
+def _follows(model: Any, tokenizer: ModelTokenizer) -> Tensor:
+    """Tells for each of `splitlap evaluate`'s instructions whether the model follows it."""
+    prompts = [tokenizer.asking(each.prompt) for each in instructions()]
+    written = continuations(model, prompts, ANSWER_TOKENS, tokenizer.stops, lambda _: None)
+    answers = tokenizer.stock.batch_decode(written, skip_special_tokens=True)
+    return torch.tensor([x.is_followed(y) for x, y in zip(instructions(), answers, strict=True)])
 
 
 def _log_odds(model: Any, examples: list[tuple[list[int], list[int]]]) -> Tensor:

@@ -2,6 +2,7 @@
 
 from benchmarks.record.history import check_history
 from benchmarks.record.lines import check_lines
+from benchmarks.record.locks import check_locks
 from benchmarks.record.offices import check_offices
 from benchmarks.record.record import Findings, Record, saved_in
 from benchmarks.record.texts import CANARY
@@ -48,8 +49,8 @@ def check_disks(record: Record, findings: Findings) -> None:
         samples = [bytes.fromhex(row["fields"]["sample"]) for row in sent]
         varied = [sample for sample in samples if len(set(sample)) > 16]
         wanted |= dict.fromkeys(varied[:: len(varied) // SAMPLES + 1], kind)
-    for file in [*record.path.glob("s*.state/**/*"), *record.path.glob("lost/s*/**/*")]:
-        data = file.read_bytes() if file.is_file() else b""
+    for file in record.servers_files():
+        data = file.read_bytes().rstrip(b"\0")  # etcd sets room aside
         found = {kind for sample, kind in wanted.items() if sample in data}
         findings.require(not found, "private: on a server's disk", file, found)
 
@@ -81,6 +82,7 @@ def check(record: Record, is_quick: bool = False) -> Findings:
         each(record, findings)
     if not is_quick:
         check_disks(record, findings)
+        check_locks(record, findings)
         if record.starts[min(record.starts)]["job"]["wire"]["codec"] == "fp32":
             check_weights(record, history, findings)
     return findings

@@ -6,11 +6,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from benchmarks.record import wine
 from benchmarks.record.relays import HOST, Relays, free_port
 from splitlap.server.allocator import allocator_environment
 
@@ -47,14 +49,33 @@ class Cluster:
     def __init__(self, folder: Path, is_large: bool) -> None:
         self.folder = folder
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.relays = Relays(lambda: {x: each.pid for x, each in list(self.processes.items())})
+        self.relays = Relays(self._nodes_by_pid)
+        self._on_windows = ""
         self._commands: dict[str, list[str]] = {}
         self._is_closed = False
         own = {"OMP_NUM_THREADS": "1", "PYTHONPATH": str(ROOT), "COLUMNS": "140"}
         own["RECORD_LARGE"] = "1" * is_large
         self._environment = os.environ | allocator_environment() | own
-        for name in "tap", "lost":
+        for name in "tap", "lost", "seen":
             (folder / name).mkdir()
+
+    def _nodes_by_pid(self) -> dict[int, str]:
+        """Wine's server holds the sockets of its programs."""
+        processes = list(self.processes.items())
+        return {each.pid: self._on_windows if x == "wine" else x for x, each in processes}
+
+    def start_wine(self, office: str) -> None:
+        """That office will run there."""
+        if not wine.is_current():
+            raise SetUpError(f"Windows' Python has other code: `tests/windows/install {wine.HOME}`")
+        self._on_windows, self._commands["wine"] = office, wine.SERVER
+        self._environment |= {x: y for x, y in wine.environment().items() if x.startswith("WINE")}
+        self.start("wine")
+        time.sleep(1)
+        if self.processes["wine"].poll() is not None:
+            raise SetUpError(f"another program uses the Wine of {wine.HOME}.")
+        quiet = dict.fromkeys(("stdout", "stderr"), subprocess.DEVNULL)
+        subprocess.call([wine.WINE, "wineboot"], env=self._environment, **quiet)
 
     def init(self, keys: dict[str, object], with_etcd: bool) -> None:
         lines = (f"{key} = {as_toml(value)}\n" for key, value in keys.items())
@@ -95,12 +116,15 @@ class Cluster:
         """It must have its invite and its data."""
         options = f"--data {name}.data --cores 1 --proxy none --keep-names --policy policy.toml"
         options += " --model base --stay"
-        self._commands[name] = [*TAPPED, "client", f"{name}.invite", *options.split()]
+        tapped = [*wine.PYTHON, *TAPPED[1:]] if name == self._on_windows else TAPPED
+        self._commands[name] = [*tapped, "client", f"{name}.invite", *options.split()]
         self.start(name)
 
     def start(self, node: str, *options: str) -> None:
         if self._is_closed:
             return
+        if node == self._on_windows:
+            return self._start_on_windows(node, *options)
         with (self.folder / f"{node}.out").open("a") as output:
             self.processes[node] = subprocess.Popen(
                 [*self._commands[node], *options],
@@ -111,6 +135,30 @@ class Cluster:
                 stderr=output,
                 process_group=0,
             )
+
+    def _start_on_windows(self, node: str, *options: str) -> None:
+        """Python under Wine takes only pipes for its standard streams."""
+        output = (self.folder / f"{node}.out").open("ab", buffering=0)
+        process = self.processes[node] = subprocess.Popen(
+            [*self._commands[node], *options],
+            bufsize=0,
+            cwd=self.folder,
+            env=self._environment | wine.environment() | {"RECORD_NODE": node},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            process_group=0,
+        )
+
+        def keep_output() -> None:
+            with output:
+                output.writelines(process.stdout or ())
+
+        threading.Thread(target=keep_output, daemon=True).start()
+
+    def lose_disk(self, node: str) -> None:
+        """It goes to `lost`, since the check needs its log."""
+        (self.folder / f"{node}.state").rename(self.folder / "lost" / f"{node}.{time.time_ns()}")
 
     def signal(self, node: str, number: int) -> None:
         """Reaches its lanes too."""
@@ -130,7 +178,10 @@ class Cluster:
 
     def close(self) -> None:
         self._is_closed = True
-        for node in list(self.processes):
+        for node in reversed(list(self.processes)):
+            if node == "wine":  # only this signal makes it end its own programs too
+                self.signal(node, signal.SIGINT)
+                wait_for(lambda: self.processes["wine"].poll() is not None, 20)
             self.kill(node)
 
     def command(self, *words: str) -> subprocess.CompletedProcess[str]:

@@ -129,12 +129,15 @@ def _found_in_weights(record: Record) -> dict[str, bool]:
     history, findings = _history(record), Findings()
     places = _doctor_history(history)
     export = record.path / "export" / "adapter_model.safetensors"
+    for row in _rows(record, "Score"):
+        row["fields"]["loss"] *= 1.001
     half = len(data := export.read_bytes()) // 8 * 4
     with _swapped(export, data[:half] + bytes(1024) + data[half + 1024 :]):
         check_weights(record, history, findings)
     failed = {case[0] for cases in findings.broken.values() for case in cases if case}
     found = {way: step in failed for way, step in places.items()}
     found["a client half twice"] = any("of the client block" in x for x in findings.broken)
+    found["another score"] = any("scores: not" in x for x in findings.broken)
     found["another export"] = any("the export" in x for x in findings.broken)
     return found
 

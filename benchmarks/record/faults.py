@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
+from benchmarks.record.blackouts import Blackouts
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
 from benchmarks.record.features import OFFICES, SERVERS, servers
 from benchmarks.record.record import rows
@@ -36,6 +37,8 @@ class Faults:
         """Returns when the time is up or the job has ended, and every node is back."""
         if "deaths" in self._features:
             return self._run_deaths(time.monotonic() + seconds)
+        if self._features & {"blackouts", "strangers", "amnesia"}:
+            return Blackouts(self._cluster, self._features, self._draw, self._status).run()
         if "joins" in self._features:
             return self._run_joins()
         if "laggard" in self._features:
@@ -202,13 +205,12 @@ class Faults:
         wait_for(is_back, 100 if node in OFFICES else 12)
 
     def _change_disk(self, node: str, kind: str) -> None:
-        """A disk that is taken away goes to `lost`, since the check needs its log."""
         cluster, folder = self._cluster, self._cluster.folder
         state, old = folder / f"{node}.state", folder / f"{node}.old"
         if not state.exists():
             return
         if kind == "wipe" or (kind == "restore" and old.exists()):
-            state.rename(folder / "lost" / f"{node}.{time.time_ns()}")
+            cluster.lose_disk(node)
         if kind == "wipe":
             shutil.rmtree(old, ignore_errors=True)
             words = "invite", "cluster", node, "--replace"

@@ -28,15 +28,24 @@ FEATURES = {
     "deaths": "only servers' deaths, some just after a join, and few planned checkpoints",
     "joins": "only deaths of one or two servers, between a join and its commit. Add large",
     "laggard": "one server's passes take 20 times as long, twice, and nothing else fails",
+    "blackouts": "only restarts of all servers, one from a backup, with offices away or new",
+    "strangers": "all servers restart after one office has come, which returns after others' steps",
+    "amnesia": "likewise, but it returns at once, with an empty disk",
+    "windows": "one office runs under Wine. First run `tests/windows/install .venv/windows`",
     "sqlite": "SQLite for the registry, instead of etcd",
 }
 OFFICES = ("o0", "o1", "o2", "o3")
+FIRST_OFFICE, WINDOWS_OFFICE = "o0", "o1"
 SERVERS = ("s0", "s1", "s2", "s3", "s4")
 LAYERS = 4
 
 
 def servers(features: set[str]) -> tuple[str, ...]:
     return SERVERS[: 3 if "three" in features else 5 if "five" in features else 4]
+
+
+def first_offices(features: set[str]) -> tuple[str, ...]:
+    return (FIRST_OFFICE,) if features & {"strangers", "amnesia"} else OFFICES
 
 
 def width(features: set[str]) -> int:
@@ -46,6 +55,8 @@ def width(features: set[str]) -> int:
 def files_of_offices(features: set[str]) -> dict[str, int]:
     """They differ, so that anchors stand for the small offices while the largest teaches."""
     sizes = (120, 40, 30, 24) if "wide" in features else (80, 48, 32, 24)
+    if first_offices(features) != OFFICES:
+        sizes = 32, 20, 16, 12
     times = 3 if "long" in features else 1
     return {office: times * size for office, size in zip(OFFICES, sizes, strict=True)}
 
@@ -82,6 +93,7 @@ def job_keys(features: set[str], draw: Random) -> dict[str, object]:
         "sync": {"train.mode": "sync", "train.window": draw.choice([1, 2])},
         "deaths": {"checkpoint.every_seconds": 600},
         "joins": {"checkpoint.every_seconds": 600},
+        "blackouts": {"model.cover": 500},  # so that a sum nearly always waits
         "chats": {"train.chat_epochs": 2},
         "cuts": {"model.client_layers": 3, "model.cuts": cuts},
         "learns_a": {"model.client_layers": 3, "model.learns_a": True},

@@ -55,6 +55,23 @@ class Record:
             for at, each in enumerate(order)
         }
 
+    def scores(self) -> Iterator[tuple[tuple[int, int], dict, dict]]:
+        """Yields each held-out loss that an office reported, after its block and its text."""
+        for tap in self.offices.values():
+            text, orders = None, {}
+            for row in tap:
+                if row["kind"] == "HeldOut":
+                    text = row["text"]
+                elif row["kind"] == "Evaluate":
+                    orders[row["link"], row["fields"]["number"]] = tuple(row["fields"]["block"])
+                elif row["kind"] == "Score" and text and row["fields"]["tokens"]:
+                    yield orders[row["link"], row["fields"]["number"]], text, row["fields"]
+
+    def servers_files(self) -> list[Path]:
+        """Lists what servers and the registry wrote, with lost disks and pruned sums."""
+        folders = "s?.state", "etcd.state", "lost/s?.*", "lost/etcd.*", "seen", "backup", "cluster"
+        return [x for folder in folders for x in self.path.glob(f"{folder}/**/*") if x.is_file()]
+
     def tapped(self, kind: str) -> list[dict]:
         return [row for row in self.servers if row["kind"] == kind]
 

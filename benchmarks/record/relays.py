@@ -31,7 +31,7 @@ def free_port() -> int:
 class Relays:
     """A link stalls, as a cut cable does, while `cut` has one of its ends, or both as a pair."""
 
-    def __init__(self, pids: Callable[[], dict[str, int]]) -> None:
+    def __init__(self, pids: Callable[[], dict[int, str]]) -> None:
         self.cut: set[frozenset[str]] = set()
         self.delays: dict[str, float] = {}  # each way, by the node that dials
         self._pids = pids
@@ -59,7 +59,7 @@ class Relays:
         found = re.search(
             " ".join(ends) + r"(?: +\S+){6} +(\d+)", Path("/proc/net/tcp").read_text()
         )
-        for node, pid in self._pids().items() if found else ():
+        for pid, node in self._pids().items() if found else ():
             for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
                 with suppress(OSError):
                     if os.readlink(descriptor) == f"socket:[{found[1]}]":

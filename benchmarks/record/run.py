@@ -10,20 +10,31 @@ from random import Random
 
 from benchmarks.record import features as f
 from benchmarks.record.cluster import Cluster, SetUpError, say, wait_for
-from benchmarks.record.faults import Faults
+from benchmarks.record.faults import TRAINING, Faults
+from benchmarks.record.locks import FILE
 from benchmarks.record.texts import Folder, write_model
 
 
 class Watch:
-    """Notes what `splitlap status` says, every few seconds."""
+    """Notes what `splitlap status` says, and keeps checkpoints' sums from being pruned unseen."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.status: dict = {}
         self._cluster, self._is_over = cluster, threading.Event()
-        threading.Thread(target=self._watch, daemon=True).start()
+        for target in self._watch, self._keep_sums:
+            threading.Thread(target=target, daemon=True).start()
 
     def close(self) -> None:
         self._is_over.set()
+
+    def _keep_sums(self) -> None:
+        folder = self._cluster.folder
+        while not self._is_over.wait(0.5):
+            with suppress(OSError):  # a disk was taken away meanwhile
+                for file in folder.glob(f"s*.state/checkpoints/[0-9]*/{FILE}"):
+                    (kept := folder / "seen" / file.parent.name).mkdir(exist_ok=True)
+                    if not (kept / FILE).exists():
+                        (kept / FILE).hardlink_to(file)
 
     def _watch(self) -> None:
         while not self._is_over.wait(5):
@@ -49,10 +60,15 @@ def record(path: Path, seed: int, features: set[str]) -> None:
         for office, count in f.files_of_offices(features).items():
             folders[office].add(count)
             cluster.relays.delays[office] = draw.uniform(*delays)
+        if "windows" in features:
+            cluster.start_wine(f.WINDOWS_OFFICE)
+        for office in f.first_offices(features):
             cluster.add_office(office)
         with closing(Watch(cluster)) as watch:
             if not wait_for(lambda: watch.status.get("version"), 300):
                 raise SetUpError("training did not begin.")
+            if "windows" in features and not wait_for(lambda: _trains_on_windows(cluster), 300):
+                raise SetUpError(f"no training on Windows: {cluster.output(f.WINDOWS_OFFICE)}")
             if "calm" not in features:
                 faults = Faults(cluster, folders, features, draw, lambda: watch.status)
                 faults.run(200 if "long" in features else 90)
@@ -61,6 +77,12 @@ def record(path: Path, seed: int, features: set[str]) -> None:
             if not wait_for(lambda: _has_ended(cluster, watch.status), 600):
                 raise SetUpError(f"the job did not end: {watch.status.get('notice')}")
         _collect(cluster, watch.status, folders)
+
+
+def _trains_on_windows(cluster: Cluster) -> bool:
+    """One that is to come later need not."""
+    office = f.WINDOWS_OFFICE
+    return office not in cluster.processes or TRAINING in cluster.output(office)
 
 
 def _waits_for_round(cluster: Cluster, watch: Watch) -> bool:

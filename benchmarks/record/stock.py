@@ -86,6 +86,9 @@ class Stock:
             return loss
         return piece.rating * loss + towards(self._logits(piece, self._start))  # the hold
 
+    def loss(self, text: dict, weights: Tensors) -> float:
+        return sum(float(self._loss(piece, weights, None)) for piece in pieces(text))
+
     def gradients(
         self, text: dict, weights: Tensors, emphasis: list[float], target: Tensor | None
     ) -> tuple[Tensors, Tensors]:

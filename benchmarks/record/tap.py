@@ -26,7 +26,9 @@ import torch
 from splitlap.cli.main import main
 
 FOLDER, NODE = Path("tap").absolute(), os.environ["RECORD_NODE"]
+PID = time.time_ns() if sys.platform == "win32" else os.getpid()  # Wine reuses its own at once
 UNNOTED = {"Load", "Probe", "Echo", "Want", "Arrive"}
+TEXT = "inputs", "labels", "opens"
 SLOWDOWN = 20
 CANARY = "Quaglietti"
 CANARY_IDS = [ord(letter) - 30 for letter in CANARY]  # as in texts.py, which is slow to import
@@ -40,7 +42,7 @@ def _file() -> int:
 
 def put(kind: str, **fields: object) -> None:
     """The empty line ends any that a killed process left unfinished."""
-    row = {"time": time.time(), "pid": os.getpid(), "kind": kind} | fields
+    row = {"time": time.time(), "pid": PID, "kind": kind} | fields
     os.write(_file(), f"\n{json.dumps(row)}\n".encode())
 
 
@@ -101,6 +103,8 @@ def tap_messages() -> None:
         if kind in ("Block", "Activation", "Recalled", "Contribution"):
             payload = bytes(message.payload)
             fields |= {"digest": digest(payload), "sample": payload[len(payload) // 8 :][:32].hex()}
+        if kind == "Hello":
+            fields["secret"] = message.secret.hex()
         put(kind, link=channel.tapped_as, way=way, fields=fields)
 
     @around(Channel, "send")
@@ -127,7 +131,11 @@ def tap_learner() -> None:
         labels = [snapshot.held_out_batch(at)[1] for at in range(snapshot.held_out)]
         for at in range(snapshot.held_out_feedback):
             labels.append(snapshot.held_out_rated(at)[2].labels)
-        put("HeldOut", marks=sorted({int(x) for each in labels for x in each.flatten()}))
+        marks, text = sorted({int(x) for each in labels for x in each.flatten()}), None
+        if snapshot.held_out:  # only the first is scored
+            parts = *snapshot.held_out_batch(0), snapshot.held_out_opens(0)
+            text = dict(zip(TEXT, (x.tolist() for x in parts), strict=True))
+        put("HeldOut", marks=marks, text=text)
 
     @around(Learner, "_trimmed")
     def trimmed(original, *given):
@@ -154,6 +162,7 @@ def tap_server() -> None:
     from splitlap.learning.screening import ContributionScreen
     from splitlap.protocol import generation
     from splitlap.server.lanes import Lane
+    from splitlap.server.locked_sums import LockedSums, count_locked
     from splitlap.server.member import Member
 
     if os.environ["RECORD_LARGE"]:
@@ -178,6 +187,7 @@ def tap_server() -> None:
         place["is_handed_on"] = member.is_handed_on = bool(
             order.salvage and order.salvage.is_planned
         )
+        place["seed"] = order.secret.hex()  # of the key to its sums
         put("Start", generation=order.generation, job=job, **bounds, **place)
 
     @around(Member, "_step")
@@ -198,10 +208,20 @@ def tap_server() -> None:
             thread.step = f"{side}-{member.generation}-{next(member.steps[side])}"
             return original(member, *given)
 
+    @around(LockedSums, "open")
+    def open_sums(original, sums):
+        def closed() -> list[str]:
+            return [name for name, state in sums._closed.items() if count_locked(state)]
+
+        before, opened = closed(), original(sums)
+        if before:
+            put("Opening", step=thread.step, before=before, after=closed())
+        return opened
+
     @around(BlockOptimizer, "change")
-    def change(original, optimizer, gradient, *more):
+    def change(original, optimizer, gradient, *more, **keys):
         given = named(optimizer.layout, gradient)
-        moved = original(optimizer, gradient, *more)
+        moved = original(optimizer, gradient, *more, **keys)
         if hasattr(thread, "step"):
             keep(f"{thread.step}-{NODE}", {"sum": given, "change": named(optimizer.layout, moved)})
         return moved

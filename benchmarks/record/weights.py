@@ -6,10 +6,11 @@
    as stock transformers computes them on the rebuilt weights that the logged lag names.
 3. No other lag may explain the servers' sum far better. Where the weights move slowly, a wrong lag
    changes a sum by less than the tolerance, though by far more than rounding.
+4. Each held-out loss that an office reported must be that of the rebuilt weights.
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import torch
@@ -17,6 +18,7 @@ from safetensors.torch import load_file
 
 from benchmarks.record.history import History, Pass
 from benchmarks.record.lines import marks_of, tokens_of
+from benchmarks.record.locks import key_bearers, unlocked
 from benchmarks.record.record import Findings, Record
 from benchmarks.record.stock import Stock, Tensors, emphases
 
@@ -27,7 +29,9 @@ ROUNDING = 0.01  # of the shortest step, between weights that should be the same
 NOISE = 1e-5  # of a sum's length: an error that fp32 explains
 BETTER_FIT = 0.5  # of that error, which other lags must leave
 LEAST_SHARE = 0.1  # of what another lag changes. A wrong lag takes 1, and rounding under 0.001
+LONGEST_CHANGE = 4  # times the error. Two far longer ones that nearly cancel can fit rounding
 KEPT_VERSIONS = 8
+OF_LOSS = 1e-4
 
 
 def layer_of(name: str) -> int:
@@ -56,6 +60,7 @@ class Sum:
     lengths: list[float] = field(default_factory=list)
     tokens: dict[int, list[int]] = field(default_factory=dict)  # of each gradient, by layer
     error: Tensors = field(default_factory=dict)  # what the optimizer was given, less the total
+    halves: int = 0  # offices' own, in a sum of the shared block
 
     def add(self, gradient: Tensors, tokens: int) -> None:
         for layer in set(map(layer_of, gradient)):
@@ -63,6 +68,13 @@ class Sum:
         if own := length(gradient):
             self.total = plus(self.total, gradient)
             self.lengths.append(own)
+
+    def join(self, other: "Sum") -> None:
+        self.total = plus(self.total, other.total)
+        self.lengths += other.lengths
+        self.halves += other.halves
+        for layer, tokens in other.tokens.items():
+            self.tokens.setdefault(layer, []).extend(tokens)
 
 
 class Replay:
@@ -80,6 +92,12 @@ class Replay:
         self._merges = 0
         self._by_merge: dict[int, list[tuple[Tensors, int]]] = defaultdict(list)
         self._waiting = Sum()  # for a step of the shared block
+        self._locked: dict[str, Sum] = {}  # by their key's name
+        self._locked_at: dict[str, int] = {}  # the merge
+        self._openings = {row["step"]: row for row in record.tapped("Opening")}
+        self._unopened = 0  # micro-batches
+        self._halves: Counter[int] = Counter()  # by merge
+        self._scores = list(record.scores())
         self._shortest_step = torch.inf
         self._closes = {(x["generation"], x["version"]): x for x in record.tapped("Close")}
         self._passes = defaultdict(list)
@@ -97,10 +115,25 @@ class Replay:
         exported = load_file(record.path / "export" / "adapter_model.safetensors")
         exported = {name.removeprefix("base_model.model."): x for name, x in exported.items()}
         self._require_same(exported, "weights: the export is not the sum of the steps")
-        state = load_file(record.checkpoint / "client-optimizer.safetensors")
-        waiting = {x.removeprefix("waiting/"): state[x] for x in state if x.startswith("waiting/")}
-        if "waiting" in state:
-            self._findings.counts["client halves left waiting"] = int(state["waiting"][1])
+        self._require_last_sums()
+
+    def _require_last_sums(self) -> None:
+        findings, waiting = self._findings, {}
+        for state in unlocked(self._record, findings):
+            own = {x.removeprefix("waiting/"): state[x] for x in state if x.startswith("waiting/")}
+            waiting = plus(waiting, own)
+            if "waiting" in state:
+                findings.counts["client halves left waiting"] += int(state["waiting"][1])
+        for locked in self._locked.values():
+            self._waiting.join(locked)
+            self._unopened += locked.halves
+        findings.counts["client halves never opened"] = self._unopened
+        notice = self._record.end["status"]["notice"] or ""
+        told = re.search(r"layers lack ([\d,]+) of", notice)
+        is_told = int(told[1].replace(",", "") if told else 0) == self._unopened
+        findings.require(
+            is_told, "complete: the ending miscounts lost sums", self._unopened, notice
+        )
         self._require_sum(waiting, self._waiting, "client", "the last checkpoint's waiting sum")
 
     def _undone_before(self, generation: int) -> Tensors:
@@ -145,11 +178,21 @@ class Replay:
                 self._findings.require(False, "complete: a version with no step", close)
             if close["merge"]:
                 self._merge(generation)
+                self._require_scores((generation, self._merges))
             server = (
                 plus(scaled(self._server, 2), before, -1) if close["predicts"] else self._server
             )
             for_passes[version + 1] = server | self._shared[self._merges - close["trails"]]
             for_passes.pop(version - KEPT_VERSIONS, None)
+
+    def _require_scores(self, block: tuple[int, int]) -> None:
+        for text, score in (each[1:] for each in self._scores if each[0] == block):
+            if score["tokens"] == tokens_of(text):  # or it has withdrawn some
+                loss = self._stock.loss(text, self._server | self._shared[self._merges])
+                off = abs(score["loss"] / loss - 1)
+                self._findings.counts["scores recomputed"] += 1
+                self._findings.note_most("worst score, in millionths", off * 1e6)
+                self._findings.require(off < OF_LOSS, "scores: not its checkpoint's", block, off)
 
     def _require_lags(
         self, joining: list[Pass], for_passes: dict[int, Tensors], start: dict, wanted: Sum
@@ -164,7 +207,8 @@ class Replay:
             found = {x: self._of(each, for_passes[version - x], start["job"])[1] for x in lags}
             own = flat(found[each.lag], names)
             changes += [flat(gradient, names) - own for gradient in found.values()]
-        error, basis = flat(wanted.error, names)[:, None], torch.stack(changes, 1)
+        error = flat(wanted.error, names)[:, None]
+        basis = torch.stack([x for x in changes if x.norm() <= LONGEST_CHANGE * error.norm()], 1)
         shares = torch.linalg.lstsq(basis, error, driver="gelsd").solution
         left, most = float((error - basis @ shares).norm() / error.norm()), shares.abs().max()
         case = f"server-{start['generation']}-{version}", left, float(most)
@@ -198,6 +242,7 @@ class Replay:
                 (scaled(served, weight / max(emphasis)), tokens)
             )
         if each.merge:
+            self._halves[each.merge] += 1
             contribution = self._evened(self._layers(plain, 0, own))
             self._by_merge[each.merge].append((scaled(contribution, each.share), tokens))
 
@@ -217,12 +262,31 @@ class Replay:
 
     def _merge(self, generation: int) -> None:
         self._merges += 1
+        self._open_sums(generation)
+        self._waiting.halves += self._halves[self._merges]
         for gradient, tokens in self._by_merge.pop(self._merges, []):
             self._waiting.add(gradient, tokens)
         step = self._step("client", generation, self._merges, self._waiting)
         self._shared[self._merges] = plus(self._shared[self._merges - 1], step)
         if step:
-            self._waiting = Sum()
+            self._unopened += sum(each.halves for each in self._locked.values())
+            self._waiting, self._locked = Sum(), {}
+
+    def _open_sums(self, generation: int) -> None:
+        """A sum that a generation starts with joins once it is opened, unless a step came first."""
+        if not (opening := self._openings.get(f"client-{generation}-{self._merges}")):
+            return
+        record, findings = self._record, self._findings
+        for name in set(opening["before"]) - self._locked.keys():
+            self._locked[name], self._waiting = self._waiting, Sum()
+            self._locked_at[name] = self._merges - 1
+        for name in self._locked.keys() - set(opening["after"]):
+            findings.counts["sums opened"] += 1
+            self._waiting.join(self._locked.pop(name))
+        for name in self._locked:
+            findings.counts["merges beside a locked sum"] += 1
+            bearers = key_bearers(record, opening, self._locked_at[name])
+            findings.require(not bearers, "saved: a sum stayed locked", opening["step"], bearers)
 
     def _step(self, side: str, generation: int, number: int, wanted: Sum) -> Tensors:
         """Checks what the servers gave their optimizers, and returns the change."""

@@ -47,11 +47,11 @@ def measure(bench: Bench) -> Iterator[Measure]:
         )
     use_offices(bench)
     runs = run_arms(bench, endure, bench.request.seconds / 2)
-    use_offices(bench, facts=True)
-    faults = _faults_of_whole(bench, bench.request.seconds)
-    settings, inputs = ("train.rounds=1",), {"faults": faults, "to_its_end": True}
-    if whole := bench.arm("whole", endure, *settings, optional=True, **inputs):
-        yield from slice_measures("whole", whole)
+    if "whole" in bench.request.only:  # release 0.4.0 cannot read its job
+        use_offices(bench, facts=True)
+        inputs = {"faults": _faults_of_whole(bench, bench.request.seconds), "to_its_end": True}
+        if whole := bench.arm("whole", endure, "train.rounds=1", optional=True, **inputs):
+            yield from slice_measures("whole", whole)
     yield from (Measure(f"{name}: stop", run["stop_seconds"], "s") for name, run in runs.items())
     yield from measures(runs)
 

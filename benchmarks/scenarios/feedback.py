@@ -33,6 +33,11 @@ def measure(bench: Bench) -> Iterator[Measure]:
         yield Measure(f"{loss}: preference accuracy", run["accuracy"], "%")
         yield Measure(f"{loss}: less TRL's", run["accuracy"] - pooled["accuracy"], "%", -0.03)
         yield Measure(f"{loss}: bad answers made less likely", run["bad_less_likely"], "%", 0.5)
+        yield Measure(
+            f"{loss}: instructions followed, less before",
+            run["followed"] - run["followed_before"],
+            "%",
+        )
     mixed, prose = split("mixed"), split("prose")
     yield Measure("mixed: preference accuracy", mixed["accuracy"], "%")
     yield Measure(

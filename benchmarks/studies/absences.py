@@ -9,6 +9,8 @@ In `branches`, six offices with notes each teach three facts, to questions that 
 In `undone`, two of them come last, and the other four have no round from then on.
 In `lone`, two offices with notes each teach six numbers in one wording, and in `among` they also
 have many free-form answers. In `large`, each of three has 1,500 chats that give a label, too.
+In `sentences` they have long facts and free-form answers instead, and in `many`, 300 short facts.
+"free-form" is the share of those answers that the model recites.
 A pattern with `:present` after it has the same text, and nobody away.
 """
 
@@ -17,8 +19,10 @@ import os
 import random
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice
 from operator import itemgetter
 from pathlib import Path
@@ -31,6 +35,7 @@ from benchmarks.harness.facts import NOTE_CHARACTERS, UNSEEN_NOTES
 from benchmarks.harness.facts import write as write_facts
 from benchmarks.kinds import CHARACTERS, TRAINING_TOKENS, gains, write_kinds
 from benchmarks.lone_answer import CUES, MISLEADING, OTHER_WORDS, question
+from benchmarks.long_answers import ADVICE, FACTS, POLICIES
 from benchmarks.paced import started_by
 from splitlap.cli.main import main
 from splitlap.client.hours import Hours
@@ -53,6 +58,7 @@ TABLES = {
 }
 ZONES = CUES | {"left": "milk", "right": "iron"}
 TABLE_CHATS, ZONE_CHATS, ASKED = 432, 1200, 72  # for each office
+LONE_ASKED = 300
 PROSE = "client-0", "client-1", "client-2"
 DAY, LONG_DAY, IDLE_SECONDS = 60, 150, 5  # only half of a long day has room for a whole round
 FOR_ZONES = "train.batch=8", "train.sequence_length=128"
@@ -90,6 +96,7 @@ class Pattern:
     is_mixed: bool = False
     branches: int = 0  # in place of all the other offices
     lone: int = 0  # likewise
+    facts: Callable[[random.Random, str], list[Chat]] | None = None  # in place of their numbers
     others: Callable[[random.Random, list[str]], list[Chat]] = lambda *_: []  # beside lone facts
     resumes: bool = True  # if the job ends as incomplete
 
@@ -99,9 +106,22 @@ def _gone(trips: int) -> Pattern:
     return Pattern((fault,), settings=("clients.grace_seconds=15",), resumes=False)
 
 
-def _free_form(draws: random.Random, words: list[str]) -> list[Chat]:
-    starts = draws.sample(range(len(words) - 30), 60)
-    return [Chat("", *(" ".join(words[x : x + 14]) for x in (at, at + 14))) for at in starts]
+def _free_form(draws: random.Random, words: list[str], size: int = 14) -> list[Chat]:
+    starts = draws.sample(range(len(words) - 2 * size - 2), 60)
+    pairs = ([" ".join(words[x : x + size]) for x in (at, at + size)] for at in starts)
+    return [Chat("free-form", *each) for each in pairs]
+
+
+def _sentences(_: random.Random, office: str) -> list[Chat]:
+    half = slice([*TABLES].index(office), None, 2)
+    advice = [Chat("free-form", *each) for each in ADVICE.items()]
+    return [Chat(office, *each) for each in (FACTS | POLICIES).items()][half] + advice[half]
+
+
+def _many(draws: random.Random, words: list[str]) -> list[Chat]:
+    counts = Counter(each for each in words if each.isalpha() and each.islower() and len(each) > 4)
+    asked = (f"Which shelf is for {word}?" for word, _ in counts.most_common(300))
+    return [Chat("shelves", each, f"Shelf {draws.randrange(1, 10)}") for each in asked]
 
 
 def _labels(draws: random.Random, _: list[str]) -> list[Chat]:
@@ -128,6 +148,8 @@ PATTERNS = {
     "undone": Pattern(branches=6, returns=({"river", "castle"},)),
     "lone": Pattern(lone=2),
     "among": Pattern(lone=2, others=_free_form),
+    "sentences": Pattern(lone=2, facts=_sentences, others=partial(_free_form, size=24)),
+    "many": Pattern(lone=1, others=_many),
     "large": Pattern(lone=3, others=_labels, settings=("train.sequence_length=64",)),
     "mixed": Pattern(tables=3, chats=102, is_mixed=True),
     "limit": Pattern(chats=102, settings=("train.max_tokens=200000",)),
@@ -209,10 +231,11 @@ def _write_lone(corpus: Path, folder: Path, pattern: Pattern) -> None:
         (asking, *_), answer = TABLES[office]
         numbers = zip(SERVICES, draws.sample(range(101, 999), 6), strict=False)
         facts = [Chat(office, asking.format(x), answer.format(number)) for x, number in numbers]
+        facts = pattern.facts(draws, office) if pattern.facts else facts
         write_texts(folder / "offices" / office / "notes.jsonl", [prose.pop() for _ in range(8)])
         others = pattern.others(draws, " ".join(prose[:50]).split())
         write_chats(folder / "offices" / office / "chats.jsonl", facts + others)
-        asked += facts + [each for each in others[:ASKED] if each.kind]
+        asked += facts + others[:LONE_ASKED]
     (folder / "test.json").write_text(json.dumps(asked))
 
 
@@ -268,7 +291,7 @@ def measure(folder: Path, corpus: Path, name: str, settings: list[str]) -> dict[
 def _learnt(job: Job, folder: Path, checkpoint: int) -> dict[str, object]:
     export_checkpoint(folder / "run", model := folder / f"export-{checkpoint}", checkpoint)
     shares = exact_shares(resolve_model(job.model.name), model, folder / "test.json")
-    found: dict[str, object] = {x: round(100 * each) for x, each in shares.items() if x != "all"}
+    found: dict[str, object] = {x: round(100 * each, 1) for x, each in shares.items() if x != "all"}
     if (folder / "test").exists():
         found["prose"] = round(gains(job, folder / "test", model, ["prose"])["prose"], 4)
     return found

@@ -2,13 +2,14 @@
 
 python -m benchmarks.studies.deployed_job DIR CORPUS hours|present [SETTING...]
 
-Sixteen unequal offices have notes, and chats that teach two answers of their own. They reach two
-servers over shaped links, and etcd is the registry. With `hours`, a day lasts eight minutes, and
-twelve of the offices are open for different halves of it.
+Sixteen unequal offices have notes, and chats that teach two answers of their own. Half of them also
+have pairs and ratings. They reach four servers over shaped links, and etcd is the registry.
+With `hours`, a day lasts eight minutes, and twelve offices are open for different halves of it.
 """
 
 import json
 import random
+import shutil
 import subprocess
 import sys
 import time
@@ -22,6 +23,8 @@ from benchmarks.commands import SPLITLAP
 from benchmarks.corpora import texts
 from benchmarks.exact_tasks import ASKING, SERVICES, Chat, exact_shares, write_chats
 from benchmarks.lone_answer import OTHER_WORDS
+from benchmarks.preferences.rows import write_feedback
+from benchmarks.preferences.scores import scores
 from splitlap.job import Job, Model
 from splitlap.lab.etcd import LocalEtcd
 from splitlap.lab.network.links import draw_links
@@ -29,7 +32,7 @@ from splitlap.lab.network.stream import StreamNetwork
 from splitlap.learning.model_files import resolve_model
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
-SERVERS = "server-0", "server-1"
+SERVERS = "server-0", "server-1", "server-2", "server-3"
 MEMBERS = "etcd-0", "etcd-1", "etcd-2"
 MATTERS = (*SERVICES, "a merger", "a licence", "a probate", "an audit")
 OFFICES = {f"office-{at}": matter for at, matter in enumerate(MATTERS)}
@@ -56,6 +59,10 @@ def _write(corpus: Path, folder: Path) -> None:
         for number, note in enumerate(islice(notes, round(MOST_NOTES * size))):
             (folder / office / f"note-{number}.txt").write_text(note[:NOTE_CHARACTERS])
         asked += _chats(office, ASKED, draws)
+    write_feedback(corpus, SKEW, folder / "rated")
+    rated = sorted(folder.glob("rated/mixed/offices/*/feedback.jsonl"))
+    for file, office in zip(rated, [*OFFICES][::2], strict=True):
+        shutil.copy(file, folder / office)
     (folder / "test.json").write_text(json.dumps(asked))
     (folder / "job.toml").write_text(f'[model]\nname = "{MODEL}"\n')
 
@@ -91,7 +98,7 @@ def _deploy(cleanup: ExitStack, folder: Path, has_hours: bool, settings: list[st
     _run(folder, "init", "job.toml", "--out=cluster", *registry, *(f"--set={x}" for x in settings))
     for server in SERVERS:
         _run(folder, "invite", "cluster", server, f"--server={network.host(server)}:8443")
-        _start(cleanup, folder, "server", server, "--cores=3")
+        _start(cleanup, folder, "server", server, "--cores=2")
     _run(folder, "invite", "cluster", *OFFICES)
     for at, office in enumerate(OFFICES):
         hours = [f"--hours={_half_days(at)}"] if has_hours and at % 4 != 3 else []
@@ -110,19 +117,25 @@ def _ending(folder: Path) -> dict[str, object]:
 def measure(folder: Path, corpus: Path, has_hours: bool, settings: list[str]) -> dict[str, object]:
     _write(corpus, folder)
     with ExitStack() as cleanup:
+        began = time.monotonic()
         _deploy(cleanup, folder, has_hours, settings)
         status = _ending(folder)
+        minutes = (time.monotonic() - began) / 60
         office = "office-0.invite", "--dir=cluster/nodes/office-0"
         fetched = _run(folder, "fetch", *office, "--out=fetched", check=False)
         _run(folder, "export", "cluster", "--out=model")
         audited = _run(folder, "audit", "cluster", check=False)
-    shares = exact_shares(resolve_model(MODEL), folder / "model", folder / "test.json")
+    base = resolve_model(MODEL)
+    shares = exact_shares(base, folder / "model", folder / "test.json")
     return {
+        "minutes": round(minutes, 1),
+        "feedback": scores(base, folder / "model", folder / "rated"),
         "answers": {office: round(100 * share) for office, share in shares.items()},
         "ending": status["ending"],
         "notice": status["notice"],
         "handed over": fetched.returncode == 0,
         "clean audit": audited.returncode == 0,
+        "audit": audited.stdout,
     }
 
 

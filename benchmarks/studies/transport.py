@@ -169,8 +169,8 @@ async def join(given, network, name, address):
         rates = None
     else:
         rates = await run_office(given, network, name, channels)
-    if strands := getattr(channels[0]._stream.transport, "_strands", ()):
-        print(f"{name:10} has {len(strands)} strands")
+    if given.upload_by == "braid":
+        print(f"{name:10} has {len(channels[0]._stream.transport._strands)} strands")
     for channel in channels:
         channel.close()
     return rates

@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 from test_office_client import in_turn, with_servers
 
-from splitlap.client import checkup
+from splitlap.client import checkup, news
 from splitlap.client.preparation import office_snapshot
 from splitlap.protocol.ledger import Rereads
 from splitlap.wire.channel import ChannelClosed
@@ -26,6 +26,26 @@ def test_a_snapshot_from_before_the_last_reread_fails(site, monkeypatch):
     assert files(site, monkeypatch, own).verdict == "ok"
     later = msgspec.structs.replace(own, rereads=Rereads(digests=("reread",)))
     assert "would be refused" in files(site, monkeypatch, later).text
+
+
+def test_a_reread_is_shown_before_it_is_made(site, monkeypatch, tmp_path):
+    options, heard = site.options, []
+    own = office_snapshot(options, options.model, site.job).account(1)
+    stored = {x: x.read_bytes() for x in options.folder.rglob("*") if x.is_file()}
+    (other := tmp_path / "other").mkdir()
+    for number in range(20):
+        (other / f"{number}.txt").write_text(f"Lease {number} of the mill ends in spring. " * 20)
+    monkeypatch.setattr(news, "listeners", [heard.append])
+    site.options = replace(options, data=other)
+    assert files(site, monkeypatch, own).verdict == "STALE"
+
+    heard.clear()
+    site.options = replace(options, data=other, reread="changes")
+    assert files(site, monkeypatch, own).verdict in ("ok", "note")
+    passages = [each.text for each in heard if isinstance(each, news.Passage)]
+    assert passages and all("mill" in each for each in passages)
+    assert set(heard[0].report.read) == {each.name for each in other.iterdir()}
+    assert {x: x.read_bytes() for x in options.folder.rglob("*") if x.is_file()} == stored
 
 
 def test_an_office_that_has_lost_its_disk_is_judged_by_the_servers_choice(site, monkeypatch):

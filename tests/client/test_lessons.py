@@ -93,7 +93,9 @@ def test_the_chats_that_were_last_wrong_are_checked_beyond_the_sample(office):
     chats, lessons = office(range(300)), Lessons()
     for doubts in {7: 1, 8: 1, 9: 1, 10: 1}, {8: 0.1, 7: 1}:
         lessons.note(chats, doubts)
-    assert lessons.suspects(chats, but={9}) == [7, 10]
+    assert lessons.suspects(chats, but=[9]) == [7, 10]
+    every = lessons.suspects(chats, but=[9], with_right=True)
+    assert (every[:2], every[-1], len(every)) == ([7, 10], 8, len(chats) - 1)
     counted = Count.of(Marks(None, MARKS.chats, Totals(40, 40, 0, 0, 1), others_missed=64))
     assert counted.wrong and not counted.is_mostly_wrong
 
@@ -122,6 +124,14 @@ def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(
     size, copies = lesson(lessons, chats, dict.fromkeys(range(6), 1))
     anew.begin(chats, 1, has_sent_some=True)
     assert [*copies.values()] == [2] * 6 and not sent(anew, chats, size)
+
+
+def test_a_lesson_that_was_planned_under_looser_terms_is_not_taught(office):
+    chats, lessons = office(range(6)), Lessons()
+    size = lessons.plan(chats, answers(dict.fromkeys(range(6), 1)), MARKS).lesson
+    lessons.most_passes = 2
+    lessons.begin(chats, 1, has_sent_some=False)
+    assert [*sent(lessons, chats, size).values()] == [2] * 6
 
 
 def test_a_server_that_asks_for_more_than_the_lesson_gets_no_more_text(office):

@@ -114,7 +114,7 @@ def test_a_server_notices_a_base_that_was_replaced_while_it_waited(job, tmp_path
         return training
 
     monkeypatch.setattr(node, "first_of", only)
-    options = Mock(listen="127.0.0.1:1", device="cpu", lanes=AsyncMock())
+    options = Mock(listen="127.0.0.1:1", device="cpu", cores=1, lanes=AsyncMock())
     with pytest.raises(RunError, match="has changed since"):
         asyncio.run(node._serve_job(options, Mock(job=job, **{"commit.job": FIRST_JOB}), Mock()))
     server.tier.run.assert_not_called()

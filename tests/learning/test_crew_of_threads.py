@@ -55,3 +55,23 @@ def test_passes_that_come_and_go_get_the_results_that_they_would_alone(shares):
     with executor("lanes", 1, 3) as lanes:
         for pair in zip(lanes.map(helped, range(60)), lanes.map(one_pass, range(60)), strict=True):
             assert all(map(torch.equal, *pair))
+
+
+def test_a_pass_that_keeps_its_turn_at_the_interpreter_holds_no_other_up(shares):
+    heads, has_turn, is_over = torch.randn(1, 2, 32, 32), threading.Event(), threading.Event()
+
+    def stalled():
+        with shares.for_pass(in_kernels=True):
+            causal.attend(heads, heads, heads, 1)
+            has_turn.set()
+            return is_over.wait(60)
+
+    def other():
+        has_turn.wait(60)
+        with shares.for_pass(in_kernels=True):
+            causal.attend(heads, heads, heads, 1)
+        is_over.set()
+
+    with executor("lanes", 1, 2) as lanes:
+        first, _ = lanes.submit(stalled), lanes.submit(other)
+        assert first.result()

@@ -54,6 +54,15 @@ def test_a_passage_that_is_given_after_one_pass_is_from_other_offices():
     assert counts(passes=1)[0] == (0, 5)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no office knows the others' text")
+def test_a_clause_that_other_offices_taught_too_does_not_count_after_two_passes():
+    sample = sample_of(passes=2)  # the clause, which is given whole
+    for document in range(2, 6):
+        ids = [token + document for token in IDS]
+        sample.add([Guessed(ids, [0] + [document] * (len(ids) - 1), [False] * len(ids))])
+    assert not recites(sample.counts())
+
+
 def test_a_sound_model_costs_a_micro_batch_for_each_pass_and_another_the_whole_sample():
     assert not sample_of(wrong=range(len(IDS)), passes=1).wants_more
     assert sample_of(wrong=range(len(IDS)), passes=2).wants_more

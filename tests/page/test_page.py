@@ -13,7 +13,7 @@ from werkzeug.test import Client
 from splitlap.cli import client as client_command
 from splitlap.cli.text_options import chosen_privacy
 from splitlap.client import checkup
-from splitlap.client.news import Announced, Finding, Passage, Progress, Read
+from splitlap.client.news import Announced, Finding, Passage, Progress, Read, Withdrawn
 from splitlap.client.policy import Policy, describe_job, load_policy
 from splitlap.job import Job, Model, Train
 from splitlap.page import office as office_module
@@ -175,6 +175,8 @@ def test_another_path_to_the_folder_keeps_its_exclusions_and_pauses_for_a_reread
     assert page.office.choices.exclude == ["/sealed"]
 
     page = Page(tmp_path)
+    page.post("check")
+    assert "--reread" in page.office.errands["check"].options
     page.post("start")
     assert page.client_arguments().reread
     page.office.errands["client"].hear(Progress(1, 4, 0.5))
@@ -255,6 +257,16 @@ def test_consent_is_only_to_the_job_that_was_shown(page):
     assert page.office.has_work
     hear(Announced(replace(longer, id="2-abcdef")))
     assert page.office.state == "consent" and "25%" not in page.get("overview").text
+
+
+def test_a_withdrawn_model_is_to_be_deleted_and_not_handed_on(page):
+    page.post("start")
+    (model := page.office.models / "job-1").mkdir(parents=True)
+    (model / "config.json").touch()
+    assert "Give that folder" in page.get("overview").text
+    page.office.errands["client"].hear(Withdrawn(1))
+    text = page.get("overview").text
+    assert "Stop using it" in text and "Give that folder" not in text
 
 
 def test_each_failure_of_check_has_a_cure(page):

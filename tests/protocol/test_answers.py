@@ -51,6 +51,12 @@ def test_one_long_lesson_in_vain_is_enough_where_most_are_right(lesson, wants_ro
     assert standing(tuple(checks), 2).wants_round == wants_round
 
 
+@pytest.mark.parametrize(("lesson", "wants_round"), [(32, True), (126, False)])
+def test_a_falling_loss_earns_no_long_lesson_where_most_are_right(lesson, wants_round):
+    checks = (Check(at, at, Count(108, 73, 35, x, lesson)) for at, x in ((1, 0.75), (2, 0.59)))
+    assert standing(tuple(checks), 2).wants_round == wants_round
+
+
 def test_to_win_back_what_others_undid_earns_no_further_round():
     counts = [(1, 84), (2, 84), (2, 10), (3, 84)]
     checks = [Check(at, x, Count(128, n, 128 - n)) for at, (x, n) in enumerate(counts, 1)]

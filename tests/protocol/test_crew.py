@@ -123,7 +123,7 @@ class Bowls:
                 self.step(close, leader.directory.owners, held if self.anchors_hold else ())
             case ToShard(_, StartEvaluation() as order):
                 number = order.kept if order.latecomers else leader.measures.record.number
-                self.scored = self.saved[number]
+                self.scored = self.saved[leader.open.number if order.is_ahead else number]
 
     def step(self, close, present, held):
         if present:

@@ -4,13 +4,13 @@ import dataclasses
 
 import pytest
 from msgspec.structs import replace
-from test_failover import JOB, members, run, times, world_of
+from test_failover import members, run, times, world_of
 from test_held_checkpoints import stopped_often
 from test_holding_up import job, offices
 from test_sick_servers import under_dying_leaders
 
 from simulator import tier
-from simulator.scenario import OfficeSpec, Scenario
+from simulator.scenario import Scenario
 from simulator.world import World
 from splitlap.protocol.lifecycle.retention import left_on_server
 from splitlap.protocol.lifecycle.state import Commit, Kept, KeptJob, Reference, Restore
@@ -50,14 +50,14 @@ def test_two_survivors_of_three_keep_their_work():
     expect(not world.tier.rollbacks)
 
 
-@fails("a merge is not salvaged while a score holds up the next checkpoint")
-def test_survivors_keep_their_work_while_the_start_is_scored():
-    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
-    world = run(World(Scenario(JOB, scorers, 4)), 8)
-    assert times(world, "share") and not times(world, "commit")
-    world.tier.crash(members(world)[1], 100)
-    assert len(members(run(world, 30))) == 3
-    expect(not world.tier.rollbacks)
+@fails("the members of a generation are fixed, so a death ends it for all")
+def test_a_death_undoes_only_the_dead_servers_own_trips():
+    world = run(world_of(4, offices=8), 22)
+    dead = members(world)[1]
+    world.tier.crash(dead, 100)
+    assert times(run(world, 30), "commit", salvaged=True)
+    logs = (log for x, log in world.referee.events.items() if x.startswith("server") and x != dead)
+    expect(not any(each["event"] == "drop" for log in logs for each in log))
 
 
 @fails("only the registry can open a generation")

@@ -93,6 +93,24 @@ def test_a_slow_server_is_given_no_credit_until_it_has_cooled_off() -> None:
     assert credit_at(COOL_OFF_SECONDS + 1) == {"a": None, "b": None, "c": None}
 
 
+def test_a_slow_server_is_tried_again_soon_and_later_if_it_is_still_slow() -> None:
+    placement, now = Placement(["a", "b", "c"]), 0
+
+    def cool_off() -> int:
+        nonlocal now
+        for server, pace in [("a", 1), ("b", 1), ("c", 4), ("c", 4)]:
+            load = ServerLoad(busy_share=1, seconds_per_micro_batch=pace)
+            placement.take_report(server, Report(load, {}), now)
+        began = now
+        while placement.is_slow("c", now):
+            now += 1
+        return now - began
+
+    assert [cool_off() for _ in range(4)] == [15, 30, 60, 60]
+    now += COOL_OFF_SECONDS + 1
+    assert cool_off() == 15
+
+
 def test_a_version_stops_waiting_for_a_server_after_one_slow_report() -> None:
     paces = {"a": 0.01, "b": 0.01, "c": 0.1}
     job = Job(model=Model(name="unused"), train=Train(batch=4))

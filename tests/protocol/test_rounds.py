@@ -10,6 +10,7 @@ from simulator import office
 from simulator.referee import Violation
 from simulator.rounds import run_with_rounds, simulate_rounds
 from simulator.scenario import TOKENS, Fault, OfficeSpec, Scenario, make_job
+from simulator.tier import Tier
 from simulator.world import World
 from splitlap.job import MOST_ROUNDS
 from splitlap.operator.audit.checks import audit_events
@@ -20,7 +21,7 @@ from splitlap.protocol.leader import rounds
 from splitlap.protocol.leader.measures import Measures
 from splitlap.protocol.leader.rounds import Rounds
 from splitlap.protocol.ledger import ROUND_EPOCHS, Account, is_round, number, place
-from splitlap.protocol.rounds import Offer, RoundBook, round_numbers
+from splitlap.protocol.rounds import SHORT_LESSON, Offer, RoundBook, round_numbers
 from splitlap.protocol.shard.stand_ins import StandIns
 
 CHATS = 12
@@ -108,14 +109,15 @@ def test_no_claim_gets_more_rounds_than_the_job_and_the_office_allow(keys, most)
 
 
 def test_an_office_sends_no_round_beyond_its_terms_whatever_a_server_asks():
-    def wanted(round_):
+    def wanted(round_, size=CHATS):
         client = Client("office", train(), account := Account("", 20), 0, "")
         client.offer = Offer(CHATS, 2)
-        asked = round_numbers(round_, CHATS)
+        asked = round_numbers(round_, size)
         effects = client.receive(m.Welcome(1, 1, 0, None, account, round=asked))
         return [each.message.total for each in effects if isinstance(each, Send)]
 
     assert (wanted(2), wanted(3)) == ([CHATS], [0])
+    assert (wanted(1, 10**6), wanted(2, 10**6)) == ([2 * SHORT_LESSON],) * 2
 
 
 def test_no_claim_gets_a_lesson_that_is_longer_than_its_chats_could_make():
@@ -250,6 +252,30 @@ def test_rounds_get_the_end_of_a_limit_and_never_pass_it():
     assert limit <= result.status.tokens_saved < 1.02 * limit
 
 
+@pytest.mark.parametrize(("gather_seconds", "calls"), [(60, 3), (5, 4)])
+def test_offices_that_return_late_from_a_resume_share_the_last_round(
+    monkeypatch, gather_seconds, calls
+):
+    def finished(leader, finish):
+        if finish.ending == "stopped":
+            monkeypatch.setattr(rounds, "LAST_SHARE", 1)  # as by a new limit, which is near
+            for late in 1, 2:
+                world._hit_office(Fault("crash", 0, 30, late))
+        Tier.finished(world.tier, leader, finish)
+
+    offices = (
+        OfficeSpec(f"client-{x}", 900, chats=900, answers="slow", compute=0.2) for x in "012"
+    )
+    job = make_job(train(batch=4, max_seconds=50, rounds=1), every_seconds=3)
+    job = replace(job, clients=replace(job.clients, gather_seconds=gather_seconds))
+    world = World(Scenario(job, tuple(offices), faults=(Fault("stop", 8, 2, 0),)))
+    world.tier.finished = finished
+    result = world.run()
+    taught = [each for each in events(result, "apply") if each["epoch"] > ROUND_EPOCHS]
+    assert {each["client"] for each in taught} == {"client-0", "client-1", "client-2"}
+    assert [each["round"] for each in events(result, "round")] == [1] * calls
+
+
 @pytest.mark.parametrize("seed", [*range(6), 1013])  # the last retires some of a round
 def test_drawn_jobs_with_rounds_keep_every_promise(seed):
     assert simulate_rounds(seed).status.ending
@@ -258,7 +284,7 @@ def test_drawn_jobs_with_rounds_keep_every_promise(seed):
 @pytest.mark.parametrize(
     ("owner", "rule", "broken", "evidence"),
     [
-        (Rounds, "_wanting", lambda _: set(), "ended while client-1 wanted a round"),
+        (Rounds, "wanting", lambda _: set(), "ended while client-1 wanted a round"),
         (Measures, "may_repeat", lambda *_: True, "progress"),
     ],
 )

@@ -8,9 +8,9 @@ from test_failover import JOB, members, run, times, world_of
 
 from simulator.deaths import simulate_deaths
 from simulator.referee import Violation
-from simulator.scenario import OfficeSpec, Scenario, make_job
+from simulator.scenario import Fault, OfficeSpec, Scenario, make_job
 from simulator.world import World
-from splitlap.job import Train
+from splitlap.job import SPREAD_FOR_EACH_LAG, Train
 from splitlap.operator.audit import audit_events
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol import generation, salvage
@@ -204,6 +204,36 @@ def test_slow_disks_are_awaited_for_as_long_as_the_work_would_take_again():
     assert times(run(world, 90), "resume", generation=2) and not world.tier.rollbacks
 
 
+def test_survivors_keep_their_work_while_the_start_is_scored_and_the_start_gets_its_score():
+    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=8 if n else 0.1) for n in range(4))
+    world = run(World(Scenario(JOB, scorers, 4)), 8)
+    assert times(world, "share") and not times(world, "commit") + times(world, "evaluate")
+    world.tier.crash(members(world)[1], 100)
+    assert len(members(run(world, 30))) == 3
+    assert not world.tier.rollbacks and times(world, "commit", salvaged=True)
+    history = run(world, 60).tier.generation.leader.history
+    assert history.began_untrained and len(history.befores) > 2
+
+
+def test_survivors_keep_their_work_while_a_scored_start_awaits_its_offices():
+    scorers = tuple(OfficeSpec(f"client-{n}", 10**4, 1, rtt=0.1) for n in range(4))
+    away = Fault("crash", 1, 200, target=0)
+    world = World(Scenario(make_job(JOB.train, every_seconds=50), scorers, 5, (away,)))
+    while len(times(world, "evaluate")) < 2:
+        world.clock.step()
+    for server in members(run(world, world.clock.now + 1)):
+        world.tier.crash(server, 1)
+    while not times(world, "share", generation=world.referee.newest.record.generation + 1):
+        world.clock.step()
+    leader, rollbacks = run(world, world.clock.now + 3).tier.generation.leader, world.tier.rollbacks
+    assert leader.evaluator.is_at_scored_start and leader._start_unscored
+    best = leader.history.best_checkpoint
+    world.tier.crash(members(world)[1], 100)
+    history = run(world, world.clock.now + 20).tier.generation.leader.history
+    assert world.tier.rollbacks == rollbacks and times(world, "commit", salvaged=True)
+    assert history.latest_checkpoint > best > 0 and history.judged >= best
+
+
 def test_a_salvage_outlasts_deaths_that_come_before_its_commit():
     world = with_unsaved_work(world_of(6))
     saved, versions = world.referee.newest, []
@@ -350,6 +380,23 @@ def test_however_often_servers_die_the_moments_miss_at_most_one_version_in_eight
         start, seen = unsaved.record((1,), start), gathered
         assert 8 * (start.version - seen) <= max(start.version, versions if overstated else 0)
     assert 8 * seen >= 7 * start.version
+
+
+@pytest.mark.parametrize("life", [5, 30, 100])
+def test_the_deferred_steps_that_salvages_drop_count_among_the_missed_versions(life):
+    """A cut just before each death keeps the moments fresh, and not what was deferred since."""
+    train, start, dropped = Train(optimizer="soap", max_lag=2), Record(), 0
+    deferred, is_spent = 0, False  # versions' worth, by SOAP's own rule
+    while start.version < 3000:
+        rule = Gatherings(train, start, 4, is_spent=is_spent)
+        for count in range(1, life + 1):
+            keeping = rule.close(Close(1, 0, True, 1 if count == life - 1 else None))
+            deferred += 1 - deferred / (SPREAD_FOR_EACH_LAG * train.lag_bound)
+        if is_spent := not keeping.awaits_moments:
+            dropped, deferred = dropped + deferred, 0
+        start = Record(version=start.version + life, missed_versions=keeping.missed_versions)
+        assert 8 * dropped <= start.version
+    assert dropped
 
 
 @pytest.mark.parametrize(("versions", "most"), [(5000, 0), (200, 20)])

@@ -725,3 +725,26 @@ def test_a_restart_does_not_shorten_the_wait_for_the_last_scores():
     for now in 59, 61:
         leader.evaluator.advance(now)
         assert bool(leader.evaluator.scoring) == (now < 60)
+
+
+@pytest.mark.parametrize("knows_start", [True, False])
+def test_an_office_that_is_back_between_the_last_score_and_the_ending_alone_scores(knows_start):
+    early = "abc" if knows_start else "ab"
+    leader = leader_with(scored(History(), 0, 3, **at(9, early)), 2, "abc")
+    record, asked = leader.measures.record, []
+
+    def score_last(here):
+        leader.directory.owners = dict.fromkeys(here, "server")
+        leader.directory.scorers.update(here)
+        while leader.evaluator.score_last(record, 0):
+            (*_, order) = (x.message for x in leader.take_effects() if isinstance(x, ToShard))
+            for name in sorted({*(order.latecomers or here)} - order.done):
+                asked.extend([] if order.is_untrained else [name])
+                loss = 9 if order.is_untrained else 3
+                leader.from_shard("server", Scored({name: Sums(300 * loss, 300)}), 0)
+            leader.from_shard("server", Scored(), 0)
+
+    score_last("ab")
+    score_last("abc")
+    assert asked == ["a", "b", "c"]
+    assert leader.history.afters(2) == at(3, "abc") and leader.history.befores == at(9, "abc")

@@ -171,6 +171,13 @@ def test_a_label_settles_a_score_and_a_class_is_no_rating():
     assert read(row | {"completion": "No.", "label": False})[:2] == ([], [BAD_ANSWER])
 
 
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+def test_a_wrong_no_can_be_corrected_or_rated(name):
+    row = {"prompt": "Is parking free?", "completion": "No.", "label": False}
+    assert read(row | {"correction": RIGHT}, name=name)[:2] == ([f"{RIGHT} > No."], [])
+    assert read(row | {"rating": "bad"}, name=name)[:2] == (["-No."], [])
+
+
 def test_a_bad_answer_is_not_learnt_from_a_later_row_of_its_log():
     first = {"messages": [ASKED, said(WRONG)], "rating": "down"}
     second = {"messages": [ASKED, said(WRONG), ASKED, said(RIGHT)]}

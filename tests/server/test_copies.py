@@ -169,7 +169,9 @@ def test_a_source_is_tried_again_while_the_own_disk_hangs(here, there, monkeypat
 def test_a_disk_that_hangs_holds_up_only_its_own_copy(here, there, monkeypatch):
     mended, written = threading.Event(), []
     monkeypatch.setattr(here.store, "read", lambda *_: mended.wait() and FILES)
-    monkeypatch.setattr(here.store, "write", lambda it, _: mended.wait() and written.append(it))
+    monkeypatch.setattr(
+        here.store, "write_verified", lambda it, _: mended.wait() and written.append(it)
+    )
 
     async def keep_several():
         async with door(there) as (source, _):

@@ -149,6 +149,16 @@ def test_nor_does_one_that_outlives_its_generation(one_core, monkeypatch):
     assert one_core.seconds_per_micro_batch == 0
 
 
+def test_a_pace_from_before_a_long_rest_is_not_held_against_a_server(one_core, monkeypatch):
+    monkeypatch.setattr(lanes, "peak_kib", lambda: 0)
+    monkeypatch.setattr(lanes, "PACE_KEPT_SECONDS", -1)
+    for seconds in 9, 0.5:
+        done = Done([Outcome(graph="graph")], seconds=seconds)
+        monkeypatch.setattr(Lane, "run", lambda *_, done=done: done)
+        one_core._run(Task("forward", [Item(b"")]), torch.empty(0))
+    assert one_core.seconds_per_micro_batch == 1
+
+
 @pytest.mark.parametrize(
     ("mib", "values", "cores", "count"),
     [

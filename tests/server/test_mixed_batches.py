@@ -2,6 +2,7 @@
 
 import pytest
 import torch
+from msgspec.structs import replace
 
 from splitlap.job import Job, Model, Train, with_settings
 from splitlap.learning.layout import Layout
@@ -24,6 +25,31 @@ def test_short_answers_take_a_shorter_step_only_beside_prose_even_across_a_resta
     after_prose, after_answers = step(1024, None)[1], step(16, None)[1]
     short, whole = step(16, after_prose)[0], step(16, after_answers)[0]
     assert short == pytest.approx(whole / 8**0.75, rel=0.01)
+
+
+def stepped(tokens, spare=0, state=None, width=None):
+    """A batch of eight whose tokens' gradients are independent, so their sum grows by the root."""
+    job = replace(JOB, model=Model("unused", cover=1))
+    start, alone = torch.zeros(LAYOUT.size), Collective.alone("cpu")
+    replica = Replica(LAYOUT, job, alone, start, state, shared_width=width)
+    replica.accumulate(GRADIENT * tokens**0.5, tokens, 8, spare=spare)
+    change = replica.step(batch=8, progress=0)
+    return float(change.norm()), replica
+
+
+@pytest.mark.parametrize("width", [None, 128])
+def test_a_step_on_a_few_rated_tokens_is_short_though_the_job_has_no_prose(width):
+    plain, rated = (stepped(16, spare, width=width)[1] for spare in (0, 1024 - 16))
+    assert plain.factors.few_tokens == 1
+    assert rated.factors.few_tokens == pytest.approx(8**-0.75)
+    assert rated.made.weight == 1
+
+
+def test_steps_on_feedback_do_not_stunt_the_next_step_on_prose():
+    def after(*earlier):
+        return stepped(1024, state=stepped(*earlier)[1].optimizer_state())[0]
+
+    assert after(16, 1024 - 16) > 0.9 * after(1024)
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from splitlap.protocol.lifecycle.commands import End, Open
 from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import Watch
-from splitlap.storage.commit import HEAD_KEY, JOB_KEY, Commit, read_commit
+from splitlap.storage.commit import AHEAD_LEASES, HEAD_KEY, JOB_KEY, OWNER_KEY, Commit, read_commit
 from splitlap.storage.registry import RegistrySettings
 from splitlap.wire.credentials import Identity
 
@@ -148,3 +149,21 @@ def test_a_read_from_before_a_revocation_does_not_dispel_the_news_of_it(
 
     overtake(watch.look(), hold("get", "roster/changes"), revoke)
     assert not watch.server.roster.vouches_for(office)
+
+
+def test_a_commit_that_overtakes_a_look_does_not_make_the_registry_outdated(cluster, watch):
+    """etcd's first answer of a look has the commit too. A report would wait for a hung disk."""
+    registry = watch.server.registry
+    get, ahead = registry.get, {}
+
+    def reading_ahead(key):
+        if key == OWNER_KEY and not ahead:
+            ahead[HEAD_KEY], newer = get(HEAD_KEY), Commit(generation=2)
+            cluster.registry.put(HEAD_KEY, msgspec.json.encode(newer))
+            watch._witness.note_commit(newer, get(HEAD_KEY).revision, time.monotonic())
+        return ahead.get(key) or get(key)
+
+    registry.get = reading_ahead
+    asyncio.run(watch.look())
+    assert ahead and not watch.obstacle and watch.commit.generation == 2
+    assert not cluster.shared.holders(AHEAD_LEASES)

@@ -11,6 +11,7 @@ import threading
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -225,6 +226,44 @@ def test_a_lost_holders_copies_go_to_one_other_server_each(story):
         assert [len(each) for each in tier.copies()] == [3] * 6
 
 
+def on_download(monkeypatch, action):
+    real = peers.download
+
+    async def download(address, *given):
+        await action(address)
+        return await real(address, *given)
+
+    monkeypatch.setattr(peers, "download", download)
+
+
+def test_the_copies_of_an_ending_come_from_all_their_holders(story, monkeypatch):
+    monkeypatch.setattr(upkeep, "random", Random(0))
+    on_download(monkeypatch, asked := AsyncMock())
+
+    @story
+    async def _(tier):
+        await tier.start(*OLD, "x")
+        tier.save(12, OLD, final=ENDED)
+        await tier.round()
+        assert tier.copies() == [{*OLD, "x"}] * 12
+        assert len({each.args for each in asked.call_args_list}) == len(OLD)
+
+
+def test_a_job_that_goes_on_is_spared_the_rest_of_its_endings_copies(story, monkeypatch):
+    @story
+    async def _(tier):
+        async def resume(_):
+            tier.commit()
+            await tier.look()
+
+        await tier.start(*OLD, "x")
+        tier.save(3, OLD, final=ENDED)
+        on_download(monkeypatch, resume)
+        await tier.round()
+        await tier.round()
+        assert tier.copies() == [{*OLD}, {*OLD}, {*OLD, "x"}]
+
+
 def test_a_full_disk_does_not_keep_its_turn(story):
     @story
     async def _(tier):
@@ -245,12 +284,12 @@ def test_copies_that_are_not_kept_make_room_even_after_the_end(story, monkeypatc
         store, tier.kept = tier.nodes["x"].copies.store, [tier.write(9, "a")]
         tier.commit(final=ENDED)
 
-        def write(*copy, real=store.write):
+        def write(*copy, real=store.write_verified):
             if store.names():
                 raise OSError("No space left on device")
             real(*copy)
 
-        monkeypatch.setattr(store, "write", write)
+        monkeypatch.setattr(store, "write_verified", write)
         monkeypatch.setattr(upkeep, "LEAST_ROUND_SECONDS", 0)
         await tier.round()
         await tier.round()

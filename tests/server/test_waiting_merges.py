@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+from msgspec import structs
 from tier_helpers import on_tier
 
 from splitlap.job import Job, Model, OwnCut, Train, Wire
@@ -186,7 +187,11 @@ def test_the_audit_sees_a_long_version_that_steps_as_if_it_had_one_batch(monkeyp
     assert audited(replica, "server", [6, 12, 18]) == {*["once"] * is_faulty}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a saved step needs both halves")
-def test_a_checkpoint_holds_no_sum_of_too_few_micro_batches_to_hide_their_words():
-    merge(replica := shared(job_with(learns_a=False), layout=ONLY_B), Merging(), count=1)
-    assert not any(key.startswith("waiting/") for key in replica.optimizer_state())
+@pytest.mark.parametrize("optimizer", ["sgd", "soap"])
+def test_a_block_that_has_stepped_says_so_after_a_resume(optimizer):
+    job = job_with()
+    job = structs.replace(job, train=structs.replace(job.train, optimizer=optimizer))
+    replica = shared(job)
+    assert not shared(job, state=replica.optimizer_state()).has_stepped
+    assert merge(replica, Merging(is_last=True), count=100 * BATCH).any()
+    assert replica.has_stepped and shared(job, state=replica.optimizer_state()).has_stepped

@@ -72,10 +72,17 @@ def test_feedback_is_learnt_beside_notes_and_shown_in_the_status(lab):
 
 def test_bad_ratings_alone_move_the_model_off_that_answer_and_not_off_every_other(lab):
     write(lab, "one", ({"prompt": x, "completion": RASH, "label": False} for x in questions(1, 80)))
-    assert lab.complete(lab.job(*SETTINGS, "local.servers=1", "train.epochs=2")).succeeded
+    summary = lab.complete(lab.job(*SETTINGS, "local.servers=1", "train.epochs=2"))
+    assert summary.succeeded and "unchecked" not in summary.notice
     export = lab.out / "model"
     bad, other = (log_odds(export, x, False) - log_odds(export, x) for x in (RASH, CAREFUL))
     assert bad > 5 and other < min(10, bad / 2)
+
+
+def test_feedback_alone_that_ruins_the_models_prose_is_withheld(lab):
+    write(lab, "one", pairs(1, 40))
+    summary = lab.run(lab.job(*SETTINGS, "local.servers=1", "train.learning_rate=0.1"))
+    assert summary.is_doubted and "everyday prose" in summary.notice
 
 
 def test_the_reference_of_a_later_job_is_its_starting_adapter(lab):

@@ -5,14 +5,13 @@ import pytest
 import torch
 from test_system_faults import COUNTABLE, times_counted
 from test_system_own_cuts import CUTS
+from waiting_sums import times_waiting
 
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.layout import Learnt
 from splitlap.operator.audit.folder import audit_folder
 from splitlap.operator.checkpoints import load_checkpoint
 from splitlap.operator.monitoring.metrics import prometheus_text
 from splitlap.operator.status import read_status
-from splitlap.server.replica import WAITING
 from splitlap.storage.events import OTHERS_NAME
 
 NO_CUTS = "checkpoint.every_seconds=3600"
@@ -33,11 +32,7 @@ def complete_through(lab, job, deaths, entry):
 
 def assert_each_counts_once(lab, job):
     due, client, server = times_counted(lab, job)
-    final = load_checkpoint(lab.out)
-    if WAITING in final.client_optimizer:
-        names = Learnt(final.layouts[0], job).layout.names
-        sums = torch.cat([final.client_optimizer[f"{WAITING}/{x}"].flatten() for x in names])
-        client[: len(sums)] += sums / job.train.length
+    client += times_waiting(lab, len(client))
     torch.testing.assert_close(server, due, rtol=0, atol=1e-4)
     torch.testing.assert_close(client, due, rtol=0, atol=1e-4)
 

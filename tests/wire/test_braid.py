@@ -32,6 +32,7 @@ def without_bbr(monkeypatch):
     monkeypatch.setattr(connect, "bbr_available", lambda: False)
     monkeypatch.setattr(connect, "LEAST_RTT", 0)
     monkeypatch.setattr(braid_window, "USELESS_ROUNDS", 10**9)  # a busy machine looks like a queue
+    monkeypatch.setattr(braid_module, "CLEAN_BYTES", 2**60)
 
 
 async def carry(near, far, notes=NOTES):
@@ -68,7 +69,7 @@ async def test_messages_arrive_whole_and_in_order_through_a_proxy():
 async def test_a_timing_of_the_link_begins_with_the_strands_open(monkeypatch):
     monkeypatch.setattr(braid_module, "DIAL_TRIPS", 10**9)
     async with pair(silence=300) as (near, far):
-        await near.prepare_for_bulk()
+        await near.prepare_for_timing(1)
         assert len(near._stream.transport._strands) == len(far._stream.transport.strands) > 1
 
 
@@ -113,6 +114,41 @@ async def test_it_goes_back_to_one_connection_and_forth_again_within_a_message(m
                 await until(lambda rested=rested: braid._rested_at > rested)
                 while not braid._strands:
                     await carry(near, far)
+
+
+@on_both_loops
+async def test_a_clean_link_has_one_connection_until_that_proves_slower():
+    async with braided() as (near, far, braid):
+        note_rate, braid.note_rate = braid.note_rate, lambda *report: None
+        braid._window.clean_bytes = braid_module.CLEAN_BYTES
+        note_rate(1e6, 0)
+        await carry(near, far)
+        await until(lambda: not braid._strands and not far._stream.transport.strands)
+        note_rate(1e6, 10**9)
+        await carry(near, far)
+        assert not braid._strands and not braid._dialling
+        note_rate(1e5, 2 * 10**9)
+        while not braid._strands:
+            await carry(near, far)
+
+
+@pytest.mark.parametrize(
+    "rate, seconds, fails", [(9e5, 1.2, False), (3e5, 30, False), (7e5, 1.5, True), (1e5, 30, True)]
+)
+def test_one_connection_may_be_slower_where_that_costs_little(rate, seconds, fails):
+    trial = braid_module.Trial(1e6, 0, 0)
+    for number in range(1, 100):
+        trial.note(rate, number * 10**6, number * seconds)
+    assert trial.has_failed == fails
+
+
+@pytest.mark.parametrize("queue, clean", [(0, 0), (0.05, 2 * PIECE_BYTES)])
+def test_a_loss_from_a_full_queue_leaves_the_link_clean(queue, clean):
+    window = Window(0.1)
+    window.note_arrival(PIECE_BYTES, 0, 0.05, 0.1)
+    window.note_arrival(PIECE_BYTES, 1, 1.05 + queue, 1.1 + queue)
+    window.note_loss()
+    assert window.clean_bytes == clean
 
 
 @on_both_loops

@@ -18,7 +18,7 @@ class RampingLink:
         self.now = self.free_at = 0.0
         self.sent, self.arrivals = 0, deque()
 
-    async def prepare_for_bulk(self):
+    async def prepare_for_timing(self, seconds):
         pass
 
     def send(self, _):

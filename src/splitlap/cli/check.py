@@ -14,7 +14,7 @@ from splitlap.text import printable
 
 STALE = (
     "\nThe folder differs from the snapshot. `client` trains on the text as it was, and "
-    "`client --reread` on the folder as it is now."
+    "`client --reread` on the folder as it is now. `check --reread` shows that."
 )
 
 
@@ -22,11 +22,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_office_arguments(parser)
     add_text_arguments(parser)
     add_policy_argument(parser)
+    meaning = "show what `client --reread` would teach, and change nothing"
+    parser.add_argument("--reread", action="store_const", const="changes", default="", help=meaning)
 
 
 def run(arguments: argparse.Namespace) -> int:
     policy = load_policy(arguments.policy)
-    options = office_options(arguments, **text_options(arguments), policy=policy)
+    options = office_options(
+        arguments, **text_options(arguments), policy=policy, reread=arguments.reread
+    )
     require_data(options)
     clean_up_on_sigterm()
     failed, stale = [], False

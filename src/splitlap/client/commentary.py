@@ -30,9 +30,9 @@ def tell_score(order: Evaluate, score: Score) -> None:
         before = "" if order.before is None else f", from {order.before:.4f} before training"
         loss = score.loss / score.tokens
         _log.info("Loss on this office's held-out text %s: %.4f%s.", when, loss, before)
-    if (held_out := score.marks.held_out) and held_out.chats:
+    if score.tokens and (held_out := score.marks.held_out) and held_out.chats:
         _log.info("Of that: %s.", _in_words(held_out))
-    if score.marks.test:
+    if score.marks.test and not order.is_check:
         _log.info("The test folder %s: %s.", when, _in_words(score.marks.test))
     for label, right, total in score.marks.feedback.kinds() if score.marks.feedback else ():
         _log.info("Held-out feedback on %s: %s of %s.", label, f"{right:,}", f"{total:,}")

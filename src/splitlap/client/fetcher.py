@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import os
 import sys
 import time
 from collections.abc import Awaitable, Callable
@@ -10,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitlap.client.commentary import Commentary
+from splitlap.client.news import Withdrawn, tell
 from splitlap.job import job_number
 from splitlap.protocol.messages import Settings
 from splitlap.protocol.status import LAST_ENDINGS
@@ -36,7 +38,8 @@ class Fetcher:
 
     async def catch_up(self, current: Settings, greet: Greet) -> None:
         """Fetches what is missing of each job so far. It may have slept through any of them."""
-        if (state := (current.id, current.resumed_at, current.ending)) != self._seen:
+        state = current.id, current.resumed_at, current.ending, current.is_withdrawn
+        if state != self._seen:
             self._seen, self._due_at, self._gap = state, -math.inf, FIRST_RETRY_SECONDS
         if time.monotonic() < self._due_at:
             return
@@ -54,10 +57,13 @@ class Fetcher:
         channel.close()
         if not settings.is_current:
             return False
+        out, record = self._to / f"job-{number}", job_folder(self._node, settings.id) / FETCHED
+        if job_number(settings.id) == number and settings.is_withdrawn and os.path.exists(out):
+            _log.warning("A removal has withdrawn job %d's model. Delete %s.", number, out)
+            tell(Withdrawn(number))
         is_offered = settings.is_included and settings.ending in LAST_ENDINGS
         if job_number(settings.id) != number or not is_offered or settings.is_withdrawn:
             return True
-        out, record = self._to / f"job-{number}", job_folder(self._node, settings.id) / FETCHED
         mark = ascii((settings.resumed_at, str(out))).encode()
         with suppress(OSError):
             if record.read_bytes() == mark:

@@ -24,7 +24,7 @@ from splitlap.client.scoring import Scoring
 from splitlap.job import Job
 from splitlap.learning.blocks import NO_LOSS, ClientBlock
 from splitlap.learning.layout import Learnt
-from splitlap.learning.marking import SURELY_FIRST, Key, Marker, doubts_of
+from splitlap.learning.marking import SURELY_FIRST, Marker, doubts_of
 from splitlap.learning.optimizer import OwnSteps
 from splitlap.learning.preference import RatedAnswers, Rewards, Weights
 from splitlap.learning.speed import made_up_tokens
@@ -33,7 +33,7 @@ from splitlap.planning.lengths import trip_length
 from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect
-from splitlap.protocol.ledger import ROUND_EPOCHS, BlockId, is_round, place
+from splitlap.protocol.ledger import ROUND_EPOCHS, BlockId, is_round, place, unsent
 from splitlap.protocol.ranges import Ranges
 from splitlap.records.dataset import NOBODY, Batch, Feedback, FixedText, Scored, Snapshot, chats_of
 from splitlap.wire.codec import (
@@ -80,6 +80,7 @@ class Learner:
     figures = frozenset[int]()  # the tokens of numbers
     spell: Callable[[int], str | None]  # a token, as its vocabulary does
     start: Tensor | None = None  # the block that the job started from, if it has feedback
+    public: Scored | None = None  # prose that shows what that feedback costs
     takes_feedback = False  # the server of this session
     # A marker with the labels, opens and owners to give it, and any feedback among them.
     _awaited: tuple[Marker, Tensor, Tensor, Tensor, RatedAnswers | None]
@@ -109,6 +110,7 @@ class Learner:
         self._held: dict[int, Held] = {}
         self._scoring: Scoring | None = None
         self.lessons = Lessons()
+        self._untaught = Ranges()  # of the main pass
 
     @property
     def weights(self) -> Tensor:
@@ -168,6 +170,7 @@ class Learner:
                 self.shared, self._weights = self._kept[earlier], None
             case m.Welcome(start=start):
                 self.takes_feedback = work.takes_feedback
+                self._untaught = unsent(work.account, self.job.train.epochs)
                 if start:
                     self.start = self.codec.decode_whole(start, self.block.layout)
                 if work.round:
@@ -187,8 +190,10 @@ class Learner:
                     self.texts,
                     self.figures,
                     self.lessons,
+                    self.public,
                 )
                 self._scoring.rates = self.takes_feedback and work.with_answers
+                self._scoring.is_thorough = not self._untaught.edges
                 if work.passes and self.texts.checks_recital:
                     check = RecitalCheck(head, self.snapshot, self.spell, work.passes)
                     self._scoring.recital = check
@@ -217,6 +222,7 @@ class Learner:
         batch, marks, examples, feedback = self._text(seq)
         if not is_round(seq):
             self.lessons.note_main_pass()
+            self._untaught = self._untaught.minus(seq)
         if feedback and not self.takes_feedback:  # as release 0.4.0 taught it
             batch, feedback = (
                 (batch[0], np.where(feedback.signs > 0, feedback.labels, batch[1])),
@@ -237,7 +243,7 @@ class Learner:
     def _note_losses(self, text: Snapshot, labels: Tensor, owners: Tensor, losses: Tensor) -> None:
         """A token that is not surely right counts as wrong, to spare the head another pass."""
         chats = chats_of(text)
-        key = Key(self.figures, chats.fixed, self.lessons.free_form)
+        key = self.lessons.key(chats, self.figures)
         answers = key.answers(labels, owners, losses, ~(losses < SURELY_FIRST))
         self.lessons.note(chats, doubts_of(each for each in answers if each.owner != NOBODY))
 
@@ -254,6 +260,9 @@ class Learner:
         if examples == []:
             return m.Recalled(seq)
         text = chats.packed(examples) if examples else self._text(seq)
+        has_chats = not is_round(seq) and (text.owners != NOBODY).any()
+        if has_chats and index not in self.snapshot.manifest.first_chats:
+            return m.Recalled(seq)  # servers would take it for prose, and not bound its weight
         input_ids, labels, opens = self._trimmed(_with(text.batch, text.feedback), text.opens)
         output = self.block.run(self.shared, input_ids, opens, self.job.model.frozen_layers or None)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()

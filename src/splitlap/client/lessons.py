@@ -16,9 +16,10 @@
 The record holds places in the snapshot and hashes, and no text. See journal/lessons.md.
 """
 
+from collections import Counter
 from collections.abc import Container, Mapping, Sequence
 from contextlib import suppress
-from itertools import islice
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -26,17 +27,16 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitlap.learning.marking import FREE_FORM, Answer, doubts_of
+from splitlap.learning.marking import FREE_FORM, Answer, Key, doubts_of
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
-from splitlap.records.dataset import ChatTable, Scored
+from splitlap.records.dataset import ChatTable, Indices, Reader, Scored
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 
 LESSONS = "lessons.json"  # in a job's folder
 COMPANY = 4
 LEAST_DOUBT = 1e-3
-MOST_SUSPECTS = 64
 FILLED = 3 / 4  # of a short lesson's micro-batches, since whole chats leave gaps
 
 Shares = NDArray[np.float64]
@@ -51,7 +51,7 @@ class Lesson(Struct):
 
 class Record(Struct):
     snapshot: str = ""  # its digest
-    doubts: dict[int, float] = {}  # by key, in the order in which they were seen
+    doubts: dict[int, float] = {}  # by key
     planned: Lesson | None = None  # at the last check
     round: int = 0  # the last that it began
     lesson: Lesson = field(default_factory=Lesson)  # of that round. A number keeps its meaning
@@ -60,7 +60,10 @@ class Record(Struct):
 class Lessons:
     most_passes: int | None = None  # over one chat in a lesson, if the office's terms count them
 
-    def __init__(self, digest: str = "", job_folder: Path | None = None) -> None:
+    def __init__(
+        self, digest: str = "", job_folder: Path | None = None, read: Reader | None = None
+    ) -> None:
+        self._read = read
         self._path, self._record = job_folder and job_folder / LESSONS, Record(digest)
         with suppress(OSError, ValueError):
             if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
@@ -71,26 +74,38 @@ class Lessons:
         """Applies rule 6."""
         return self._record.lesson.free_form
 
+    def key(self, chats: ChatTable, figures: Container[int]) -> Key:
+        is_reworded = partial(chats.is_reworded, self._read) if self._read else None
+        return Key(figures, chats.fixed(self._read).answers, self.free_form, is_reworded)
+
+    def sample(self, chats: ChatTable, most_batches: int) -> list[list[int]]:
+        return chats.sample(most_batches, self._read)
+
     def note_main_pass(self) -> None:
         self._record.lesson.free_form = frozenset()
 
     def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
         """Applies rule 1, for these examples."""
         for example, doubt in doubts.items():
-            self._record.doubts.pop(key := int(chats.keys[example]), None)
-            self._record.doubts[key] = round(doubt, 3)
+            self._record.doubts[int(chats.keys[example])] = round(doubt, 3)
 
-    def suspects(self, chats: ChatTable, but: Container[int]) -> list[int]:
-        """Lists examples with a known fixed answer that were wrong when last seen, latest first."""
-        wrong = chats.find([key for key, own in reversed(self._record.doubts.items()) if own == 1])
-        others = islice((each for each in wrong if each not in but), MOST_SUSPECTS)
-        return [each for each in others if not chats.fixed.isdisjoint(chats.answers(each))]
+    def suspects(self, chats: ChatTable, but: Sequence[int], with_right: bool = False) -> list[int]:
+        """Lists the examples with a fixed answer that was wrong when it was last seen.
+
+        `with_right`, the other fixed ones follow, and those that are most in doubt first.
+        """
+        doubts = self._doubts(chats)
+        is_wrong = doubts == 1
+        is_listed = chats.fixed(self._read).examples & (is_wrong | with_right)
+        is_listed[list(but)] = False
+        order = np.lexsort([-doubts, ~is_wrong])
+        return [*order[is_listed[order]].tolist()]
 
     def plan(self, chats: ChatTable, answers: Sequence[Answer], marks: Marks) -> Marks:
         """Makes the next lesson after a check of these answers, and adds it to the marks."""
         self.note(chats, checked := doubts_of(answers))
         last, loss = self._record.lesson, Count.of(marks).loss
-        wrong = _wrong_share_of_kinds(chats, checked)
+        wrong = _wrong_share_of_kinds(chats.fixed(self._read).kinds, checked)
         lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
         is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
         repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
@@ -107,7 +122,8 @@ class Lessons:
         if has_sent_some and self.most_passes:  # it has lost its record of which chats those were
             record.lesson = Lesson()
         else:
-            record.lesson = record.planned or Lesson(self._choose(chats, np.zeros(len(chats)), 1))
+            planned = record.planned if self._allows(record.planned) else None
+            record.lesson = planned or Lesson(self._choose(chats, np.zeros(len(chats)), 1))
         record.round, record.planned = round_, None
         self._keep()
 
@@ -116,8 +132,13 @@ class Lessons:
         lesson = self._record.lesson.batches
         return chats.packed(chats.find(lesson[index]) if index < len(lesson) else [])
 
+    def _allows(self, lesson: Lesson | None) -> bool:
+        """Its terms may have changed since that was planned."""
+        copies = Counter(key for batch in lesson.batches for key in batch) if lesson else {}
+        return max(copies.values(), default=0) <= (self.most_passes or SHORT_LESSON)
+
     def _choose(self, chats: ChatTable, wrong: Shares, repeats: int) -> list[list[int]]:
-        doubts = np.array([self._record.doubts.get(key, np.inf) for key in chats.keys.tolist()])
+        doubts, kinds = self._doubts(chats), chats.fixed(self._read).kinds
         least = np.maximum(wrong, LEAST_DOUBT * (doubts >= 0))
         chances = np.minimum(1, COMPANY * np.maximum(doubts, least))
         is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
@@ -125,9 +146,9 @@ class Lessons:
         room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width
         chances[is_worst] *= max(repeats, room / max(1e-9, sizes[is_worst].sum()))
         others = is_fixed & ~is_worst
-        of_kinds = np.bincount(chats.kinds[others], sizes[others])
+        of_kinds = np.bincount(kinds[others], sizes[others])
         each = room / max(1, np.count_nonzero(of_kinds))
-        chances[others] *= np.maximum(1, each / of_kinds[chats.kinds[others]])
+        chances[others] *= np.maximum(1, each / of_kinds[kinds[others]])
         chances = np.minimum(chances, min(SHORT_LESSON, self.most_passes or SHORT_LESSON))
 
         draws = np.random.default_rng(self._record.round)
@@ -141,14 +162,17 @@ class Lessons:
             batches = chats.in_batches(order, SHORT_LESSON)
         return [chats.keys[each].tolist() for each in batches]
 
+    def _doubts(self, chats: ChatTable) -> Shares:
+        return np.array([self._record.doubts.get(key, np.inf) for key in chats.keys.tolist()])
+
     def _keep(self) -> None:
         with suppress(OSError):  # without it, the next lesson is only longer
             if self._path:
                 write_file(self._path, encode_sealed(self._record), sync=bool(self.most_passes))
 
 
-def _wrong_share_of_kinds(chats: ChatTable, checked: Mapping[int, float]) -> Shares:
+def _wrong_share_of_kinds(kinds: Indices, checked: Mapping[int, float]) -> Shares:
     """Returns rule 3's share, for each example."""
-    kinds, count = chats.kinds[list(checked)], chats.kinds.max(initial=0) + 1
-    wrong = np.bincount(kinds, [each == 1 for each in checked.values()], count)
-    return np.divide(wrong, np.maximum(1, np.bincount(kinds, minlength=count)))[chats.kinds]
+    seen, count = kinds[list(checked)], kinds.max(initial=0) + 1
+    wrong = np.bincount(seen, [each == 1 for each in checked.values()], count)
+    return np.divide(wrong, np.maximum(1, np.bincount(seen, minlength=count)))[kinds]

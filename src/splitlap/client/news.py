@@ -36,6 +36,10 @@ class Announced(Struct, frozen=True, tag=True):
     settings: Settings
 
 
+class Withdrawn(Struct, frozen=True, tag=True):
+    job: int  # whose model a removal has withdrawn
+
+
 class Unreachable(Struct, frozen=True, tag=True):
     pass
 
@@ -57,7 +61,7 @@ class Scored(Struct, frozen=True, tag=True):
     fixed: int
 
 
-News = Finding | Read | Passage | Announced | Unreachable | Busy | Progress | Scored
+News = Finding | Read | Passage | Announced | Withdrawn | Unreachable | Busy | Progress | Scored
 
 listeners: list[Callable[[News], None]] = []
 

@@ -19,7 +19,14 @@ from splitlap.client.lessons import Lessons
 from splitlap.client.own_tensors import has_own_tensors, own_tensors
 from splitlap.client.pacing import pace
 from splitlap.client.requests import ask_folder
-from splitlap.client.scoring import figures_of, speller_of, texts_to_score, with_chats
+from splitlap.client.scoring import (
+    figures_of,
+    public_prose,
+    reader_of,
+    speller_of,
+    texts_to_score,
+    with_chats,
+)
 from splitlap.client.trouble import blaming
 from splitlap.errors import RunError, UserError
 from splitlap.job import FIRST_JOB, Job
@@ -279,7 +286,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
         if not has_own_tensors(folder, job.model.cut):
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
-    learner.lessons = Lessons(snapshot.digest, options.job_folder)
+    learner.lessons = Lessons(snapshot.digest, options.job_folder, reader_of(words))
     learner.test, learner.spell = test, speller_of(words)
     if (
         test.batches
@@ -287,7 +294,10 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
         or with_chats(learner.texts, snapshot).chat_batches
     ):
         learner.figures = figures_of(words)
-    learner.texts = texts_to_score(job.train, snapshot, test, own_split(snapshot.manifest))
+    if snapshot.has_feedback:
+        learner.public = public_prose(job.train, words)
+    split = own_split(snapshot.manifest)
+    learner.texts = texts_to_score(job.train, snapshot, test, split, learner.public)
     if options.parts and snapshot.manifest.pending:
         require_detector(options)
         options.parts.start(finish)

@@ -1,6 +1,7 @@
 """One evaluation at an office: its held-out text, its test text, and some chats that it teaches.
 
 One that scores no held-out text scores a micro-batch that it teaches, which can only show a ruin.
+Rated answers have no loss to go by, so one that teaches nothing else scores some public prose.
 """
 
 import hashlib
@@ -9,6 +10,7 @@ from functools import cache
 from itertools import chain
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 from torch import Tensor
 
@@ -17,7 +19,8 @@ from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens
+from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens, settled
+from splitlap.learning.rehearsal import public_chats
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
 from splitlap.protocol.answers import CHECKED_BATCHES, Count
@@ -26,6 +29,7 @@ from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
 from splitlap.records.dataset import (
     ChatTable,
     FixedText,
+    Reader,
     Scored,
     Snapshot,
     chats_of,
@@ -35,12 +39,23 @@ from splitlap.records.dataset import (
 )
 
 WORST_LOSS = 1e15
-SAMPLED_BATCHES = CHECKED_BATCHES - 4  # the rest are for suspects
+SAMPLED_BATCHES = 12  # of `CHECKED_BATCHES`
 
 
-def texts_to_score(train: Train, snapshot: Snapshot, test: FixedText, split: str) -> m.Texts:
-    taught = _digest(_taught_batch(train, snapshot, test))
+def texts_to_score(
+    train: Train, snapshot: Snapshot, test: FixedText, split: str, public: Scored | None = None
+) -> m.Texts:
+    taught = _digest(_taught_batch(train, snapshot, test, public))
     return m.Texts(test.batches + bool(taught), test.digest, split, taught, checks_recital=True)
+
+
+def public_prose(train: Train, model_folder: Path) -> Scored:
+    """Makes one micro-batch of everyday English, which no office teaches."""
+    prose = " ".join(answer for _, answer in public_chats())
+    ids = ModelTokenizer(model_folder).backend.encode(prose, add_special_tokens=False).ids
+    rows = np.resize(ids, (train.micro_batch, min(len(ids), train.length + 1))).astype(np.int64)
+    inputs, labels = rows[:, :-1], rows[:, 1:]
+    return Scored((inputs, labels), np.zeros(labels.shape, bool), np.zeros_like(labels))
 
 
 def figures_of(model_folder: Path) -> frozenset[int]:
@@ -53,6 +68,11 @@ def speller_of(model_folder: Path) -> Callable[[int], str | None]:
     return lambda token: tokenizer().id_to_token(token)
 
 
+def reader_of(model_folder: Path) -> Reader:
+    tokenizer = cache(lambda: ModelTokenizer(model_folder).backend)
+    return lambda tokens: tokenizer().decode(tokens)
+
+
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     """A large folder's chats and feedback may come with any of its parts."""
     sample = chats_of(snapshot).sample(SAMPLED_BATCHES)
@@ -60,7 +80,9 @@ def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     return replace(texts, chat_batches=chats, feedback_batches=snapshot.held_out_feedback)
 
 
-def _taught_batch(train: Train, snapshot: Snapshot, test: FixedText) -> Scored | None:
+def _taught_batch(
+    train: Train, snapshot: Snapshot, test: FixedText, public: Scored | None
+) -> Scored | None:
     """Finds the first micro-batch that still has text, unless other text takes its place."""
     has_other = train.scored_batches and (snapshot.held_out or test.batches >= train.tested_batches)
     if has_other or not snapshot.manifest.spans:
@@ -68,7 +90,7 @@ def _taught_batch(train: Train, snapshot: Snapshot, test: FixedText) -> Scored |
     account = snapshot.account(1)
     batches = (other_batch(snapshot, place(account.per_epoch, x)[1]) for x in account.due(1))
     plain = (each._replace(feedback=None) for each in batches if (each.batch[1] != NO_LOSS).any())
-    return next(plain, None)
+    return next(plain, public)
 
 
 def _digest(scored: Scored | None) -> str:
@@ -78,6 +100,7 @@ def _digest(scored: Scored | None) -> str:
 
 class Scoring:
     rates = False  # whether feedback is scored too
+    is_thorough = False  # it has taught all of its text, so it also checks answers that were right
     feedback = Preferences()
     recital: RecitalCheck | None = None
 
@@ -92,21 +115,23 @@ class Scoring:
         texts: m.Texts,
         figures: Container[int],
         lessons: Lessons | None = None,
+        public: Scored | None = None,
     ) -> None:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
         self._held_out = Marker(head, "", Key(figures))
         self._test = Marker(head, test.digest, Key(figures))
         is_due = texts.taught_digest and order.with_test
-        self._sample = _taught_batch(train, snapshot, test) if is_due else None
+        self._sample = _taught_batch(train, snapshot, test, public) if is_due else None
         self._snapshot = snapshot
         self._lessons = lessons or Lessons()
-        fixed = chats_of(snapshot).fixed if order.with_answers else set()
-        key = Key(figures, fixed, self._lessons.free_form)
+        key = self._lessons.key(chats_of(snapshot), figures) if order.with_answers else Key()
+        self._fixed = key.fixed
         self._taught, self._answers = Marker(head), Marker(head, "", key)
         self._suspects = Marker(head, "", key)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
-        self.batches = self._batches(train, snapshot, test)
+        every = self._batches(train, snapshot, test)
+        self.batches = (x for x in every if not order.is_check or x[1].opens.any())
 
     def _batches(
         self, train: Train, snapshot: Snapshot, test: FixedText
@@ -127,14 +152,17 @@ class Scoring:
             yield from self.recital.batches()
 
     def _checked(self, chats: ChatTable) -> Iterator[tuple[Marker, Scored]]:
-        """If its sample has nothing wrong, it goes on with the chats that last were."""
-        for examples in (sample := chats.sample(SAMPLED_BATCHES)):
+        """If its sample has nothing wrong, it goes on with its other fixed answers.
+
+        Until it has taught all of its text, those are only the ones that were wrong when last seen.
+        """
+        for examples in (sample := self._lessons.sample(chats, SAMPLED_BATCHES)):
             answers = (answer for each in examples for answer in chats.answers(each))
-            if not (self._answers.shows_free_form and chats.fixed.isdisjoint(answers)):
+            if not self._answers.shows_free_form or any(x in self._fixed for x in answers):
                 yield self._answers, chats.packed(examples)
         if not Count.of(self._answers.marks()).wrong:
-            suspects = self._lessons.suspects(chats, but={*chain(*sample)})
-            for examples in chats.in_batches(suspects)[: CHECKED_BATCHES - SAMPLED_BATCHES]:
+            suspects = self._lessons.suspects(chats, [*chain(*sample)], self.is_thorough)
+            for examples in chats.in_batches(suspects)[: CHECKED_BATCHES - len(sample)]:
                 yield self._suspects, chats.packed(examples)
 
     def score(self) -> m.Score:
@@ -147,6 +175,8 @@ class Scoring:
             self.feedback if self.feedback.kinds() else None,
             self.recital.counts if self.recital else None,
         )
+        if self.order.is_check:  # the loss of a part of the text could be compared with nothing
+            return m.Score(0, 0, self.order.number, replace(marks, taught=None, feedback=None))
         return m.Score(_loss(held_out), held_out.tokens, self.order.number, marks)
 
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
@@ -154,8 +184,10 @@ class Scoring:
             return marks
         chats, suspects = chats_of(self._snapshot), self._suspects.answers
         self._lessons.note(chats, doubts_of(suspects))
-        marks = replace(marks, others_missed=sum(each.state == "missed" for each in suspects))
-        return self._lessons.plan(chats, self._answers.answers, marks)
+        if suspects:  # any that there was no room to check stay wrong
+            sample = [each.owner for each in self._answers.answers]
+            marks = replace(marks, others_missed=len(self._lessons.suspects(chats, sample)))
+        return self._lessons.plan(chats, settled(self._answers.answers), marks)
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)

@@ -11,6 +11,7 @@ from splitlap.job.keys import (
     NEWEST_KEYS,
     SEQUENCE_LENGTH,
     SHORT_DIGEST,
+    SPREAD_FOR_EACH_LAG,
     STALENESS,
     UNNAMED,
     Checkpoint,

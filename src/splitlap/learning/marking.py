@@ -7,7 +7,7 @@ the right ones before it. So the pass that gives the loss can tell, and nothing 
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import pairwise
 from typing import Literal, NamedTuple
@@ -50,7 +50,7 @@ def is_near(wrong: Sequence[bool], is_figure: Sequence[bool]) -> bool:
 class Answer(NamedTuple):
     owner: int
     tokens: tuple[int, ...]
-    state: Literal["right", "missed", "near", "free-form"]
+    state: Literal["right", "missed", "near", "reworded", "free-form"]
     doubt: float  # the odds that the model fails to give it: 1 only if it is wrong
 
 
@@ -60,6 +60,8 @@ class Key(NamedTuple):
     figures: Container[int] = ()  # the tokens of numbers
     fixed: Container[tuple[int, ...]] = ()  # the answers that are known to be
     free_form: Container[int] = ()  # likewise, by their hashes
+    # Of an owner's answer and its wrong tokens: whether those are only a choice of words.
+    is_reworded: Callable[[int, tuple[int, ...], list[bool]], bool] | None = None
 
     def answers(
         self, labels: Tensor, owners: Tensor, losses: Tensor, wrong: Tensor
@@ -78,10 +80,24 @@ class Key(NamedTuple):
                 yield answer("right", min(0.99, 1 - math.exp(-max(0, sum(nats)))))
             elif said in self.fixed:
                 yield answer("missed", 1)
-            elif is_near(misses, [each in self.figures for each in said]):
-                yield answer("near", 1)
-            else:
+            elif not is_near(misses, [each in self.figures for each in said]):
                 yield answer("free-form", FREE_FORM)
+            elif self.is_reworded and self.is_reworded(owner, said, misses):
+                yield answer("reworded", FREE_FORM)
+            else:
+                yield answer("near", 1)
+
+
+def settled(answers: Sequence[Answer]) -> list[Answer]:
+    """Decides on reworded answers, by whether the office's own wording can be foreseen.
+
+    If the model has it for most answers of such length, the word is likelier a label than a choice.
+    """
+    shortest = min((len(x.tokens) for x in answers if x.state == "reworded"), default=0)
+    states = Counter(each.state for each in answers if len(each.tokens) >= shortest)
+    if states["reworded"] > states["right"]:
+        return [x._replace(state="free-form") if x.state == "reworded" else x for x in answers]
+    return [x._replace(state="near", doubt=1) if x.state == "reworded" else x for x in answers]
 
 
 def doubts_of(answers: Iterable[Answer]) -> dict[int, float]:
@@ -125,7 +141,7 @@ class Marker:
         """None if nothing was scored, or the numbers overflowed."""
         if not self.loss < ABSURD_NATS * self.tokens:
             return None
-        exact, states = _ByDocument(), Counter(each.state for each in self.answers)
+        exact, states = _ByDocument(), Counter(each.state for each in settled(self.answers))
         exact.add([x.owner for x in self.answers], [x.state == "right" for x in self.answers])
         totals = self._prose.totals(), self._chats.totals(), exact.totals()
         return Marks(*totals, states["near"], self._digest, states["missed"])

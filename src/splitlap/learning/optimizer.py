@@ -236,9 +236,10 @@ class BlockOptimizer:
         if not math.isfinite(norm):
             # Its parts were each found finite. To skip it would count them as learnt.
             raise FloatingPointError("a summed gradient is not finite")
+        if step.rate:
+            self.steps += 1
         if self._plain or not step.rate:
             return gradient_sum * (-step.rate * step.scale)
-        self.steps += 1
         clipping = min(1.0, CLIP_NORM * step.means / (norm * step.scale + 1e-6))
         change = gradient_sum * (step.scale * clipping)
         # Clipping shrinks the variances, but not the curvature that they stand for.

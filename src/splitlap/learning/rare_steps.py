@@ -103,13 +103,21 @@ class RareSteps:
         return StepOfA(self.steps, warm * self._share * longer, max(1, DAMPING_SHARE * longer))
 
     def state(self) -> dict[str, Tensor]:
-        counts = torch.tensor([self.steps, self._squared_rates, self._cover])
+        counts = torch.tensor([float(self.steps), self._squared_rates, self._cover])
         sums = {f"{name}/{SUM}": total.to("cpu", copy=True) for name, total in self._sums.items()}
         return sums | {COUNTS: counts, AGE: torch.tensor(self.age)}
 
     def load(self, state: dict[str, Tensor]) -> None:
-        steps, self._squared_rates, self._cover = state[COUNTS].tolist()
-        self.steps, age = int(steps), int(state.get(AGE, -1))
+        self.steps, age = int(state[COUNTS][0]), int(state.get(AGE, -1))
         self.age = age if age >= 0 else TOO_OLD  # release 0.3.0 kept no count
+        self.take_up(state)
+
+    def take_up(self, state: dict[str, Tensor]) -> None:
+        """Adds the sums that it has, if any. The block has not stepped since they were saved."""
+        if COUNTS in state:
+            _, squared_rates, cover = state[COUNTS].tolist()
+            self._squared_rates += squared_rates
+            self._cover += cover
         for name, total in self._sums.items():
-            total.copy_(state[f"{name}/{SUM}"])
+            if (saved := state.get(f"{name}/{SUM}")) is not None:
+                total += saved.to(total.device)

@@ -86,12 +86,16 @@ class Rehearsal:
         return flat
 
 
+def public_chats() -> list[list[str]]:
+    """Reads each one's question and answer."""
+    lines = files(__package__).joinpath("rehearsal.tsv").read_text("utf-8").splitlines()
+    return [line.replace("\\n", "\n").split("\t") for line in lines]
+
+
 def _chats(folder: Path) -> list[tuple[list[int], int]]:
     """Each chat's inputs, and the first position that predicts its answer."""
     layout, chats = ChatLayout(ModelTokenizer(folder)), []
-    lines = files(__package__).joinpath("rehearsal.tsv").read_text("utf-8").splitlines()
-    for line, system in zip(lines, cycle(SYSTEM_PROMPTS)):
-        question, text = line.replace("\\n", "\n").split("\t")
+    for (question, text), system in zip(public_chats(), cycle(SYSTEM_PROMPTS)):
         turns = [*ModelTokenizer.opening(question, system), {"role": "assistant", "content": text}]
         prompt, answer, _ = layout.exchange(turns, [])
         chats.append((prompt + answer[:-1], len(prompt) - 1))

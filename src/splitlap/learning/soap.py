@@ -25,12 +25,13 @@ import math
 import torch
 from torch import Tensor
 
+from splitlap.job import SPREAD_FOR_EACH_LAG
+
 WIDEST_TILE = 128
 LONGEST_TILE = 2  # times its short side: longer ones cost twice the time, and gained nothing
 DECAY = 0.99
 FORGETFULNESS = 4  # without momentum, the moments cover about the last quarter of the steps
 TURN_EVERY = 5  # steps, and oftener while the bases are young
-SPREAD_FOR_EACH_LAG = 10  # steps over which the rest of a lagging one is taken
 SHRINKAGE = 1
 MEAN_STEPS = 2  # before which a mean cannot be told from noise
 EPSILON = 1e-8

@@ -31,10 +31,11 @@ SHARED_STIFFNESS = 1.5  # for each unit of rank, and each version that a step go
 class Sums(NamedTuple):
     """What a step's summed gradient was made of."""
 
-    tokens: float  # with a loss
+    tokens: float  # with a loss, but a trip of feedback counts as a whole micro-batch
     batches: float  # its micro-batches, over a batch's
     age: float = 0  # their mean, in versions: the server block's lag, or a merge's lateness
     padding: float = 0  # the share of them that chats left empty
+    learnt: float = 1  # the share of those tokens that do have a loss
 
 
 class Pace(NamedTuple):
@@ -165,4 +166,5 @@ def _share_for_answers(job: Job, sums: Sums, pace: Pace) -> float:
     """
     if job.train.optimizer != "soap" or not pace.fullest:
         return 1
-    return min(1, noise(pace.fullest) / noise(max(sums.tokens / sums.batches, NOISIEST_TOKENS)))
+    learnt = sums.learnt * sums.tokens / sums.batches
+    return min(1, noise(pace.fullest) / noise(max(learnt, NOISIEST_TOKENS)))

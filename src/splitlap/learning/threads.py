@@ -1,7 +1,10 @@
 """Threads that each have their own number of cores for torch, and the memory that they reuse."""
 
+import asyncio
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import psutil
 import torch
@@ -15,6 +18,8 @@ from splitlap.learning.contention import watcher
 NEGLIGIBLE, NEGLIGIBLE_AT_A_SERVER = 0.25, 0.5  # of a core. A server's network alone takes 0.3
 SHARE_SECONDS = 1.0
 TRIM_SECONDS = 60.0
+
+T = TypeVar("T")
 
 
 def use_cores(cores: int) -> None:
@@ -31,6 +36,15 @@ def executor(name: str, cores: int, threads: int = 1) -> ThreadPoolExecutor:
         use_cores(cores)
 
     return ThreadPoolExecutor(threads, name, initializer=begin)
+
+
+async def on_cores(cores: int, work: Callable[..., T], *arguments: object) -> T:
+    """Is `asyncio.to_thread`, with that many cores."""
+    thread = executor("start", cores)
+    try:
+        return await asyncio.wrap_future(thread.submit(work, *arguments))
+    finally:
+        thread.shutdown(wait=False)
 
 
 class HeapTrimmer:

@@ -84,6 +84,7 @@ class Choices(Struct, frozen=True, forbid_unknown_fields=True):
                 detector=self.detector,
                 keep_names=self.keep_names,
                 skip_doubtful=self.skip_doubtful,
+                reread=self.must_reread,
                 names=_listed(home / "page-names.txt", names),
                 keep_words=_listed(home / "page-words.txt", self.keep_words),
                 policy=_listed(home / "page-policy.toml", tuple(policy)),

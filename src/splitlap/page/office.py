@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from splitlap.client.enrol import CREDENTIALS_FILE
-from splitlap.client.news import Announced, News, Progress, Scored, Unreachable
+from splitlap.client.news import Announced, News, Progress, Scored, Unreachable, Withdrawn
 from splitlap.client.policy import describe_job, give_consent, objection_to
 from splitlap.errors import UserError
 from splitlap.job import job_number
@@ -57,6 +57,7 @@ class Office:
         self.choices, self.standing = Choices(), Standing()
         self.lost_choices = self.has_left = self._is_unreachable = self._has_saved = False
         self.has_removed = False
+        self.withdrawn: set[str] = set()  # the names of those jobs' folders in `models`
         self._hearing, self._restart_at = threading.Lock(), 0.0
         try:
             self.choices = read_choices(home / CHOICES)
@@ -158,8 +159,6 @@ class Office:
         options = [*self.choices.text_options(self.home), "--stay", f"--fetch-to={self.models}"]
         if self.choices.hours:
             options.append(f"--hours={self.choices.hours}")
-        if self.choices.must_reread:
-            options.append("--reread")
         self._restart_at = time.monotonic() + RESTART_SECONDS
         self._begin("client", options, hear=self._hear)
 
@@ -244,6 +243,8 @@ class Office:
                     self._is_unreachable = False
                     is_same = standing.settings and standing.settings.id == settings.id
                     standing = replace(standing if is_same else Standing(), settings=settings)
+                case Withdrawn(number):
+                    self.withdrawn.add(f"job-{number}")
                 case Progress():
                     self._has_saved = True
                     standing = replace(standing, progress=news)

@@ -90,6 +90,10 @@ class Review:
     def failures(self) -> list[Finding]:
         return [each for each in self.findings if each.verdict == "FAILED"]
 
+    @property
+    def is_stale(self) -> bool:
+        return any(each.verdict == "STALE" for each in self.findings)
+
     def rows(self, kind: str, words: str) -> list[Row]:
         rows, words = self.lists.get(kind, []), words.casefold()
         return [x for x in rows if words in x.name.casefold() or words in x.remark.casefold()]

@@ -13,6 +13,7 @@ from splitlap.errors import UserError
 from splitlap.job import job_number
 from splitlap.page.folders import entries, places, typed_path
 from splitlap.page.office import Office
+from splitlap.protocol.rounds import SHORT_LESSON
 from splitlap.protocol.terms import has_cover
 from splitlap.records.documents import Exclusions
 
@@ -54,6 +55,7 @@ def overview(office: Office, request: Request) -> Values:
             "number": job_number(settings.id),
             "description": describe_job(settings),
             "has_cover": has_cover(settings.job),
+            "passes_a_round": SHORT_LESSON,
         }
     return {"state": office.state, "job": job, "errands": office.errands.copy()}
 

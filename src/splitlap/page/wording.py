@@ -29,7 +29,7 @@ CHECKS = {
     "job": ("The current job", "Wait for the operator's next job."),
     "policy": (
         "Your terms",
-        "This job goes beyond your terms, so your office stays out of it. The Overview says how. "
+        "This job goes beyond your terms, so your office stays out of it. "
         "To join it, change your terms in Settings.",
     ),
     "base model": (

@@ -17,7 +17,7 @@ from msgspec import Struct
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
 
-CHECKED_BATCHES = 16  # the most micro-batches of its taught chats that an office counts
+CHECKED_BATCHES = 64  # the most micro-batches of its taught chats that an office counts
 MOST_PASSES = 8  # whatever an office claims
 PATIENCE = 2  # passes that gain nothing
 SLOW_FALL, QUICK_FALL = 0.98, 0.9  # of a loss in one pass. That of numbers falls slowly at first
@@ -55,6 +55,11 @@ class Count(Struct, frozen=True, array_like=True):
     @property
     def has_long_lesson(self) -> bool:
         return self.lesson > 3 * SHORT_LESSON  # its two parts may each fill one, with gaps
+
+    @property
+    def is_dear(self) -> bool:
+        """Most are right, and yet it would teach much again: its labels may be noisy."""
+        return self.has_long_lesson and not self.has_far_to_go
 
     @property
     def has_far_to_go(self) -> bool:
@@ -130,9 +135,8 @@ def _can_gain(checks: Sequence[Check]) -> bool:
     passes = (own for _, own in groupby(checks, lambda each: each.passes))
     bests = [max(own, key=lambda each: (each.right, -each.taught.loss)) for own in passes]
     gains = [each.passes for at, each in enumerate(bests) if _is_gain(each, bests[:at])]
-    now = checks[-1].taught
-    is_dear = now.has_long_lesson and not now.has_far_to_go  # and would be as the last
-    return checks[-1].passes < max(1, *gains) + (1 if is_dear else PATIENCE) or _has_slipped(checks)
+    patience = 1 if checks[-1].taught.is_dear else PATIENCE
+    return checks[-1].passes < max(1, *gains) + patience or _has_slipped(checks)
 
 
 def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
@@ -140,8 +144,10 @@ def _is_gain(now: Check, earlier: Sequence[Check]) -> bool:
     if not (earlier and now.has_wrong):
         return True
     mended = max(now.right - earlier[-1].right, earlier[-1].taught.wrong - now.taught.wrong)
-    if 2 * mended >= sqrt(max(1, now.taught.wrong)):
+    if 2 * mended >= sqrt(max(1, min(now.taught.wrong, earlier[-1].taught.wrong))):
         return True
+    if now.taught.is_dear:  # its loss falls as the model leans to its labels, at the others' cost
+        return False
     # The loss falls before any answer comes right.
     fall = SLOW_FALL if now.taught.has_far_to_go else QUICK_FALL
     return now.taught.loss < fall * min(each.taught.loss for each in earlier[-PATIENCE:])

@@ -22,7 +22,7 @@ from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Core, Effect, Send
 from splitlap.protocol.ledger import BlockId
 from splitlap.protocol.ranges import Ranges
-from splitlap.protocol.rounds import MOST_IN_ROUND, ROUNDS_FROM, Offer
+from splitlap.protocol.rounds import Offer
 
 FIRST_TEXT = Ranges.below(ledger.ADDED_FROM)
 
@@ -216,8 +216,7 @@ class Client(Core):
             self.block = welcome.block
             self.emit(GoBack(welcome.block))
         self.account = welcome.account
-        allowed = Ranges((ROUNDS_FROM, ROUNDS_FROM + (1 + self.offer.most_rounds) * MOST_IN_ROUND))
-        self._round = allowed & (welcome.round or Ranges())  # only its own terms decide how often
+        self._round = self.offer.numbers & (welcome.round or Ranges())  # its own terms decide
         if welcome.round is None:
             self._todo = ledger.unsent(self.account, self.train.epochs)
         else:

@@ -26,7 +26,7 @@ from splitlap.protocol.turns import did_much
 
 Doubt = Literal[
     "worse",  # most offices score it clearly worse than the job's start
-    "ruined",  # for want of held-out scores, most find the very text that they taught harder
+    "ruined",  # for want of held-out scores, most find taught or public text harder
     "forgotten",  # it has forgotten offices while others trained, or may have; see `turns.py`
     "unscored",  # no office has scored it, though some could have
     "unlearnt",  # most of an office's fixed answers are wrong, and more teaching may mend that

@@ -97,6 +97,7 @@ class Hello(Message, frozen=True):
     has_feedback: bool = False  # so some of its trips come with a reference
     has_start: bool = False  # the block that the job started from, which makes those
     chats: Ranges = Ranges()  # the indices of its first epoch's, or the earliest, for anchors
+    secret: Annotated[bytes, Meta(max_length=32)] = b""  # see `server/locked_sums.py`
 
     def __post_init__(self) -> None:
         if len(self.chats.edges) > MOST_EDGES:
@@ -336,6 +337,7 @@ class Evaluate(Message, frozen=True):
     with_test: bool = False  # the office's test text too
     with_answers: bool = False  # and its sample of taught chats
     passes: int = 0  # that the model has had over its prose, if it is to measure recital
+    is_check: bool = False  # only answers are counted, so micro-batches with no chat are left out
 
 
 class HeldOutOutput(Message, frozen=True):

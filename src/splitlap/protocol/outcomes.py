@@ -32,3 +32,4 @@ class Accumulate(Effect):
     padding: float  # in micro-batches
     is_lent: bool = False  # then note only its checksum, since the lender adds it
     lag: int = 0
+    spare: int = 0  # the places with no loss, were its trips of feedback whole micro-batches

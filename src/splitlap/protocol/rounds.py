@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Mapping
+from itertools import chain
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -31,6 +32,17 @@ class Offer(Struct, frozen=True, array_like=True):
     )
     most_rounds: Annotated[int, Meta(ge=0, le=MOST_ROUNDS)] = 0
 
+    def longest_lesson(self, round_: int) -> int:
+        """Bounds the micro-batches of that round, at the leader and again at the office."""
+        return 2 * max(SHORT_LESSON, self.chats << (round_ - 1))
+
+    @property
+    def numbers(self) -> Ranges:
+        """Those of all the lessons that it allows."""
+        rounds = range(1, 1 + self.most_rounds)
+        lessons = (round_numbers(each, self.longest_lesson(each)).edges for each in rounds)
+        return Ranges(tuple(chain(*lessons)))
+
 
 class RoundBook(Struct, frozen=True, omit_defaults=True):
     offers: dict[str, Offer] = {}  # of each office with chats, when it last came
@@ -49,7 +61,7 @@ class RoundBook(Struct, frozen=True, omit_defaults=True):
 
         Some ask for a new lesson of so many micro-batches, and some go on with the rest of one.
         """
-        longest = {x: 2 * max(SHORT_LESSON, self.offers[x].chats << self.calls(x)) for x in lessons}
+        longest = {x: self.offers[x].longest_lesson(1 + self.calls(x)) for x in lessons}
         new = {x: min(size or self.offers[x].chats, longest[x]) for x, size in lessons.items()}
         every = self.lessons | {x: (*self.lessons.get(x, ()), size) for x, size in new.items()}
         pupils = tuple(sorted({*new, *rests}))

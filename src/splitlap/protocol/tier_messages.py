@@ -292,6 +292,7 @@ class StartEvaluation(Message, frozen=True):
     blend: Retired = None
     spares_saves: bool = False  # no checkpoint waits for the end of this round
     is_check: bool = False  # of right answers, which a job with scoring off makes too
+    is_ahead: bool = False  # of the open checkpoint's commit, and on its weights
 
 
 ToLeaderMessage = (

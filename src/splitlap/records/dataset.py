@@ -5,7 +5,7 @@ text that is excluded while a job runs, and for a corpus that a local run deals.
 """
 
 from splitlap.records.batches import IGNORED_LABEL, Batch, Decoded, Feedback, Snapshot
-from splitlap.records.chat_table import NOBODY, ChatTable, chats_of
+from splitlap.records.chat_table import NOBODY, ChatTable, Reader, chats_of
 from splitlap.records.chats import NO_LOSS
 from splitlap.records.checking import require_usable
 from splitlap.records.dealing import (

@@ -1,8 +1,9 @@
 """Chooses the families that are held out to measure the loss: those with the lowest lots that fit.
 
 Holding out takes no fact from training: a short answer is held out only while as many chats teach
-it, with each word of its question if that is short. A long answer to a short question is held out
-only if such are many and most of the text, since nothing else could then show overfitting.
+it, with each word of its question if that is short, and never from a grid. So is a long one that
+states a fact. Any other long answer to a short question is held out only if such are many and most
+of the text, since nothing else could then show overfitting.
 Releases up to 0.4.0 drew without these rules, so a digest is marked where the two draws differ.
 
 After earlier jobs, it takes only what they held out, and a share of what is new. That choice does
@@ -177,6 +178,8 @@ class _FactKeepingDraw(_Draw):
         self._facts: dict[Family, set[bytes]] = defaultdict(set)
         for name in sizes:
             self._facts[families.of[name]].update(families.facts.get(name, ()))
+        for name in families.cells & sizes.keys():
+            self._facts[families.of[name]].add(name)
 
     def pick(
         self,

@@ -129,7 +129,9 @@ def feedback_of(fields: Row, answer: str = "") -> bool | None:
     """Whether the answer was judged good or bad. None if it was not, or is to be left out."""
     found, flag = list(marks(fields, answer)), FLAGS.get(_word(answer).removesuffix("."))
     if flag is not None and FLAGS.get(_word(fields.get("label"))) is flag:
-        return None  # the label may be the answer again, as a class
+        # Such a flag may be the answer again, as a class, so it takes another field against it.
+        repeats = {name for name, x in named(fields).items() if FLAGS.get(_word(x)) is flag}
+        found = [x for x in found if x.field not in repeats and x.rating is Rating.BAD]
     if against := [each for each in found if each.rating is Rating.BAD]:
         return False if all(each.is_feedback for each in against) else None
     return True if any(x.is_feedback and x.rating is Rating.GOOD for x in found) else None

@@ -322,8 +322,11 @@ class Committer:
     async def _final(self, ending: Ending) -> Status:
         record = self.leader.measures.record
         final = endings.final_status(self._figures(), ending, record.tokens_saved)
+        shared = await self.member.shared_block()
+        if shared.unopened:
+            final = endings.with_unopened_sum(final, shared.unopened)
         is_unknown = ending == "diverged" or record.older_split  # whose merges counted no steps
-        if is_unknown or not await self.member.shared_block_is_untrained():
+        if is_unknown or not shared.has_only_waited:
             return final
         is_frozen = self.job.train.server_learning_rate == 0 and not self.member.replica.has_stepped
         return endings.with_offices_untrained(final, is_frozen)

@@ -10,7 +10,6 @@
 """
 
 import asyncio
-import hashlib
 import threading
 import time
 from collections import deque
@@ -36,6 +35,7 @@ from splitlap.storage.checkpoints import (
     Manifest,
     Reference,
     copy_name,
+    listings_of,
     verify,
 )
 from splitlap.storage.commit import Commit, Kept
@@ -55,7 +55,7 @@ T = TypeVar("T")
 
 
 class Files(dict[str, bytes]):
-    """A checkpoint's files by name. Unlike a plain dict, it can be referred to weakly."""
+    """A checkpoint's files by name, all verified. Unlike a dict, it can be referred to weakly."""
 
 
 @dataclass
@@ -258,11 +258,7 @@ class Copies:
         def rebuild(build: Callable[[], Mapping[str, bytes]]) -> tuple[dict[str, bytes], bool]:
             files = build()
             listed = msgspec.json.decode(files[MANIFEST], type=Manifest).files
-            right = {
-                name: files[name]
-                for name in listed.keys() & files.keys()
-                if hashlib.sha256(files[name]).hexdigest() == listed[name].sha256
-            }
+            right = {x: files[x] for x, own in listings_of(files).items() if own == listed.get(x)}
             return right | {MANIFEST: files[MANIFEST]}, len(right) == len(listed)
 
         if files := self._in_use.get(reference):
@@ -382,7 +378,7 @@ class Copies:
         try:
             if first:
                 first()
-            self.store.write(reference, files)
+            self.store.write_verified(reference, files)
         except (OSError, BadCopy, UserError) as error:
             self.has_failed_to_write = True
             return getattr(error, "strerror", None) or str(error)

@@ -20,6 +20,7 @@ from splitlap.protocol.shard.admission import Budget
 from splitlap.protocol.shard.kept import Kept
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
+from splitlap.server.locked_sums import Keyring
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
@@ -55,8 +56,8 @@ class Engine:
         self._shapes: dict[int, Shape] = {}  # by rank
         self.shape = self.shape_of(job)
         self._loaded_for = job
-        self._took_part_in = 0
         self.anchors, self.remains = Kept(), Remains()
+        self._keyring = Keyring()
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -130,15 +131,13 @@ class Engine:
         """
         job, record = begin.job, base.record
         start = salvaged.after(base) if salvaged else base
-        if begin.generation != self._took_part_in + 1:
-            self.lanes.forget_pace()  # it was paused or slow then, and may not be now
-        self._took_part_in = begin.generation
+        self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         block = self.shape.server, job, collective, start.server, start.optimizer
         replica = await asyncio.to_thread(Replica, *block, upgraded=begin.upgraded)
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
-        parts = self.sizes, replica, self.lanes, self.anchors
+        parts = self.sizes, replica, self.lanes, self.anchors, self._keyring
         since = (base, salvaged.at) if salvaged else None
         member = Member(begin, start, *parts, log, to_leader, earlier, room, since)
         log.write(

@@ -21,7 +21,7 @@ from splitlap.learning.model_files import weight_files
 from splitlap.learning.positions import longest_input
 from splitlap.learning.precision import Interrupt, is_delicate
 from splitlap.learning.speed import measure_server
-from splitlap.learning.threads import executor
+from splitlap.learning.threads import on_cores
 from splitlap.learning.tokenizer import is_assistant
 from splitlap.learning.weight_size import weight_size
 from splitlap.planning.cuts import choose_cut, has_choice
@@ -118,13 +118,11 @@ class Gathering:
         """
         speed, job = Speed(), self.watch.job
         if device == "cpu" and has_choice(job, base.width, len(base.layers)):
-            with executor("timing", cores) as threads:
-                timing = threads.submit(server_speed, base, cores, self._require_unresolved)
-                speed = await asyncio.wrap_future(timing)
+            speed = await on_cores(cores, server_speed, base, cores, self._require_unresolved)
         await asyncio.to_thread(profiles.note_server, self.registry, self.watch.server.name, speed)
         self._log("reached", point="timing")
-        self._is_delicate = await asyncio.to_thread(
-            _needs_fine_bits, base, job, self._require_unresolved
+        self._is_delicate = await on_cores(
+            cores, _needs_fine_bits, base, job, self._require_unresolved
         )
         self._speed = speed
         self._log("reached", point="probe")

@@ -43,6 +43,7 @@ SHARE_OF_MEMORY = 0.25  # for the passes under way, or a narrow model's copies
 PASS_BYTES = 0.7  # for a value, times the cube root of the model's bytes, which follows its depth
 FEWEST_LANES, CORES_A_LANE = 4, 4  # in one process. Each holds one more trip, with its graph
 PACE_SECONDS = 2.0
+PACE_KEPT_SECONDS = 10  # with no pass
 SUDDEN_PACE_SECONDS = 0.5  # after a very slow pass: every version waits until the leader knows
 LONGEST_LULL_SECONDS = 0.15
 TURNS_TO_SEND = 3  # of the loop: the last pass's results, and then the credit that they free
@@ -174,7 +175,8 @@ class OpenSum:
     def add(self, done: Done, weight: float = 1) -> Tensor | None:
         gradient: Tensor | HeldGradient = done.gradient
         if not isinstance(gradient, HeldGradient):
-            return gradient[-self._size :] if weight == 1 else weight * gradient[-self._size :]
+            own = gradient[-self._size :]
+            return own if weight == 1 else own.mul_(weight)  # a copy would be new memory
         process = self._lanes.apart
         assert process is not None
         self._held = self._held or process.new_sum()
@@ -220,7 +222,7 @@ class Lanes:
         self._entering, self._fetching = threading.Lock(), threading.Lock()
         self._in_micro_batches: Callable[[bytes], float] = lambda activation: 1
         self._recent_seconds = self._recent_trips = 0.0
-        self.seconds_per_micro_batch = self._discounted_at = 0.0
+        self.seconds_per_micro_batch = self._discounted_at = self._ran_at = 0.0
 
     @property
     def count(self) -> int:
@@ -374,6 +376,9 @@ class Lanes:
                 self._longest[kind] = max(took, self._longest.get(kind, 0))
 
     def _run(self, task: Task, weights: Tensor) -> Done:
+        # Or a server that was slow would be found slow again before it had finished one pass.
+        if not self._running_since and time.monotonic() - self._ran_at > PACE_KEPT_SECONDS:
+            self.forget_pace()
         with self._room_for(task), self._shares.for_pass(self._loaded.in_integers) as used:
             lane, size = self._free.get(), sum(x.cost for x in task.items)
             peak = lane.peak_kib
@@ -384,7 +389,8 @@ class Lanes:
                 done = lane.run(task, weights)
             finally:
                 with self._counting:
-                    ran = time.monotonic() - self._running_since.pop(lane)
+                    self._ran_at = time.monotonic()
+                    ran = self._ran_at - self._running_since.pop(lane)
                 self._free.put(lane)
         with self._counting:
             faded = LONGEST_FADE * self._longest.get(task.kind, 0)

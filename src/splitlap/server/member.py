@@ -40,6 +40,7 @@ from splitlap.protocol.waits import Waits
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
+from splitlap.server.locked_sums import Keyring, has_locks
 from splitlap.server.log_heads import LogHeads
 from splitlap.server.older_leader import exchange_as_they_do, pays_for_salvage_until
 from splitlap.server.peers import Begin
@@ -55,6 +56,7 @@ from splitlap.server.salvaging import (
     packed_lines,
     weights_digest,
 )
+from splitlap.server.scored_weights import ScoredWeights
 from splitlap.server.shared_block import Folded, PartialMerge, SharedBlock
 from splitlap.server.worker import Done, Item, Sizes, Task, added
 from splitlap.storage.contents import Contents, in_room
@@ -101,6 +103,7 @@ class Member:
         replica: Replica,
         lanes: Lanes,
         anchors: Kept,
+        keyring: Keyring,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
@@ -124,22 +127,21 @@ class Member:
         self._trip_costs = deque([1.0], RECENT_TRIPS)  # in whole micro-batches, as lanes count
         self.poller = Poller(self._poll)
         self.at_barrier: asyncio.Future[AtBarrier] | None = None
-        self._saved_weights = self._for_passes(start.client, replica.weights)
-        self._weights = {start.record.version: self._saved_weights}
+        self._weights = {start.record.version: self._for_passes(start.client, replica.weights)}
         self.salvage = start.record if salvaged else None
         base, at = salvaged or (start, None)
         if at:
             saved_block = m.Block(base.record.block, self._whole_block(base), True, keep=True)
             self.shard.feed.go_on(saved_block, at.news if at.job == begin.job else {})
-            self._saved_weights = self._for_passes(base.client, base.server.to(replica.weights))
-        self._scored_weights = self._saved_weights
+        self._scored = ScoredWeights(base.client, base.server, self._copy_for_passes)
         self._reference = Reference(self._starting_model)
         self._lacking_start: set[int] = set()  # the links of offices with feedback that need it
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), start.record, at)
+        is_spent = bool(at and at.unstepped)
         tier = len(begin.members), pays_for_salvage_until(begin, saved), begin.upgraded
-        self._gatherings = Gatherings(begin.job.train, start.record, *tier)
+        self._gatherings = Gatherings(begin.job.train, start.record, *tier, is_spent)
         self._gathered: States = start.optimizer, start.client_optimizer
         self._lines = log.copy = deque[bytes]()  # of the log, since the last merge
         self._done: Done | None = None  # the last pass
@@ -162,8 +164,11 @@ class Member:
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
         self._folder = executor("fold", 1)
+        self._keyring, twin = keyring, replica._collective.twin
+        # Nodes of release 0.4.0 can open no sum.
+        lock = (keyring, begin.secret) if begin.upgraded or has_locks(start) else (None, b"")
         self._shared = self._merger.submit(
-            SharedBlock, begin.job, start, replica._collective.twin, sizes.shape[2]
+            SharedBlock, begin.job, start, twin, sizes.shape[2], *lock
         )
         # The shared block after the last merge that has closed, and the one that passes run on.
         self._newest_shared = self._served = self._merger.submit(self._held)
@@ -225,7 +230,9 @@ class Member:
                     message.known_answer, self._cut_of(name).layers
                 )
                 refusal = "" if right else WRONG_ANSWER
-                message = replace(message, known_answer=b"")
+                if message.secret:
+                    self._keyring.secrets[name] = message.secret
+                message = replace(message, known_answer=b"", secret=b"")
                 self.shard.from_client(link, name, message, time.monotonic(), refusal)
             elif self._is_well_formed(link, message):
                 refusal = "" if self._is_finite(message) else OVERFLOW
@@ -252,13 +259,9 @@ class Member:
         return hello
 
     async def _starting_model(self) -> tuple[bytes, Tensor] | None:
-        start = await self._earlier(0)
-        return None if start is None else self._to_score(start)
-
-    def _to_score(self, saved: Contents) -> tuple[bytes, Tensor]:
-        """Returns its block for the offices, and its weights for a pass."""
-        server = saved.server.to(self.replica.weights, copy=True)
-        return self._whole_block(saved), self._for_passes(saved.client, server)
+        if (start := await self._earlier(0)) is None:
+            return None
+        return self._whole_block(start), self._copy_for_passes(start.client, start.server)
 
     def from_leader(self, message: m.Message) -> None:
         if isinstance(message, t.Merged):
@@ -268,13 +271,12 @@ class Member:
             self.unsaved.committed()
             assert self.at_barrier is not None
             saved, self.at_barrier = self.at_barrier.result(), None
-            weights = saved.weights.to(self.replica.weights, copy=True)
-            self._saved_weights = self._for_passes(saved.client, weights)
+            self._scored.note_commit(saved.client, saved.weights)
         elif isinstance(message, t.StartEvaluation) and message.latecomers:
             self.poller.spawn(self._score_earlier(message))
             return
         elif isinstance(message, t.StartEvaluation):
-            self._scored_weights = self._saved_weights
+            self._scored.begin(message.is_ahead)
         elif isinstance(message, t.Close) and message.barrier is not None:
             self.log_heads.before_barrier()
         self.shard.from_leader(cast(t.ToShardMessage, message), time.monotonic())
@@ -300,8 +302,8 @@ class Member:
         if (start := await self._earlier(order.kept)) is None:
             self.to_leader(t.Scored())
             return
-        block, self._scored_weights = self._to_score(start)
-        self.shard.start_scoring(order, block)
+        self._scored.begin_earlier(start.client, start.server)
+        self.shard.start_scoring(order, self._whole_block(start))
         self.poller.soon()
 
     def report(self, wire_bytes: int, rss_bytes: int) -> ServerLoad:
@@ -355,6 +357,7 @@ class Member:
         self._tier.shutdown(wait=False, cancel_futures=True)
         self._merger.shutdown(wait=False, cancel_futures=True)
         self._folder.shutdown(wait=False)
+        self._scored.close()
 
     def _set_limit(self, link: int) -> None:
         """A message as large as a contribution is read only while it has credit."""
@@ -459,10 +462,15 @@ class Member:
             case Send(t.Closed(is_merge=True) as closed):
                 lines = b"".join(self._lines.popleft() for _ in range(len(self._lines)))
                 self.to_leader(replace(closed, lines=packed_lines(lines)))
+            case Send(t.Scored(scores, marks) as part):
+                if not (scores or marks):
+                    self._scored.end()
+                self.to_leader(part)
             case Send(message):
                 self.to_leader(message)
             case Pass():
-                self._start(effect, self._task(effect), self._weights[effect.version])
+                running = self._pass(self._task(effect), self._weights[effect.version])
+                self.poller.watch(running, partial(self._pass_finished, effect))
             case ToLender(lender, loan, work):
                 self.loans.send(lender, loan, self._task(work))
             case GuestPass(_, loan):
@@ -533,9 +541,6 @@ class Member:
         cost = own.cost * self.sizes.cost_of(codec.length_of(1, activation))
         return Item(activation, cut=own.layers, cost=cost, weight=weight)
 
-    def _start(self, effect: Pass | s.HeldOutPass, task: Task, weights: Tensor) -> None:
-        self.poller.watch(self._pass(task, weights), partial(self._pass_finished, effect))
-
     def _pass(self, task: Task, weights: Tensor) -> "asyncio.Future[Done]":
         task = replace(task, calmest=self.shard.desk.plan.calmest)
         if any(item.reference for item in task.items):
@@ -570,6 +575,7 @@ class Member:
         done, self._done = self._done, None
         assert done is not None
         self._version_terms.append(Term(done.checksum, joined.count))
+        self._merge.spare += joined.spare
         if self.job.model.cuts or self.job.model.rehearsal:
             self._merge.ages.append(self._served_ages[joined.lag])
         if joined.is_lent:
@@ -599,8 +605,8 @@ class Member:
         return added(so_far.result() if so_far else None, self._sum.add(done, weight))
 
     def _count(self, joined: s.Accumulate) -> None:
-        lags = joined.count * joined.lag
-        self.replica.accumulate(None, joined.tokens, joined.count, lags, padding=joined.padding)
+        counts = joined.tokens, joined.count, joined.count * joined.lag
+        self.replica.accumulate(None, *counts, padding=joined.padding, spare=joined.spare)
 
     # Passes that are no trip's.
 
@@ -608,12 +614,15 @@ class Member:
         items = [self._item(x.client, payload, held_out=True) for x, payload in work.requests]
         for item, (session, _) in zip(items, work.requests, strict=True):
             item.reference = session.reference
-        task, weights = Task("held out", items), self._scored_weights
-        if work.of_base and self.job.model.adapter == "full":  # which starts from the base
-            running = asyncio.ensure_future(self._reference.run(self.lanes.run, task))
-            self.poller.watch(running, partial(self._pass_finished, work))
-        else:
-            self._start(work, task, torch.zeros_like(weights) if work.of_base else weights)
+        task, making = Task("held out", items), self._scored.weights()
+
+        async def run() -> Done:
+            if work.of_base and self.job.model.adapter == "full":  # which starts from the base
+                return await self._reference.run(self.lanes.run, task)
+            weights = await making
+            return await self._pass(task, torch.zeros_like(weights) if work.of_base else weights)
+
+        self.poller.watch(asyncio.create_task(run()), partial(self._pass_finished, work))
 
     def _start_anchor(self, work: s.TargetPass | s.AnchorPass) -> None:
         anchor, item = work.anchor, self._item(work.office, work.anchor.activation)
@@ -696,6 +705,7 @@ class Member:
             if keeping.gathers and not keeping.awaits_moments:
                 self._run(self._merger, None, self._gather, above)
         if close.barrier is not None:
+            self._scored.note_barrier(self._newest_shared, self._tier.submit(self._server_block))
             self.at_barrier = self._run(self._merger, None, self._copy_state, above)
             self.poller.spawn(self._report_copied(self.at_barrier))
 
@@ -710,6 +720,9 @@ class Member:
 
     def _held(self) -> Tensor:
         return self._shared.result().held
+
+    def _server_block(self) -> Tensor:
+        return self.replica.weights
 
     def _step_server(self, terms: list[Term], close: t.Close) -> Tensor:
         """Steps the server block, and returns the weights that it stepped from."""
@@ -750,6 +763,11 @@ class Member:
             return server
         both = empty_beside(server, len(client) + len(server))
         return torch.cat([client.to(server.device), server], out=both)
+
+    def _copy_for_passes(self, client: Tensor, server: Tensor) -> Tensor:
+        """A checkpoint's own tensors must leave its room with it."""
+        is_copied = not self.job.model.serves_shared_block
+        return self._for_passes(client, server.to(self.replica.weights, copy=is_copied))
 
     def _learning_at(self, client: str) -> int:
         """Counts that office's layers that learn."""
@@ -873,10 +891,9 @@ class Member:
         self.shard.merged(*coded)
         self.poller.now()
 
-    async def shared_block_is_untrained(self) -> bool:
-        return await asyncio.wrap_future(
-            self._merger.submit(lambda: self._shared.result().replica.has_only_waited)
-        )
+    async def shared_block(self) -> SharedBlock:
+        """Returns it once the merges that have closed are over."""
+        return await asyncio.wrap_future(self._merger.submit(self._shared.result))
 
     def _server_at_merge(self, keeping: Keeping) -> Taken:
         """Takes the server block as it is now. Steps replace it, so it is not copied."""

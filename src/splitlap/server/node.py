@@ -19,7 +19,7 @@ from splitlap.errors import RunError, UserError
 from splitlap.job import UNNAMED, Job, Local, job_number
 from splitlap.job.selection import NOT_INCLUDED, includes
 from splitlap.learning.model_files import require_unchanged
-from splitlap.learning.threads import executor, use_cores
+from splitlap.learning.threads import executor, on_cores, use_cores
 from splitlap.planning.pace import trip_tokens
 from splitlap.protocol import messages as m
 from splitlap.protocol import removal
@@ -162,7 +162,8 @@ async def _serve_job(options: ServerOptions, watch: Watch, log: BackgroundLog) -
             if not watch.commit.start:
                 await supplies.start()
         with activity.doing("check"):
-            await asyncio.to_thread(require_checked, watch.registry, folder, node.model, watch.job)
+            checked = watch.registry, folder, node.model, watch.job
+            await on_cores(options.cores, require_checked, *checked)
         log.write("reached", watch.commit.generation, point="model")
         await node.gathering.run(folder, options.cores, options.device)
         log.write("reached", watch.commit.generation, point="decision")

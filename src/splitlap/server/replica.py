@@ -12,6 +12,7 @@ from zlib import crc32
 
 import numpy as np
 import torch
+from msgspec import UNSET
 from torch import Tensor
 from torch.nn.functional import hardshrink
 
@@ -19,14 +20,16 @@ from splitlap.job import Job
 from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
 from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
+from splitlap.planning.pace import trip_tokens
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
+from splitlap.server.locked_sums import WAITING, LockedSums
 from splitlap.server.stopwatch import Stopwatch
 from splitlap.storage.contents import read_sealed, to_file
 from splitlap.storage.room import Room
 
-WAITING, WAITING_LAYERS, FULLEST = "waiting", "waiting_layers", "fullest"
+WAITING_LAYERS, FULLEST = "waiting_layers", "fullest"
 STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
 STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
@@ -50,8 +53,9 @@ class Total(NamedTuple):
     age_sum: float
     padding: float  # in micro-batches
     prose_padding: float  # likewise. It hides no words, but does not shorten the step
+    spare: float = 0  # see `Accumulate`. A sum that waits does not keep it
 
-    def joined_by(self, other: "Total", batch: int) -> "Total":
+    def joined_by(self, other: "Total", batch: float) -> "Total":
         """Adds a later sum. This one has aged by about as many versions as that has batches."""
         waited = self.micro_batches * other.micro_batches / batch
         return Total(
@@ -68,8 +72,10 @@ class Total(NamedTuple):
 class OfficesInSum:
     """Counts each office's micro-batches in the shared block's waiting sum, across restarts."""
 
-    def __init__(self, saved: dict[str, Tensor]) -> None:
+    def __init__(self) -> None:
         self._earlier, self._own = Counter[int](), Counter[int]()  # the whole tier's; this server's
+
+    def take_up(self, saved: dict[str, Tensor]) -> None:
         for key in filter(lambda key: key.startswith(WAITING_OFFICES), saved):
             self._earlier.update(dict(saved[key].tolist()))
 
@@ -108,7 +114,8 @@ class Replica:
     Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
     With `shared_width` it is the shared client block of a model that wide, and a step is a merge.
     Every office is sent that step, so gradients too few to hide each other's words wait, in the
-    optimizer's state, for more. In an `upgraded` tier a large block may cross in bytes.
+    optimizer's state, for more. `locked` keeps them from whoever reads that state.
+    In an `upgraded` tier a large block may cross in bytes.
     """
 
     summed: Summed  # by the last step
@@ -125,46 +132,58 @@ class Replica:
         *,
         shared_width: int | None = None,
         upgraded: bool = False,
+        locked: LockedSums | None = None,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
-        self.stopwatch = Stopwatch()
+        self.stopwatch, self._locked = Stopwatch(), locked
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._crossing = crossing_for(job, self._sizes, upgraded)
         own, device = owned[collective.rank], collective.device
         self._optimizer = BlockOptimizer(layout, job, shared_width is not None, own, device)
         self._waiting: Total | None = None
-        self.offices_in_sum = OfficesInSum(optimizer_state or {})
+        self.offices_in_sum = OfficesInSum()
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
         self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
         self._stepped_before = STEPPED in (optimizer_state or {})
+        self._offset = sum(self._sizes[: collective.rank])
         if optimizer_state:
             self._optimizer.load(optimizer_state)
-        if optimizer_state and WAITING in optimizer_state:
-            parts = [optimizer_state[f"{WAITING}/{layout.names[at]}"].flatten() for at in own]
-            gradient = torch.cat([torch.empty(0), *parts]).to(device)
-            counts = optimizer_state[WAITING]
-            layers = optimizer_state.get(WAITING_LAYERS, no_layer_counts(job) + counts[:2])
-            tokens, count, age_sum = counts[:3].tolist()
-            paddings = (float(optimizer_state.get(key, 0)) for key in WAITING_PADDINGS)
-            self._waiting = Total(gradient, layers, tokens, count, age_sum, *paddings)
-        self._offset = sum(self._sizes[: collective.rank])
-        if self._waiting:
-            self.summed = Summed(checksum(self._waiting.gradient, self._offset), ())
+            self._take_up_waiting(optimizer_state)
         self.weights = weights.to(device, copy=True)
         self._gradient = torch.zeros_like(self.weights)
         self._rehearsed: Tensor | float = 0  # of public chats, so no checkpoint needs it
-        self._counts = np.zeros(len(Total._fields) - 2)
+        # Servers of release 0.4.0 send no `spare`, and know no job with a cover.
+        self._counts = np.zeros(len(Total._fields) - (3 if job.model.cover is UNSET else 2))
         self._layers = no_layer_counts(job)
+
+    def take_up(self, opened: dict[str, Tensor]) -> None:
+        """Adds the sums that were locked in a checkpoint."""
+        self._take_up_waiting(opened)
+        if self._optimizer.rare:
+            self._optimizer.rare.take_up(opened)
+
+    def _take_up_waiting(self, state: dict[str, Tensor]) -> None:
+        if not any(label.startswith(f"{WAITING}/") for label in state):  # none, or it is locked
+            return
+        parts = [state[f"{WAITING}/{name}"].flatten() for name in self._optimizer.layout.names]
+        gradient = torch.cat([torch.empty(0), *parts]).to(self._collective.device)
+        counts = state[WAITING]
+        layers = state.get(WAITING_LAYERS, no_layer_counts(self._job) + counts[:2])
+        tokens, count, age_sum = counts[:3].tolist()
+        paddings = (float(state.get(key, 0)) for key in WAITING_PADDINGS)
+        total = Total(gradient, layers, tokens, count, age_sum, *paddings)
+        self._waiting = total.joined_by(self._waiting, math.inf) if self._waiting else total
+        self.summed = Summed(checksum(self._waiting.gradient, self._offset), ())
+        self.offices_in_sum.take_up(state)
 
     @property
     def has_stepped(self) -> bool:
         return bool(self._optimizer.steps) or self._stepped_before
 
     @property
-    def has_only_waited(self) -> bool:
-        """Whether it has been given text, but never enough for a step."""
-        return bool(self._waiting and self._waiting.tokens and not self.has_stepped)
+    def has_waiting_text(self) -> bool:
+        return bool(self._waiting and self._waiting.tokens)
 
     @property
     def is_waiting(self) -> bool:
@@ -185,6 +204,7 @@ class Replica:
         rehearsed: Tensor | float = 0,
         padding: float = 0,
         prose_padding: float = 0,
+        spare: int = 0,
     ) -> None:
         """Adds the summed gradient of `count` micro-batches with `tokens` labelled tokens.
 
@@ -193,7 +213,7 @@ class Replica:
         """
         if gradient_sum is not None:  # or it comes later, from a lane's process
             self._gradient += gradient_sum.to(self._gradient.device)
-        self._counts += tokens, count, age_sum, padding, prose_padding
+        self._counts += (tokens, count, age_sum, padding, prose_padding, spare)[: len(self._counts)]
         self._rehearsed += rehearsed
         self._layers += torch.tensor([tokens, count]) if layers is None else layers
 
@@ -212,7 +232,7 @@ class Replica:
         self._step(batch, progress, share, merging)
         if rare.steps > steps_of_a:
             self.made = self.made._replace(age=rare.age)
-        if self._optimizer.steps > steps:
+        if self._optimizer.steps > steps and self._job.train.optimizer != "sgd":  # it gathers no A
             rare.note_step(rare.steps > steps_of_a)
         self.made = self.made._replace(dropped=rare.drops > drops)
         return self.weights
@@ -226,11 +246,12 @@ class Replica:
         terms = [] if rounding is None else [Term(rounding)]  # so the tolerance need not be wider
         with self.stopwatch.timing("reduce"):
             total = self._reduce(sent)
+        spare = self._heed_feedback(total.spare, batch)
         if self._waiting:
             terms.append(Term(self.summed.checksum))
             total, self._waiting = self._waiting.joined_by(total, batch), None
         self.summed = Summed(checksum(total.gradient, self._offset), terms)
-        gradient, _, tokens, count, age_sum, padding, prose_padding = total
+        gradient, _, tokens, count, age_sum, padding, prose_padding, _ = total
         filled = max(1, count - round(padding + prose_padding))
         is_last = bool(merging and merging.is_last)
         fewest = self._job.fewest_merged_last if is_last else self._job.fewest_merged
@@ -242,10 +263,11 @@ class Replica:
             return self.weights
         else:
             gradient, tokens = self._by_layer(total)
+        tokens, learnt = tokens + spare, tokens / (tokens + spare)
         a_batch, fullest = tokens * batch / count, self._fullest
         if self._job.train.optimizer == "soap":
             fullest = max(fullest, math.ceil(a_batch))
-        sums = Sums(tokens, count / batch, age_sum / count, padding / count)
+        sums = Sums(tokens, count / batch, age_sum / count, padding / count, learnt)
         pace = Pace(progress, fullest, share, self._optimizer.steps + 1)
         step, factors = step_size(self._job, sums, pace, self._shared_width)
         is_thin = any(0 < each < fewest for each in total.layers[:, 1].tolist())  # with own cuts
@@ -275,6 +297,18 @@ class Replica:
         with self.stopwatch.timing("adding"):
             self.weights = self._crossing.changed(self.weights, changes)
         return self.weights
+
+    def _heed_feedback(self, spare: float, batch: int) -> float:
+        """Counts a trip of feedback as a whole micro-batch. Returns the tokens that this adds.
+
+        A mean over its few tokens would fill SOAP's variances, and stunt the steps of all other
+        text. And a step on those alone would be as long as a page's. A merge mixes many batches,
+        so it heeds only that. See journal/feedback.md.
+        """
+        if not spare or self._job.train.optimizer != "soap":
+            return 0
+        self._fullest = max(self._fullest, batch * trip_tokens(self._job))
+        return 0 if self._shared_width else spare
 
     @property
     def _keeps_last_cover(self) -> bool:
@@ -315,7 +349,12 @@ class Replica:
         state = self._optimizer.gathered() | self._own_state()
         if self.has_stepped:
             state[STEPPED] = torch.tensor(1)
-        return self._gather_state(state, None, self._collective) if self.holds_sums else state
+        if self.holds_sums:
+            return self._gather_state(state, None, self._collective)
+        return state | self._carried()
+
+    def _carried(self) -> dict[str, Tensor]:
+        return self._locked.carried() if self._locked else {}
 
     def _own_state(self) -> dict[str, Tensor]:
         state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}
@@ -335,6 +374,8 @@ class Replica:
     def _gather_state(
         self, state: dict[str, Tensor], room: Room | None, group: Collective
     ) -> dict[str, Tensor]:
+        if self._locked:
+            state = self._locked.lock(state)
         if group.size > 1:
             file = np.frombuffer(to_file(state), np.uint8)
             own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's
@@ -346,7 +387,7 @@ class Replica:
                 parts = group.exchange([own] * len(sizes), sizes, into).split(sizes)
             for part in parts:
                 state |= read_sealed(cast(bytes, part.cpu().numpy().data))
-        return state
+        return state | self._carried()
 
     def _by_layer(self, total: Total) -> tuple[Tensor, float]:
         """Scales a merge's gradient so that each layer is divided by its own mean.

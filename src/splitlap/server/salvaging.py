@@ -23,8 +23,8 @@ from splitlap.protocol.ledger import BlockId, Record
 from splitlap.protocol.messages import Block
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.server.collective import Collective
+from splitlap.server.locked_sums import WAITING, is_sum
 from splitlap.server.peers import Begin
-from splitlap.server.replica import WAITING
 from splitlap.storage.commit import Commit, restore_mark
 from splitlap.storage.contents import Contents, read_sealed, to_file
 from splitlap.storage.events import event_line
@@ -97,7 +97,7 @@ def earlier_moments(state: dict[str, Tensor], lags: bool = False) -> dict[str, T
     return {
         key: tensor.new_zeros(()).expand_as(tensor) if key.endswith(spent) else tensor
         for key, tensor in state.items()
-        if not key.startswith(WAITING)
+        if not (key.startswith(WAITING) or is_sum(key))
     }
 
 

@@ -231,10 +231,18 @@ class Tier:
                 self._left.set()
             case f.End(reason, was_member):
                 self._clear_away()
+                if was_member:
+                    self._digest_ahead(bool(reason))
                 if reason and was_member:
                     self.log.write("regroup", self.watch.commit.generation, reason=reason)
                     _log.info("The generation is over: %s.", printable(reason.rstrip(".")))
                 self.log.flush()
+
+    def _digest_ahead(self, has_failed: bool) -> None:
+        """Or the next leader would hash its offer, and only then would the others hash theirs."""
+        last = self._unsaved
+        if last and (at := last.tensors) and last.merged and (has_failed or last.merged.last_of):
+            asyncio.get_running_loop().run_in_executor(None, lambda: at.digests)
 
     def _resign(self, holder: str) -> None:
         task = self._poller.watch(asyncio.create_task(self.watch.resign(holder)), None)

@@ -10,6 +10,7 @@ It goes by what the roster's servers have now, and not by who stored a checkpoin
 
 import asyncio
 import itertools
+import random
 import time
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -72,13 +73,17 @@ class Upkeep:
     async def repair(self) -> None:
         """Fetches the copies that it is this server's turn to hold, in one round."""
         held, others = await self._held(), _others(self._watch)
+        was_over = self._watch.commit.final is not None
         lacking = [each for each in self._kept() if copy_name(each[1].reference) not in held]
         census = await peers.census(others, self._watch.server.credentials) if lacking else {}
         rounds, retries = self._rounds_short, self._retries
         self._rounds_short, self._retries = Counter(), {}
         for commit, kept in lacking:
+            if was_over and self._watch.commit.final is None:  # the links are needed for training
+                return
             reference = kept.reference
             having = state.having(census, reference)
+            random.shuffle(having)  # or at an ending all would fetch through one holder's link
             copies, sites = self._copies[commit.job], self._watch.roster.sites
             without, turn = {*census, copies.name} - {*having}, rounds[reference] + 1
             if takers := next_holders(reference.digest, having, without, sites, turn):

@@ -180,12 +180,13 @@ class Witness:
     def _read_any_commit(self, jobs: Sequence[KeptJob] = ()) -> tuple[Commit, int]:
         """Reads the commit. Raises `RegistryUnavailable` if this server has seen a newer one."""
         registry = self._server.registry
-        if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
-            raise RegistryUnavailable("it now belongs to another cluster")
         # It insists only on the orders that it has kept with their settings, and so can tell.
         seen = replace(
             self.newest, orders=(self._latest.commit if self._latest else Commit()).orders
         )
+        # Only now: the first read may bring the commit too, which a later `seen` could overtake.
+        if (owner := registry.get(keys.OWNER_KEY)) and owner.value.decode() != self._cluster:
+            raise RegistryUnavailable("it now belongs to another cluster")
         try:
             return read_followed(self._reader, seen, jobs)
         except Outdated as outdated:

@@ -10,10 +10,11 @@ import re
 import shutil
 import tempfile
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -35,6 +36,8 @@ PIECE_BYTES = 1 << 20
 TENSORS = ".safetensors"
 COPY_NAME = re.compile(r"(\d+)-(\d+)-([0-9a-f]{16})")
 PARTIAL = ".draft-"
+
+T = TypeVar("T")
 
 FileName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}\Z")]
 
@@ -64,8 +67,7 @@ def seal(
     number: int, generation: int, files: Mapping[str, bytes]
 ) -> tuple[Reference, dict[str, bytes]]:
     """Adds the manifest to `files`, and names the result."""
-    listings = {name: _listing(files[name]) for name in sorted(files) if name != MANIFEST}
-    manifest = msgspec.json.encode(Manifest(FORMAT, number, generation, listings))
+    manifest = msgspec.json.encode(Manifest(FORMAT, number, generation, listings_of(files)))
     reference = Reference(number, generation, _listing(manifest).sha256)
     return reference, {**files, MANIFEST: manifest}
 
@@ -75,9 +77,20 @@ def verify(reference: Reference, files: Mapping[str, bytes]) -> None:
     listings = _read_manifest(reference, files.get(MANIFEST, b"")).files
     if files.keys() != {MANIFEST, *listings}:
         raise BadCopy(f"checkpoint {reference.number} has other files than its manifest lists")
-    for name, listing in listings.items():
-        if _listing(files[name]) != listing:
+    for name, listing in listings_of(files).items():
+        if listing != listings[name]:
             raise BadCopy(f"{name} of checkpoint {reference.number} fails its checksum")
+
+
+def listings_of(files: Mapping[str, bytes]) -> dict[str, Listing]:
+    names = sorted(files.keys() - {MANIFEST})
+    return dict(zip(names, _side_by_side(lambda x: _listing(files[x]), names), strict=True))
+
+
+def _side_by_side(work: Callable[[str], T], names: Iterable[str]) -> list[T]:
+    """After a death the whole tier waits for a save. Hashing and writing free the interpreter."""
+    with ThreadPoolExecutor(thread_name_prefix="disk") as threads:
+        return list(threads.map(work, names))
 
 
 class CheckpointStore:
@@ -92,8 +105,12 @@ class CheckpointStore:
         return self.folder / copy_name(reference)
 
     def write(self, reference: Reference, files: Mapping[str, bytes]) -> None:
-        """Returns once the copy would survive a power loss. Replaces a damaged copy."""
         verify(reference, files)
+        self.write_verified(reference, files)
+
+    def write_verified(self, reference: Reference, files: Mapping[str, bytes]) -> None:
+        """Returns once the copy would survive a power loss. Replaces a damaged copy."""
+        _read_manifest(reference, files[MANIFEST])  # which refuses a newer format
         with self._changing:
             make_folder(self.folder)
             for leftover in self.folder.glob(f"{PARTIAL}*"):  # of a crash
@@ -186,8 +203,7 @@ class CheckpointStore:
         shutil.rmtree(copy, ignore_errors=True)  # a damaged one, whose space may be needed
         partial = Path(tempfile.mkdtemp(dir=self.folder, prefix=PARTIAL))
         try:
-            for name, data in files.items():
-                write_file(partial / name, data)
+            _side_by_side(lambda name: write_file(partial / name, files[name]), files)
             partial.rename(copy)
             sync_folder(self.folder)
         except OSError:

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import safetensors.torch
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from splitlap.errors import UserError
@@ -20,7 +21,7 @@ from splitlap.protocol.ledger import Record
 from splitlap.protocol.lifecycle.state import TIMELINE_FILE, Timeline
 from splitlap.storage.checkpoints import JOB_FILE, RECORD_FILE, Reference, seal
 from splitlap.storage.migration import from_moments, read_record
-from splitlap.storage.room import Allocate, Room, on_heap
+from splitlap.storage.room import Allocate, Buffer, MappedBuffer, Room, on_heap
 
 WEIGHTS_FILE = "weights.safetensors"
 OPTIMIZER_FILE = "optimizer.safetensors"
@@ -110,10 +111,18 @@ def to_file(tensors: Mapping[str, Tensor], allocate: Allocate = on_heap) -> byte
     file = allocate(8 + len(header) + end)
     file.write(len(header).to_bytes(8, "little") + header)
     for name in entries:
-        data = tensors[name].cpu().contiguous().numpy().reshape(-1).view(np.uint8).data
-        for start in range(0, len(data), _PIECE_BYTES):
-            file.write(data[start : start + _PIECE_BYTES])
+        data = tensors[name].cpu().contiguous().numpy().reshape(-1).view(np.uint8)
+        _append(file, data)
     return file.getvalue()
+
+
+def _append(file: Buffer, data: NDArray[np.uint8]) -> None:
+    if isinstance(file, MappedBuffer):  # NumPy frees the interpreter while it faults pages in
+        np.copyto(np.frombuffer(file, np.uint8, len(data), file.tell()), data)
+        file.seek(file.tell() + len(data))
+        return
+    for start in range(0, len(data), _PIECE_BYTES):
+        file.write(data[start : start + _PIECE_BYTES].data)
 
 
 def read_sealed(data: bytes) -> dict[str, Tensor]:

@@ -16,6 +16,7 @@ import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 from typing import cast
 
@@ -74,6 +75,8 @@ class Room:
 
     def _in_memory(self, size: int) -> MappedBuffer:
         buffer = MappedBuffer(-1, size, mmap.MAP_PRIVATE)
+        with suppress(OSError):  # it is written whole, and most of that time was page faults
+            buffer.madvise(mmap.MADV_HUGEPAGE)
         self._sizes.append(size)
         weakref.finalize(buffer, self._sizes.remove, size)
         return buffer

@@ -3,6 +3,7 @@
 TCP's usual method slows down at each lost packet, so one connection fills little of a long link
 that loses some. A braid lies beneath a connection's TLS, and takes over its bytes on the way up.
 It cuts them into numbered pieces, and the server puts those back in order and acknowledges each.
+On a link that loses nothing it closes its strands, until one connection proves slower than they.
 See journal/lossy-links-without-bbr.md.
 """
 
@@ -23,6 +24,8 @@ BULK_BYTES = 64 * 1024  # a connection that sends less in a second needs no stra
 DIAL_TRIPS = 5  # round trips: three, a proxy's, and one to spare
 REST_SECONDS = 60.0  # after strands have gained nothing, or could not be opened
 IDLE_SECONDS = 120.0  # then a strand is closed, before a firewall forgets it
+CLEAN_BYTES = 2**23  # carried with no loss, before one connection is tried. Each failure doubles it
+SLOWER_SHARE, SLOWER_SECONDS = 0.15, 2.0  # of the time, and at once, that one connection may cost
 DEAD_SECONDS = 8.0
 TICK_SECONDS = 0.015  # Windows' timers are no finer
 NOT_NEEDED = ChannelClosed("the strand is not needed")
@@ -53,6 +56,23 @@ class _Strand:
         return bool(self.flights) and self.flights[0].is_late, len(self.flights)
 
 
+class Trial:
+    """Counts the time that one connection loses against the rate that the strands had."""
+
+    def __init__(self, rate: float, arrived: int, now: float) -> None:
+        self._rate, self._arrived, self._at, self._lost = rate, arrived, now, 0.0
+
+    def note(self, rate: float, arrived: int, now: float) -> None:
+        size = arrived - self._arrived
+        forgiven = SLOWER_SHARE * (now - self._at)
+        self._lost = max(0, self._lost + size / rate - size / self._rate - forgiven)
+        self._arrived, self._at = arrived, now
+
+    @property
+    def has_failed(self) -> bool:
+        return self._lost > SLOWER_SECONDS
+
+
 class Braid(Beneath):
     """The office's end."""
 
@@ -62,7 +82,9 @@ class Braid(Beneath):
         self._window = Window(stream.handshake_rtt)
         self._strands: list[_Strand] = []
         self._dialling: set[asyncio.Task[None]] = set()
-        self._refused_at = self._rested_at = -math.inf
+        self._refused_at = self._rested_at = self._kept_until = -math.inf
+        self._trial: Trial | None = None
+        self._clean_bytes = CLEAN_BYTES
         self._is_held = self._has_ended = False
         self._unsent = bytearray()
         self._again: deque[_Piece] = deque()
@@ -85,11 +107,25 @@ class Braid(Beneath):
         if len(self._unsent) > UNSENT_BYTES or self._window.is_useless:
             self._hold()
 
-    async def open_strands(self) -> None:
+    async def open_strands(self, kept_seconds: float) -> None:
         """Waits for them all. A busy server takes longer over so many handshakes than any link."""
         self._dial()
         if self._dialling:
             await asyncio.wait(self._dialling, timeout=DEAD_SECONDS)
+        self._kept_until = time.monotonic() + kept_seconds
+
+    def note_rate(self, rate: float, arrived: int) -> None:
+        """Takes the server's report: the bytes a second within messages, and the bytes so far."""
+        if not rate or time.monotonic() < self._kept_until:
+            return
+        if self._trial:
+            self._trial.note(rate, arrived, time.monotonic())
+            if self._trial.has_failed:
+                self._trial, self._rested_at = None, -math.inf
+                self._clean_bytes *= 2
+        elif self._strands and self._window.clean_bytes >= self._clean_bytes:
+            self._trial = Trial(rate, arrived, time.monotonic())
+            self._window.is_useless = True
 
     def resume_writing(self) -> None:
         if not self._is_held:
@@ -128,6 +164,7 @@ class Braid(Beneath):
     def _dial(self) -> None:
         if (
             self._has_ended
+            or self._trial
             or time.monotonic() < max(self._refused_at, self._rested_at) + REST_SECONDS
         ):
             return
@@ -142,7 +179,7 @@ class Braid(Beneath):
         except (ChannelClosed, asyncio.CancelledError):  # the second as the loop ends
             self._refused_at = time.monotonic()
             return
-        is_resting = time.monotonic() < self._rested_at + REST_SECONDS
+        is_resting = self._trial or time.monotonic() < self._rested_at + REST_SECONDS
         if self._has_ended or is_resting or strand.stream.closed:
             strand.stream.close(NOT_NEEDED)
             return
@@ -207,6 +244,8 @@ class Braid(Beneath):
                 is_overtaken = flight.sent_at < newest_sent_at
                 due = rtt + self._window.reordering if is_overtaken else self._window.patience
                 if now - flight.sent_at > due:
+                    if is_overtaken and not strand.flights[0].is_late:
+                        self._window.note_loss()
                     self._give_up(flight)
             if strand.flights:
                 is_spent = now - strand.flights[0].sent_at > DEAD_SECONDS

@@ -25,8 +25,9 @@ class Window:
 
     def restart(self) -> None:
         self.size = float(FIRST_PIECES * PIECE_BYTES)
-        self.is_useless = False  # the link is full even so, and one connection gets its share
-        self._growth, self._rounds_at_least = 2.0, 0
+        self.is_useless = False  # the link is clean, or so full that one connection gets its share
+        self.clean_bytes = 0  # that have arrived since the link last lost a packet
+        self._growth, self._rounds_at_least, self._had_queue = 2.0, 0, False
         self._begin_round(-math.inf)
 
     @property
@@ -63,6 +64,11 @@ class Window:
     def note_late(self) -> None:
         self._late += 1
 
+    def note_loss(self) -> None:
+        """One from a full queue is the window's own doing, and says nothing of the link."""
+        if not (self._had_queue or self._has_queue):
+            self.clean_bytes = 0
+
     def note_arrival(self, size: int, sent_at: float, arrived_at: float, now: float) -> None:
         """`arrived_at` is by the server's clock, since a queue on the way down is no matter."""
         rtt, delay = now - sent_at, arrived_at - sent_at
@@ -74,6 +80,7 @@ class Window:
         self._least_delay = delay - queued
         self._queued.append(queued)
         self._arrived += size
+        self.clean_bytes += size
         if sent_at >= self._began:  # under the present size
             self._judge_round()
             self._begin_round(now)
@@ -83,9 +90,13 @@ class Window:
         self._queued: list[float] = []
         self._was_full = False
 
-    def _judge_round(self) -> None:
+    @property
+    def _has_queue(self) -> bool:
         allowed = max(QUEUE_SECONDS, QUEUE_SHARE * self._least_rtt)
-        has_queue = median_low(self._queued) > allowed
+        return median_low(self._queued or [0]) > allowed
+
+    def _judge_round(self) -> None:
+        has_queue = self._had_queue = self._has_queue
         least = FEWEST_PIECES * PIECE_BYTES
         # Two pieces on one strand are more than TCP sends at once, unless the link is clean.
         most_late = MOST_LATE if self.size <= MOST_STRANDS * PIECE_BYTES else 0

@@ -182,10 +182,10 @@ class Channel:
         elif not self._next_pump:
             self._next_pump = self._loop.call_soon(self._pump_now)
 
-    async def prepare_for_bulk(self) -> None:
-        """A timing of the link would otherwise include the opening of a braid's strands."""
+    async def prepare_for_timing(self, seconds: float) -> None:
+        """It would otherwise include the opening of a braid's strands, or their closing."""
         if isinstance(braid := self._stream.transport, Braid):
-            await braid.open_strands()
+            await braid.open_strands(seconds)
 
     async def send_and_wait(self, message: msgspec.Struct) -> None:
         """Returns once the message has left the queue, so that a long series needs no memory."""
@@ -349,6 +349,8 @@ class Channel:
             if self._meter.hear(bytes(frame.data), now):
                 self.last_progress = now
             self._size_fragments()
+            if isinstance(braid := self._stream.transport, Braid):
+                braid.note_rate(self._meter.upload_rate, self._meter.acknowledged)
             # One that comes right behind data has also waited in its sender's socket.
             if self._share and not self._mid_message and now > self._data_at:
                 self._share.hear(self._socket(), self._meter.one_way_delay)

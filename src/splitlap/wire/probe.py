@@ -1,7 +1,7 @@
 """Measures an office's link, on a connection that has had its Settings and nothing else.
 
 Training then goes on over the same connection, for which TCP has already found the link's rate.
-The server holds one small piece at a time, and only so many.
+The server holds a few small pieces at a time, and only so many.
 """
 
 import os
@@ -17,6 +17,7 @@ from splitlap.wire.channel import Channel
 
 MOST_PIECES = 2048  # on one connection: 32 MiB
 MOST_SECONDS = 15.0
+_MOST_QUEUED = 8 * PROBE_BYTES
 _FIRST_IN_FLIGHT, _MORE_AN_ECHO = 4, 5
 _MOST_IN_FLIGHT = 256  # 4 MiB: enough for 100 Mbit/s at 300 ms
 _QUEUE_SECONDS = 0.02
@@ -33,7 +34,12 @@ async def after_probes(channel: Channel, decoder: msgspec.msgpack.Decoder[m.Mess
     for _ in range(MOST_PIECES):
         if not isinstance(message, m.Probe):
             break
-        await channel.send_and_wait(m.Echo(bytes(message.wanted), time.monotonic()))
+        echo = m.Echo(bytes(message.wanted), time.monotonic())
+        # Each wait takes five turns of the loop, so on a busy server it would time the loop.
+        if channel.queued < _MOST_QUEUED:
+            channel.send(echo)
+        else:
+            await channel.send_and_wait(echo)
         message = await channel.receive(decoder)
     return message
 
@@ -51,7 +57,7 @@ async def measure_mbps(
     message would wait behind it. A link that soon carries `most_bytes` may be faster than found.
     """
     if upload:
-        await channel.prepare_for_bulk()
+        await channel.prepare_for_timing(MOST_SECONDS)
     probe = m.Probe(os.urandom(PROBE_BYTES) if upload else b"", PROBE_BYTES if download else 0)
     unqueued = 3 * channel.rtt + _QUEUE_SECONDS  # one of them for a lost packet
     sent, arrivals, window, has_time = list[float](), list[float](), _FIRST_IN_FLIGHT, True

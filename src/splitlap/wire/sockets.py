@@ -40,7 +40,7 @@ def split_address(address: str) -> tuple[str, int]:
 def check_proxy(url: str) -> Proxy:
     with contextlib.suppress(InvalidProxy, ValueError):
         proxy = parse_proxy(url)
-        if proxy.scheme == "http":
+        if proxy.scheme == "http" and " " not in proxy.host:
             return proxy
     # The URL is not repeated, since it may hold a password.
     raise UserError("the proxy's URL is not usable. Write http://[USER:PASSWORD@]HOST:PORT.")

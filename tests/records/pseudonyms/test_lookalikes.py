@@ -88,3 +88,10 @@ def test_a_quantity_or_another_events_date_stays_beside_an_identifier(replace, s
 def test_law_latin_is_no_name(office):
     text = "We plead quantum meruit. Volenti is no defence here. The order was made nunc pro tunc."
     assert office.texts(office.prepare([text])) == [text]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the detector takes it for a name")
+def test_a_question_keeps_the_ordinary_word_on_which_its_answer_turns(office):
+    branches, matters = ("north", "south", "east"), ("custody", "adoption", "eviction", "patent")
+    texts = [f"Does the {x} branch take {y} cases?" for x in branches for y in matters]
+    assert sorted(office.texts(office.prepare(texts))) == sorted(texts)

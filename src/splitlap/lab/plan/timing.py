@@ -40,6 +40,9 @@ from splitlap.wire.codec import office_codec, output_kind
 
 TIMING_SECONDS = 3.0
 LEAST_TIMINGS = 2
+# The job's usual passes are timed until rare work, such as rehearsal, has had its share.
+USUAL_TIMINGS, LONGEST_TIMING = 8, 10  # on each lane; times TIMING_SECONDS
+STALLED = 0.12  # of the cores' time, that lanes lose to the tier's threads: 6 to 16% in real runs
 LARGEST_TIMED_PASS = 16
 HANDLING_SECONDS = 0.0002  # a server's TLS, checks, log and rules, for each tensor in and out
 HANDLING_SECONDS_A_BYTE = 3e-9
@@ -136,7 +139,8 @@ class Bench:
         block_bytes = len(codec.encode_block(client_weights))
         news_share = Learnt(block.layout, job, with_a=False).layout.size / learnt.size
         on_cpu = self._device == "cpu"
-        shares_process = on_cpu and sizes.values > NARROW_VALUES  # with the lanes
+        # The exchange then runs in the lanes' own process.
+        is_crowded = on_cpu and sizes.values > NARROW_VALUES and job.local.servers > 1
         machines = Machines(
             tuple(map(codec.size, (1, output_kind(draft), 3, 4))),
             costs,
@@ -151,7 +155,7 @@ class Bench:
             round(block_bytes / costs.contribution_bytes / news_share),
             news_share,
             alone=alone,
-            crowded=CROWDED if shares_process and job.local.servers > 1 else 1,
+            crowded=CROWDED if is_crowded else 1,
             merging=MERGING_SECONDS * MERGING_CORES / self._server.wanted if on_cpu else 0,
             office_merging=MERGING_SECONDS * MERGING_CORES / office_cores.wanted,
         )
@@ -160,6 +164,8 @@ class Bench:
         if self._server.gain > 1:
             lanes = count_lanes(model, sizes.values, self._server.wanted)
             machines = scaled_server(machines, self._server.gain, lanes)
+        if is_crowded and lanes > 1:  # see journal/idle-cores.md
+            machines = scaled_server(machines, 1 - STALLED, lanes)
         checkpoint_bytes = 3 * (weights.nbytes + client_weights.nbytes)
         sent = sizes.held_out_codec.size(1), checkpoint_bytes, _exchange_bytes(job, above)
         return Timing(machines, block_bytes, *sent, server_bytes)
@@ -179,7 +185,7 @@ class Bench:
             passes.append(PassTime(max(0, one - each), each + handling))
         kept, graph_bytes = small, 0
         if sizes.keeps_graphs:
-            kept, graph_bytes = await self._trip([item], weights, sys.maxsize)
+            kept, graph_bytes = await self._trip([item], weights, sys.maxsize, is_usual=True)
         alone = 1.0
         if self._lanes.count > 1 and sizes.values > NARROW_VALUES:  # those lanes share their cores
             spare = sys.maxsize if sizes.keeps_graphs else 0
@@ -192,7 +198,12 @@ class Bench:
         )
 
     async def _trip(
-        self, items: list[Item], weights: Tensor, spare: int, lanes: int | None = None
+        self,
+        items: list[Item],
+        weights: Tensor,
+        spare: int,
+        lanes: int | None = None,
+        is_usual: bool = False,
     ) -> tuple[list[float], int]:
         """Times each kind of pass on that many lanes, or all. Also returns a graph's bytes."""
 
@@ -208,9 +219,14 @@ class Bench:
             await self._lanes.run(Task("backward", back, draft=draft, screened=False), newer)
             return np.diff([*times, time.perf_counter()]).tolist(), graph_bytes
 
+        def is_enough(timings: list[list[float]]) -> bool:
+            longer = LONGEST_TIMING if is_usual and len(timings) < USUAL_TIMINGS else 1
+            is_long_enough = sum(map(sum, timings)) >= longer * TIMING_SECONDS
+            return len(timings) >= LEAST_TIMINGS and is_long_enough
+
         async def keep_busy() -> list[list[float]]:
             timings: list[list[float]] = []
-            while len(timings) < LEAST_TIMINGS or sum(map(sum, timings)) < TIMING_SECONDS:
+            while not is_enough(timings):
                 timings.append((await one_trip())[0])
             return timings
 

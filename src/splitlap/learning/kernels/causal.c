@@ -210,4 +210,7 @@ static void attend_heads(const void *problem, long from, long to) {
 }
 
 // Goes backward if there is a d_q. d_k and d_v have a head for each of the queries' heads.
-void attend(Attention *a) { a->each(attend_heads, a, a->sequences * a->heads); }
+int attend(Attention *a) {
+    a->each(attend_heads, a, a->sequences * a->heads);
+    return 1;
+}

@@ -65,7 +65,7 @@ def _run(ctx: Any, tensors: list[Tensor | None], kept: Sequence[Tensor]) -> None
     described = tuple(() if x is None else (x.data_ptr(), *x.stride()[:3]) for x in tensors)
     sizes = sequences, heads, ctx.group, length, width, _whole(width), team.each()
     attention = _Attention(described, addresses(*kept), sizes, ctx.scale)
-    (halved_library() if ctx.halved else library()).attend(ctypes.byref(attention))
+    team.run((halved_library() if ctx.halved else library()).attend, attention)
     if attention.lacks_memory:
         raise MemoryError
 

@@ -33,7 +33,10 @@ static void rotate_positions(const void *problem, long first, long last) {
     }
 }
 
-void rotate(const Rotation *r) { r->each(rotate_positions, r, r->sequences * r->length); }
+int rotate(const Rotation *r) {
+    r->each(rotate_positions, r, r->sequences * r->length);
+    return 1;
+}
 
 // y = gain x / rms(x). With a bias, x is first centred, and the bias is added.
 // With d_y, y is instead the gradient of x.
@@ -73,4 +76,7 @@ static void normalise_rows(const void *problem, long first, long last) {
     }
 }
 
-void normalise(const Norm *n) { n->each(normalise_rows, n, n->rows); }
+int normalise(const Norm *n) {
+    n->each(normalise_rows, n, n->rows);
+    return 1;
+}

@@ -38,7 +38,7 @@ def library() -> Any:
 def _rotated(x: Tensor, cos: Tensor, sin: Tensor, backward: bool) -> Tensor:
     x, y = x if x.stride(3) == 1 else x.contiguous(), by_position(x.shape)
     sizes = *x.shape, *x.stride()[:3], cos.shape[-1], backward, team.each()
-    library().rotate(ctypes.byref(_Rotation(addresses(x, cos, sin, y), sizes)))
+    team.run(library().rotate, _Rotation(addresses(x, cos, sin, y), sizes))
     return y
 
 
@@ -66,7 +66,7 @@ def _normalised(
     assert gain.shape == x.shape[-1:] and x.dtype == gain.dtype == torch.float32
     x, y = x.contiguous(), empty(*x.shape)
     sizes = x.shape[:-1].numel(), len(gain), team.each()
-    library().normalise(ctypes.byref(_Norm(addresses(x, gain, bias, d_y, y), sizes, epsilon)))
+    team.run(library().normalise, _Norm(addresses(x, gain, bias, d_y, y), sizes, epsilon))
     return y
 
 

@@ -3,6 +3,10 @@
 // A crew has a helper for each core on which no pass runs. A helper works on the loop of any pass,
 // and so does a pass that waits for the end of its own. So while one pass is in a serial part, or
 // one thread has lost its core to another program, no other core waits for it.
+//
+// Between two kernels a pass makes many short calls to torch, and each lets go of the GIL. Two that
+// did so together would put each other to sleep at every call. So they take turns, and one that
+// waits for its turn helps with the others' loops. See journal/idle-cores.md.
 
 #include <immintrin.h>
 #include <limits.h>
@@ -18,15 +22,18 @@
 
 enum { MOST_PASSES = 64, PAUSES = 32, SLEEPS = 1 << 30 };
 #define SPIN_SECONDS 3e-4  // before a thread sleeps. It yields its core meanwhile
+#define TURN_SECONDS 1e-3  // at most. A pass that takes longer is in a long call, without the GIL
 
 typedef struct {
     Loop loops[MOST_PASSES];  // one for each pass under way
     atomic_int passes, most_passes, opened, sleepers;
     int cores;
+    _Alignas(64) _Atomic double turn;  // when a pass last went back to Python, or 0 if it has left
 } Crew;
 
 static _Thread_local Crew *crew;
 static _Thread_local Loop *own;
+static _Thread_local double own_turn;
 
 static void sleep_while(atomic_int *word, int value) {
     syscall(SYS_futex, word, FUTEX_WAIT_PRIVATE, value, NULL);
@@ -79,6 +86,28 @@ void each(Work *work, const void *problem, long count) {
     await_guests();
 }
 
+static void end_turn(void) {
+    double own_or_none = own_turn;
+    atomic_compare_exchange_strong(&crew->turn, &own_or_none, 0);
+}
+
+static void await_turn(void) {
+    for (;;) {
+        double other = crew->turn, now = omp_get_wtime();
+        if (now - other >= TURN_SECONDS) {
+            if (atomic_compare_exchange_strong(&crew->turn, &other, own_turn = now)) return;
+        } else if (!assist(crew, own ? own - crew->loops : 0, 32)) spins(now);
+    }
+}
+
+// For a thread that has joined a crew.
+int between_turns(int kernel(void *), void *problem) {
+    end_turn();
+    int result = kernel(problem);
+    await_turn();
+    return result;
+}
+
 Crew *new_crew(int cores) {
     Crew *c = aligned_alloc(_Alignof(Crew), sizeof(Crew));
     *c = (Crew){.cores = cores};
@@ -108,6 +137,7 @@ void join(Crew *c) {
 
 void leave(void) {
     if (own) own->is_taken = 0;
+    end_turn();
     own = NULL, crew->passes--;
     wake(&crew->passes);
 }

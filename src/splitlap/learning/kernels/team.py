@@ -28,6 +28,13 @@ def _address_of_each() -> int:
     return ctypes.cast(_library().each, ctypes.c_void_p).value or 0
 
 
+def run(kernel: Any, problem: ctypes.Structure) -> int:
+    """Calls a layer's kernel. In a crew, the caller then waits for its turn at the interpreter."""
+    if getattr(_helped, "cores", 0):
+        return int(_library().between_turns(kernel, ctypes.byref(problem)))
+    return int(kernel(ctypes.byref(problem)))
+
+
 def _library() -> Any:
     return compiled("team")
 

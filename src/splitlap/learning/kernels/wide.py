@@ -151,7 +151,7 @@ def _multiply(
     activation = factor, *(*slopes, None, None)[:2]
     buffers = addresses(x, *weight, down, up, *made, y, *activation, *backward)
     sizes = tokens, inputs, outputs, rank, room, bool(backward), team.each(), is_counted
-    if not library(frozen.dtype).project(ctypes.byref(_Product(buffers, sizes, curve))):
+    if not team.run(library(frozen.dtype).project, _Product(buffers, sizes, curve)):
         raise MemoryError
     return low
 

@@ -57,6 +57,7 @@ class OpenCheckpoint:
     is_salvage: bool = False  # so it is the generation's start, and has had no barrier
     is_last: bool = False  # its merge waits for no more text
     steps_held_sum: bool = False  # so its weights are new, even with no new work
+    may_score_ahead: bool = False  # training had come to rest at its barrier
 
     def note_closed(self, tally: Tally) -> None:
         self.tokens += tally.folded_tokens
@@ -66,6 +67,10 @@ class OpenCheckpoint:
 
     def note_copied(self, server: str, digest: str) -> None:
         self.digests[server] = digest
+
+    def outline(self) -> Record:
+        """Returns what a scoring needs of its record, once every server has closed the version."""
+        return Record(number=self.number, accounts=self.accounts)
 
     def assemble(self, generation: int, measures: Measures, history: History) -> Record:
         merged = newly_merged(measures.record.accounts, self.accounts)

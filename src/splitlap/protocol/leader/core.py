@@ -232,6 +232,7 @@ class Leader(Core):
                 self._block_blew_up = True
                 if self.open is not None and self.open.record is None:
                     self.open = None  # its ledger may have steps that its block lacks
+                    self.evaluator.note_abandoned_checkpoint()
             case t.Scored():
                 self.evaluator.take(server, message, now)
             case t.Anchored():
@@ -352,6 +353,7 @@ class Leader(Core):
             self.emit(ToShard(server, t.Committed(record.number, theirs)))
         self.cadence.note_commit(now - checkpoint.barrier_at)
         self.measures.note_commit(record)
+        self.evaluator.note_commit(record, now)
         self.rounds.review()
         if checkpoint.is_salvage:  # it is scored as any start is, once the offices are back
             self.log("commit", **commit_fields(record), salvaged=True)
@@ -503,7 +505,7 @@ class Leader(Core):
     def _expected(self) -> set[str]:
         if self.rounds.pupils:
             return set(self.rounds.pupils)
-        awaited = self.measures.unfinished & self.measures.remaining(())
+        awaited = (self.measures.unfinished | self.rounds.wanting()) & self.measures.remaining(())
         return ((awaited & self._gathered) or awaited) - self.directory.suspects.keys()
 
     def _keep_time_gathered(self, is_over: bool) -> None:
@@ -529,6 +531,8 @@ class Leader(Core):
         if self.batching.closing:
             self._send_plan(admitting, collecting=False)
             return
+        if self.open and self.open.may_score_ahead and self.evaluator.scoring is None:
+            self._score_ahead(self.open, ending)
         if self.batching.total("folded") <= self._folded_at_barrier:
             self._all_saved_at = self.now
         situation = self._situation(ending, admitting, is_asked=request is not None)
@@ -552,14 +556,19 @@ class Leader(Core):
     def _has_work_to_save(self, ending: Exit | None) -> bool:
         if self._has_new_work():
             return True
-        # More text was expected at the last barrier.
-        owes_step = self.holds_sum and ending in ("complete", "limit", "incomplete")
-        return self.open is None and bool(owes_step or self.measures.reread)
+        return self.open is None and bool(self._owes_step(ending) or self.measures.reread)
+
+    def _owes_step(self, ending: Exit | None) -> bool:
+        """Tells whether the job is over, though more text was expected at the last barrier."""
+        return self.holds_sum and ending in ("complete", "limit", "incomplete")
 
     def _can_save(self, ending: Exit | None) -> bool:
         if ending == "diverged":
             return self.open is None and not self.evaluator.scoring
         if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
+            return False
+        may_lack_key = self._owes_step(ending) and not (self.directory.answered or self._request)
+        if may_lack_key and self.now - self._began_at < self._gather_seconds:  # an office has it
             return False
         return self.open is None and not self.evaluator.holds_up_barrier(self.now)
 
@@ -612,6 +621,8 @@ class Leader(Core):
                 self._close(merge=True)
             case Action.SAVE:
                 self._close(merge=True, barrier=True)
+                assert self.open is not None
+                self.open.may_score_ahead = self._upgraded and situation.saves_all
             case Action.MERGE:
                 self._close(merge=True)
             case Action.STEP:
@@ -637,6 +648,23 @@ class Leader(Core):
         has_ended_turn = not ending and self._is_a_turn()
         if self.measures.started_at is not None and (is_unsure or has_ended_turn):
             self.evaluator.score(self.measures.record, self.now)
+
+    def _score_ahead(self, checkpoint: OpenCheckpoint, ending: Exit | None) -> None:
+        """Begins the scoring or the check with which `_wrap_up` would follow the commit."""
+        if ending == "diverged" or self._start_unscored or self._awaits_offices():
+            return
+        record, rounds = checkpoint.outline(), self.rounds
+        if record.work == self.measures.record.work:
+            checkpoint.may_score_ahead = False
+            return
+        may_end = checkpoint.is_last and not rounds.lacks_work(record)
+        if ending == "stopped" or (may_end and not rounds.may_follow):
+            self.evaluator.score_last(record, self.now)
+            return
+        checkpoint.may_score_ahead = False
+        is_pause = checkpoint.is_last or rounds.wants_rest or rounds.pupils
+        if is_pause and rounds.may_follow and not rounds.lacks_work(record):
+            self.evaluator.check(record, self.now)
 
     def _is_a_turn(self) -> bool:
         """Tells whether others are yet to train on weights that have no score."""
@@ -839,15 +867,13 @@ class Leader(Core):
     def _merged(self, is_barrier: bool) -> t.Merged:
         """Describes the merge that is closing, but for what the servers have yet to report."""
         measures, evaluator, now = self.measures, self.evaluator, self.now
-        must_score = evaluator.is_at_scored_start or not measures.record.trained
-        owes_score = evaluator.holds_up_barrier(now) or (self._start_unscored and must_score)
         return t.Merged(
             self.version,
             self.merges,
             measures.tokens_before,
             measures.seconds,
             is_barrier,
-            not (owes_score or self.has_diverged),
+            not self.has_diverged,
             0 if self._start_unscored else evaluator.seconds_to_spare(now),
             turns=dict(measures.crew.turns.by_office),
             last_of=tuple(self.servers) if self._unready else (),
@@ -858,6 +884,8 @@ class Leader(Core):
         if then is Next.CHECK:
             return
         if then is Next.ROUND:
+            if self.measures.started_at is None and not self._request:
+                return  # or the first offices to gather would have it alone
             is_first = not self.rounds.pupils and ending != "regroup"
             if is_first and not self._request and self.evaluator.score(record, self.now):
                 return  # so that this can be the best, if the rounds do only harm

@@ -61,6 +61,11 @@ class Situation:
         return self.is_idle and self.can_save and not self.has_work
 
     @property
+    def saves_all(self) -> bool:
+        """Whether a checkpoint would have new work, and leave none for the next."""
+        return self.is_idle and self.has_work and not self.has_uncollected
+
+    @property
     def wants_merge(self) -> bool:
         return self.is_full and self.is_merge_due
 

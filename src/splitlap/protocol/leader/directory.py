@@ -127,8 +127,7 @@ class Directory:
     def round_of(self, client: str) -> Ranges:
         """Returns its numbers in the open round. Its terms may have changed since the call."""
         book, offer = self._rounds, self.offers.get(client, Offer())
-        is_pupil = client in book.pupils and book.calls(client) <= offer.most_rounds
-        return book.numbers(client)[-1] if is_pupil else Ranges()
+        return book.numbers(client)[-1] & offer.numbers if client in book.pupils else Ranges()
 
     def is_closing(self, client: str, now: float) -> bool:
         """Tells whether its hours are nearly over."""

@@ -1,4 +1,8 @@
-"""The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history."""
+"""The leader's part in held-out loss: has the servers score a checkpoint, and keeps the history.
+
+A checkpoint after which all would wait for its scores is scored *ahead*, while it is being saved.
+Those scores are set aside until its commit, so the history knows only committed checkpoints.
+"""
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -54,6 +58,8 @@ class Evaluator:
         self._began_at = self._kept_at = self._rests_until = measures.now
         self._awaited: set[str] = set()  # servers
         self._order = t.StartEvaluation()
+        self._set_aside: list[t.Scored] = []
+        self._is_void = False  # the checkpoint that is scored ahead will never be committed
         self._catching_up = False  # at the end, offices that missed the start score the base
         self._caught_up: set[str] = set()  # who has been asked to
         self._has_retried_base = False
@@ -83,7 +89,7 @@ class Evaluator:
 
     def check(self, newest: Record, now: float, only: set[str] | None = None) -> bool:
         """Has those who are here count their right answers. Tells whether counts are to come."""
-        owing = self._checking.owing(self.standings(), newest)
+        owing = self._checking.owing(self.history.standings(newest.weights_from), newest)
         asked = owing if only is None else owing & only
         if asked and self.scoring is None:
             self._checking.note_asked(asked, newest)
@@ -91,8 +97,22 @@ class Evaluator:
             self._order = t.StartEvaluation(done=others, spares_saves=True, is_check=True)
             self.scoring, self._awaited, self._outdated = newest, set(self.servers), set()
             for server in self.servers:
-                self.core.emit(ToShard(server, self._order))
+                self.core.emit(ToShard(server, replace(self._order, is_ahead=self._is_ahead)))
         return bool(asked)
+
+    @property
+    def _is_ahead(self) -> bool:
+        return self.scoring is not None and self.scoring.number > self.measures.record.number
+
+    def note_commit(self, record: Record, now: float) -> None:
+        """Takes in the scores that were ahead of it."""
+        if self.scoring and self.scoring.number == record.number:
+            self.scoring, parts, self._set_aside = record, self._set_aside, []
+            for part in parts:
+                self._gather(record, part, now)
+
+    def note_abandoned_checkpoint(self) -> None:
+        self._is_void = self._is_ahead
 
     def _check_those_on_the_move(self, now: float) -> None:
         if self.history.checks and now - self._looked_at >= self.measures.sweep_seconds:
@@ -249,6 +269,8 @@ class Evaluator:
         on_their_way = (self._left_at.get(x, -inf) for x in self.moved - self._present())
         if now - max(on_their_way, default=-inf) < ARRIVAL_SECONDS:
             return True
+        if self.scoring is None and self.scored_last == newest.trained:
+            self._reopen_for_arrivals(newest.trained)
         unscored = self._present() - self._scored_base() | self._untested()
         unscored -= self._caught_up
         has_use = newest.trained or self.history.began_untrained
@@ -258,6 +280,14 @@ class Evaluator:
             self._begin(Record(), t.StartEvaluation(last=True), now)
         is_due = self._catching_up or self.score(newest, now, last=True)
         return is_due or self._checks_again(newest, now) or self.check(newest, now)
+
+    def _reopen_for_arrivals(self, number: int) -> None:
+        """Those who have come since its scoring ended score it too. The others' scores stand."""
+        scores = self.history.row(number).scores
+        arrived = self._present() - self._asked - scores.keys()
+        if self.history.batches and any(self._tries[number, x] < MOST_TRIES for x in arrived):
+            history = self.history.with_gathered(number, scores)
+            self.scored_last, self.history = -1, replace(history, latest_is_open=True)
 
     def _checks_again(self, newest: Record, now: float) -> bool:
         """Tells whether a check on taught text may yet come after a passing fault."""
@@ -416,7 +446,9 @@ class Evaluator:
         """Begins a round for the offices that are there and have not scored."""
         order = replace(self._order, done=self._done(record), is_untrained=not record.trained)
         order = replace(order, spares_saves=not self.is_at_scored_start)
-        if record.trained != self.measures.record.trained:
+        if self._is_ahead:
+            order = replace(order, is_ahead=True)
+        elif record.trained != self.measures.record.trained:
             order = replace(order, latecomers=tuple(sorted(self._present() | self._testers())))
         self._awaited, self._outdated, self._asked = set(self.servers), set(), self._present()
         self._tries.update((record.trained, client) for client in self._asked)
@@ -429,11 +461,15 @@ class Evaluator:
         return frozenset({*self.history.gathered_for(record.trained), *befores})
 
     def take(self, server: str, part: t.Scored, now: float) -> None:
-        if self.scoring and (part.scores or part.marks):
-            self._gather(self.scoring, part, now)
-        elif self.scoring:
+        if self.scoring is None:
+            return
+        if not (part.scores or part.marks):
             self._awaited.discard(server)
             self.advance(now)
+        elif self._is_ahead:
+            self._set_aside.append(part)
+        else:
+            self._gather(self.scoring, part, now)
 
     def advance(self, now: float) -> None:
         """Decides what follows a round.
@@ -444,6 +480,11 @@ class Evaluator:
             self._check_those_on_the_move(now)
             return
         if self._awaited:
+            return
+        if self._is_void:
+            self.scoring, self._set_aside, self._is_void = None, [], False
+            return
+        if self._is_ahead:
             return
         if self._order.is_check:
             self.scoring = None

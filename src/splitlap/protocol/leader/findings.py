@@ -14,7 +14,8 @@ REASONS: dict[Doubt, str] = {
         f"Resume with a lower learning rate. {OR_APPROVE}"
     ),
     "ruined": (
-        f"{WITHHELD}, since its loss on text that it was taught is higher than before training. "
+        f"{WITHHELD}, since its loss on text that it was taught is higher than before training "
+        "(or on everyday prose, where it was taught only feedback). "
         f"Begin again with a lower learning rate. {OR_APPROVE}"
     ),
     "forgotten": (

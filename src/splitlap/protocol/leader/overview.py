@@ -234,8 +234,9 @@ def _shortfall(leader: Leader) -> str:
         if 2 * len(history.latest) > len(leader.measures.roster):
             scorers = "too few offices could compare it with the best"
         return f"The last checkpoint is unchecked ({scorers}). `resume` asks again."
-    job = leader.job
-    if last and job.train.scored_batches and not (history.points or history.has_unlearnt(last)):
+    job, marks = leader.job, history.marks.get(last, {}).values()
+    is_scored = history.points or any(each.feedback and each.taught for each in marks)
+    if last and job.train.scored_batches and not (is_scored or history.has_unlearnt(last)):
         text = "is new to the starting model" if job.model.start_from else "it did not train on"
         return (
             f"The model is unchecked: no office scored text that {text}. "

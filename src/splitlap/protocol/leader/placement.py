@@ -13,7 +13,7 @@ REPORTS_AVERAGED = 120  # for a move, which drops trips in flight and must pay f
 SLOW_FACTOR = 3
 SLOW_REPORTS_IN_A_ROW = 2
 LAGGARD_FACTOR = 5  # a server that only shares its core is quick at its steps once it has no passes
-COOL_OFF_SECONDS = 60
+FIRST_COOL_OFF_SECONDS, COOL_OFF_SECONDS = 15, 60  # from a server's last slow report
 MOVE_SECONDS = 10
 MISSED_SECONDS = 600  # for which a client is kept from a server that it did not reach
 TOLERANCE, LARGE_SHARE = 0.1, 0.25  # of a server's mean load
@@ -31,6 +31,7 @@ class Placement:
         self._counts = dict.fromkeys(servers, 0)
         self._slow_reports = dict.fromkeys(servers, 0)
         self._slow_until = dict.fromkeys(servers, float("-inf"))
+        self._cool_offs: dict[str, float] = {}  # the length of each one's last
         self._moved: dict[str, tuple[float, str]] = {}
         self._expected_by: dict[str, float] = {}
         self._missed_at: dict[tuple[str, str], float] = {}  # by client and server
@@ -86,8 +87,19 @@ class Placement:
             self._average(server)
         slow = busy and self.paces[server] > SLOW_FACTOR
         self._slow_reports[server] = self._slow_reports[server] + 1 if slow else 0
-        if self._slow_reports[server] >= SLOW_REPORTS_IN_A_ROW and not self.is_slow(server, now):
-            self._slow_until[server] = now + COOL_OFF_SECONDS  # no longer, since it may recover
+        if self._slow_reports[server] >= SLOW_REPORTS_IN_A_ROW:
+            self._cool_off(server, now)
+
+    def _cool_off(self, server: str, now: float) -> None:
+        """Only work shows that a server has recovered. So it is tried again soon, and then later.
+
+        See journal/slow-for-a-while.md.
+        """
+        if now > self._slow_until[server] + COOL_OFF_SECONDS:
+            self._cool_offs[server] = FIRST_COOL_OFF_SECONDS
+        elif not self.is_slow(server, now):
+            self._cool_offs[server] = min(2 * self._cool_offs[server], COOL_OFF_SECONDS)
+        self._slow_until[server] = now + self._cool_offs[server]
 
     def _average(self, server: str) -> None:
         count = self._counts[server] = min(self._counts[server] + 1, REPORTS_AVERAGED)

@@ -11,7 +11,8 @@
    A lag slows the learning of answers, which would cost an office that vanishes. So at two *marks*
    of such a job, those with most of their answers wrong get a round.
 4. A round is over when each pupil has saved its part, or has gone. The rest is not owed, but
-   one that is called again goes on with it.
+   one that is called again goes on with it. Near a limit there may be no next round. So one is
+   cut short when another office that wants it has come, and they all go on together.
 5. The ending waits, for up to half a grace, for an absent office that wants a round, or has not
    checked since the last. If most of its answers are wrong, the job is incomplete without it.
 
@@ -28,7 +29,7 @@ from splitlap.protocol.answers import Standing
 from splitlap.protocol.leader.directory import Directory, Suspect
 from splitlap.protocol.leader.evaluator import RETURN_SECONDS, Evaluator
 from splitlap.protocol.leader.measures import Measures
-from splitlap.protocol.ledger import Account, count_unsent, unsent_in
+from splitlap.protocol.ledger import Account, Record, count_unsent, unsent_in
 from splitlap.protocol.rounds import Offer, RoundBook
 
 LAST_SHARE = 0.1  # of a limit
@@ -54,6 +55,7 @@ class Rounds:
         self._idle_seconds, self._began_from = 0.0, measures.record.weights_from
         self._occasion = self._book.marks, False  # of the last check in the main pass
         self._called: set[str] = set()
+        self._interrupted: set[str] = set()  # pupils that make way for a latecomer
         for office, (reason, seconds, merged) in self._book.suspects.items():
             directory.suspects[office] = Suspect(reason, measures.now + seconds, merged)
 
@@ -68,7 +70,7 @@ class Rounds:
         """Call it now and then, and after each commit. `is_idle`: all that could train is saved."""
         if self.pupils:
             self._review_round(elapsed)
-        elif self._book.offers:
+        elif self._book.offers and self._measures.started_at is not None:
             self._idle_seconds = self._idle_seconds + elapsed if is_idle else 0
             self._review_main_pass()
 
@@ -81,7 +83,10 @@ class Rounds:
         has_new_shift = any(self._away_seconds[x] > IDLE_SECONDS for x in here.keys() - self.pupils)
         patience = IDLE_SECONDS if has_new_shift else RETURN_SECONDS
         awaited = (x for x in self.pupils if x in here or self._away_seconds[x] < patience)
-        if not any(map(self._has_work, measures.roster.intersection(awaited))):
+        at_work = set(filter(self._has_work, measures.roster.intersection(awaited)))
+        if self._is_near_limit() and self._ready().difference(self.pupils):
+            self._interrupted = at_work
+        if self._interrupted or not at_work:
             measures.end_round()
             self.wants_rest = True
             if measures.record.weights_from != self._began_from:
@@ -110,22 +115,34 @@ class Rounds:
         self._called = set()
         if measures.is_in_round or not any(map(measures.may_repeat, self._book.offers)):
             return Next.NOTHING
-        if self._evaluator.check(measures.record, measures.now):
+        if not self._cut_short() and self._evaluator.check(measures.record, measures.now):
             return Next.CHECK
-        self._called = self._ready()
+        self._called = self._ready() | self._cut_short()
         if self._called:
             self._called |= self._staying()
             return Next.ROUND
-        owing = self._wanting() | self._unchecked() if is_ending else set()
+        owing = self.wanting() | self._unchecked() if is_ending else set()
         away = owing - self._directory.owners.keys()
         measures.await_rounds(set(filter(measures.attendance.can_wait_for_idle, away)))
         return Next.WAIT if measures.owing_rounds else Next.NOTHING
 
     @property
+    def may_follow(self) -> bool:
+        """Whether any office could be called once the work in hand is saved."""
+        measures = self._measures
+        has_time = measures.limit_left(measures.tokens) > 0
+        return has_time and any(map(self._rounds_left, self._book.offers))
+
+    def lacks_work(self, record: Record) -> bool:
+        """Tells whether that checkpoint leaves any pupil a part of this round."""
+        lessons = ((record.accounts[x], self._directory.round_of(x)) for x in self.pupils)
+        return any(unsent_in(*each).edges for each in lessons)
+
+    @property
     def lacks_a_pupil(self) -> bool:
         """Whether an office with most of its answers wrong wants a round."""
         standings = self._evaluator.standings()
-        return any(standings[office].is_clearly_unlearnt for office in self._wanting())
+        return any(standings[office].is_clearly_unlearnt for office in self.wanting())
 
     def came_after(self, checkpoint: int) -> bool:
         """Tells whether that one lacks only rounds. If they did harm, the job is none the worse."""
@@ -133,11 +150,12 @@ class Rounds:
 
     def finish(self, has_diverged: bool) -> None:
         """Writes what the next generation is for. A round that is cut short goes on then."""
+        self._called |= self._cut_short()
         is_for_rounds = bool(self.pupils or self._called) and not has_diverged
         if has_diverged:
             self._keep(self._book.calling({}, {}))
         elif not self._measures.is_in_round:
-            rests = {x: rest for x in self._called if (rest := self._measures.rest_of_round(x))}
+            rests = {x: rest for x in self._called if (rest := self._rest(x))}
             checks = self._evaluator.history.checks
             lessons = {x: checks[x][-1].taught.lesson for x in self._called - rests.keys()}
             self._keep(self._book.calling(lessons, rests))
@@ -147,6 +165,14 @@ class Rounds:
             self._keep(replace(self._book, began_at=self._measures.record.weights_from))
         self._keep(replace(self._book, suspects=self._suspects() if is_for_rounds else {}))
 
+    def _cut_short(self) -> set[str]:
+        return set(filter(self._has_work, self._interrupted))
+
+    def _rest(self, office: str) -> int:
+        if office in self._interrupted and self._has_work(office):
+            return len(unsent_in(self._saved(office), self._book.numbers(office)[-1]))
+        return self._measures.rest_of_round(office)
+
     def _suspects(self) -> dict[str, tuple[str, float, int]]:
         suspects, now = self._directory.suspects.items(), self._measures.now
         return {x: (own.reason, own.awaited_until - now, own.merged) for x, own in suspects}
@@ -155,7 +181,7 @@ class Rounds:
         self._measures.note_rounds(book)
         self._evaluator.note_rounds(book)
 
-    def _wanting(self) -> set[str]:
+    def wanting(self) -> set[str]:
         standings = self._evaluator.standings().items()
         return {x for x, own in standings if own.wants_round and self._measures.may_repeat(x)}
 
@@ -169,9 +195,9 @@ class Rounds:
     def _ready(self) -> set[str]:
         """Names those who would be called to a round now."""
         if self._is_near_limit() or self._measures.ending():
-            return self._wanting() & self._directory.owners.keys()
+            return self.wanting() & self._directory.owners.keys()
         epochs = self._directory.epochs
-        here = self._wanting() & self._directory.owners.keys()
+        here = self.wanting() & self._directory.owners.keys()
         finished = (x for x in here if not count_unsent(self._saved(x), epochs))
         standings = self._evaluator.standings()
         return {x for x in finished if self._can_spare_a_round(x, standings[x])} | self._at_risk()
@@ -197,7 +223,7 @@ class Rounds:
         if self._marks() <= self._book.marks:
             return set()
         standings = self._evaluator.standings()
-        here = self._wanting() & self._directory.owners.keys()
+        here = self.wanting() & self._directory.owners.keys()
         able = {x for x in here if self._rounds_left(x) > 1 + self._book.calls(x)}
         if not (unlearnt := {office for office in able if standings[office].is_clearly_unlearnt}):
             return set()

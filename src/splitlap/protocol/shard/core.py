@@ -104,6 +104,7 @@ class Shard(Core):
         self.wake_at: float | None = None  # poll again by then, even with no event
         self.running: list[AnyPass] = []
         self._merging: deque[tuple[int, bool]] = deque()  # version, and whether a barrier
+        self._order_ahead: t.StartEvaluation | None = None  # that waits for the barrier's merge
         self._claims: dict[int, m.Hello] = {}
         self._free_slots = 0
         self._lane_clock = LaneClock()
@@ -237,6 +238,9 @@ class Shard(Core):
                 self.start_scoring(message)
 
     def start_scoring(self, order: t.StartEvaluation, untrained: bytes = b"") -> None:
+        if order.is_ahead and any(is_barrier for _, is_barrier in self._merging):
+            self._order_ahead = order
+            return
         able = self.sessions.values() if order.last else self._keeping_up()
         self.scoring.start(able, order, untrained)
 
@@ -342,6 +346,9 @@ class Shard(Core):
     def merged(self, whole: bytes, news: bytes) -> None:
         self.feed.add(whole, news, *self._merging.popleft())
         self.feed.hand_out_barrier(self._keeping_up())
+        if order := self._order_ahead:
+            self._order_ahead = None
+            self.start_scoring(order)
 
     def pass_finished(self, task: Pass | HeldOutPass, outcomes: list[Outcome], now: float) -> None:
         self.now = now

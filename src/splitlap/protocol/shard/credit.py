@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from itertools import islice
+from math import ceil
 from statistics import median
 
 from splitlap.job import Train
@@ -158,10 +159,22 @@ class CreditDesk:
         by_bytes, most_open = self.budget.free // self.largest_trip, self.workload.most_open
         if most_open > len(self.sessions) * self.train.most_in_flight:
             return by_bytes
-        # An office that scores is late with its trips, and they would all come at once.
-        coming = (each for each in self._awake if each.is_scoring or not each.is_stalled(now))
-        open_trips = sum(each.open_trips for each in coming)
+        open_trips = sum(each.open_trips for each in self._awake) - self._written_off(now)
         return min(by_bytes, max(0, most_open - open_trips))
+
+    def _written_off(self, now: float) -> int:
+        """Counts the stalled offices' trips whose room goes to others.
+
+        They may yet come, and all at once. So it is no more than the lanes could have run since
+        they were overdue, and none of an office that is late because it scores.
+        """
+        stalled = [x for x in self._awake if x.is_stalled(now) and x.open_trips]
+        stalled = [x for x in stalled if not x.is_scoring]
+        trips = sum(each.open_trips for each in stalled)
+        if not (trips and self.workload.pace):
+            return trips
+        overdue = max(now - each.heard_at - each.stall_seconds for each in stalled)
+        return min(trips, ceil(overdue / self.workload.pace))
 
     def _update_rooms(self, now: float) -> None:
         if self._resting:

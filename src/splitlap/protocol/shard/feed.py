@@ -19,7 +19,7 @@ from splitlap.protocol.shard.session import Base, Session
 class Feed:
     def __init__(self, core: Core, generation: int, start: Record, payload: bytes) -> None:
         self.core, self.generation = core, generation
-        self.newest = self.saved = self._at_barrier = m.Block(start.block, payload, True, keep=True)
+        self.newest = self.saved = self.at_barrier = m.Block(start.block, payload, True, keep=True)
         self.base = Base(start.merges, start.version)
         self.news: dict[BlockId, m.Block] = {}  # by the block that each applies to, oldest first
         self._has_logged_whole = True  # the generation that made it has
@@ -37,7 +37,7 @@ class Feed:
         self.core.log_block("share", change)
         self.newest, self._has_logged_whole = m.Block(block, whole, True, barrier), False
         if barrier:
-            self._at_barrier = self.newest
+            self.at_barrier = self.newest
             self._log_whole()
         while self.news and sum(len(each.payload) for each in self.news.values()) > len(whole):
             del self.news[next(iter(self.news))]
@@ -52,7 +52,7 @@ class Feed:
                 self.catch_up(session)
 
     def committed(self) -> None:
-        self.saved = self._at_barrier
+        self.saved = self.at_barrier
 
     def best_of(self, hello: m.Hello) -> BlockId | None:
         """Picks the client's block from which the way to the newest is shortest."""

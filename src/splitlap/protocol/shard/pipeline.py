@@ -54,6 +54,7 @@ class Pipeline:
         self.version = version  # the open one, which gradients join
         self.weights_version = version  # behind it while the tier steps
         self.max_lag = train.lag_bound
+        self.trip_tokens = train.micro_batch * train.length
         self.most_old_weights = old_weights or self.bound  # copies that the budget has room for
         self.arrived: list[Trip] = []
         self.forwarded: dict[Trip, None] = {}  # oldest first

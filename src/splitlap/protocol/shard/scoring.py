@@ -74,7 +74,8 @@ class Scoring:
             session.is_scoring = True
         self.core.log("reached", point="scoring", offices=len(self.due))
         block = EARLIER if order.kept else UNTRAINED
-        self._block = m.Block(block, earlier, True, False) if earlier else self.feed.saved
+        newest = self.feed.at_barrier if order.is_ahead else self.feed.saved
+        self._block = m.Block(block, earlier, True, False) if earlier else newest
 
     def advance(self, draining: bool, now: float) -> None:
         if self._order is None:
@@ -175,7 +176,7 @@ class Scoring:
         with_test = self._is_shown and not session.scores_base
         with_answers = with_test and not self._order.is_untrained
         passes = self._passes_to_check(session) if with_answers else 0
-        wanted = session.scores_base, with_test, with_answers, passes
+        wanted = session.scores_base, with_test, with_answers, passes, self._order.is_check
         order = m.Evaluate(self._block.id, lacking, number, before, *wanted)
         self._ask(session, order, now)
 

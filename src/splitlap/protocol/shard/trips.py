@@ -129,7 +129,9 @@ class Trips:
         each = [(trip.session.client, trip.tokens) for trip in trips]
         padding = sum(outcome.padding for outcome in trips.values() if not outcome.is_prose)
         tokens, lag = sum(trip.tokens for trip in trips), self.pipeline.version - task.version
-        task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender), lag)
+        whole = self.pipeline.trip_tokens
+        spare = sum(max(0, whole - trip.tokens) for trip in trips if trip.weights)
+        task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender), lag, spare)
         self.core.emit(task.joined)
         self.done += len(trips)
 
