@@ -24,6 +24,7 @@ class Pass:
     merge: int | None = None  # that the office's half joins
     share: float = 1  # of that half, if its contribution was shortened
     anchor: dict | None = None  # its tap's row
+    in_round: bool = False  # so it trains only the servers' layers
 
 
 @dataclass
@@ -111,6 +112,7 @@ def _trips(record: Record, traffic: Traffic, findings: Findings) -> list[Pass]:
         findings.require(text, "once: applied but never sent", event)
         if text and version < record.ends[generation]["version"]:
             trips.append(Pass(office, text, generation, version, lag, event["time"], applies))
+            trips[-1].in_round = generation in traffic.rounds
         else:
             findings.counts["passes undone"] += 1
     return trips
@@ -136,6 +138,15 @@ def _fold(record: Record, traffic: Traffic, trips: list[Pass], findings: Finding
             findings.require(trip, "saved: a client half from no surviving pass", event, seq)
             if trip:
                 trip.merge, trip.share = event["merge"], share
+                findings.require(not trip.in_round, "private: a round's half was merged", event)
+    in_rounds = {(x.office, x.text["seq"], x.generation) for x in trips if x.in_round}
+    for event in record.logged("waive"):
+        office, generation = event["client"], event["generation"]
+        if event["merge"] <= record.ends[generation]["merges"]:
+            for seq in numbers(event["seqs"]):
+                halves[office, seq] += 1
+                is_excused = (office, seq, generation) in in_rounds
+                findings.require(is_excused, "complete: waived, and no trip of a round", event)
     return halves
 
 
@@ -153,6 +164,7 @@ def _anchors(record: Record, traffic: Traffic, findings: Findings) -> list[Pass]
             findings.require(0 <= age <= start["bound"], "fresh: an anchor over K merges old", row)
         if text and version < record.ends[generation]["version"]:
             anchors.append(Pass(office, text, generation, version, lag, row["time"], anchor=row))
+            anchors[-1].in_round = generation in traffic.rounds
             tapped[generation, office, row["computed_at"], version] += 1
     logged = Counter(
         (event["generation"], event["client"], event["computed_at"], event["applied_at"])

@@ -20,6 +20,7 @@ class Traffic:
     anchors: dict[tuple, list[tuple[float, dict]]] = field(default_factory=dict)
     sent: dict[str, list[tuple[float, dict]]] = field(default_factory=lambda: defaultdict(list))
     taken: list[tuple[str, int]] = field(default_factory=list)  # into merges that live on
+    rounds: set[int] = field(default_factory=set)  # the generations that were one
     announced: list[tuple[float, int]] = field(default_factory=list)  # checkpoints, with times
     held_out: dict[str, set[int]] = field(default_factory=lambda: defaultdict(set))
     blocks: dict[tuple, set[str]] = field(default_factory=lambda: defaultdict(set))
@@ -138,6 +139,8 @@ class Office:
     def _is_welcomed(self, session: Session, fields: dict, now: float) -> None:
         session.generation = fields["generation"]
         session.round = None if fields["round"] is None else numbers(fields["round"])
+        if session.round is not None:
+            self._traffic.rounds.add(session.generation)
         is_kept = self._saved <= saved_in(fields["account"])
         self._require(is_kept, "saved: a step is gone from a later Welcome", now)
         known = max((x for at, x in self._announced if at < now - LATE_NEWS_SECONDS), default=0)
@@ -171,7 +174,9 @@ def check_own_counter(office: str, record: Record, findings: Findings) -> None:
             bound = row["fields"]["bound"]
         if "link" in row:
             continue
-        if kind == "Forward":
+        if kind == "HeldOut":  # a new learner, as after an exclusion, has none of the last one's sums
+            gathered = []
+        elif kind == "Forward":
             began[row["seq"]] = version, bound
         elif kind == "Backward":
             gathered.append((row["pid"], *began[row["seq"]]))

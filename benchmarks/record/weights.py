@@ -234,6 +234,7 @@ class Replay:
         if each.joins_server:
             weight = each.anchor["weight"] if each.anchor else 1
             server.add(scaled(self._layers(emphasised, self._cut, None), weight), tokens)
+        if each.joins_server and not each.in_round:
             kinds = self._record.end["texts"][each.office]["kinds"]
             if any(kinds[str(mark)] == "chat" for mark in marks_of(each.text)):  # not feedback
                 weight = min(1, weight)  # in a merge, a chat's anchor is at most a trip

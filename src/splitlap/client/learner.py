@@ -229,8 +229,11 @@ class Learner:
                 None,
             )
         input_ids, labels, opens, owners = self._trimmed(_with(batch, feedback), marks, examples)
-        given, is_long = (self.weights, input_ids, opens), self._is_long(labels)
-        activation, tape = (self.block.run(*given), None) if is_long else self.block.forward(*given)
+        given = self.weights, input_ids, opens
+        if is_round(seq) or self._is_long(labels):  # a round has no backward pass here
+            activation, tape = self.block.run(*given), None
+        else:
+            activation, tape = self.block.forward(*given)
         mask = np.packbits(labels.numpy() != NO_LOSS).tobytes()
         tokens = int.from_bytes(mask).bit_count()
         retrace = partial(self.block.retrace, *given)

@@ -8,6 +8,7 @@
    gradient more than K versions or K merges old is dropped, reported and sent again. So that
    few are, it leaves out a step for which a trip in flight has no versions to spare.
 4. A micro-batch that a server declines waits until the rest are done, unless it is retired.
+5. A round's trip ends with a Result that has no tensor, and leaves the office's weights alone.
 
 The shell runs the effects strictly in order, so each decision here is final when it is emitted.
 """
@@ -161,6 +162,7 @@ class Client(Core):
             rereads=self._rereads,
             generation=self.generation,
             offer=self.offer,
+            takes_bare_results=True,
         )
 
     def receive(self, message: m.Message) -> list[Effect]:
@@ -255,7 +257,10 @@ class Client(Core):
 
     def _take_result(self, seq: int, payload: bytes, merges: int) -> None:
         flight, bound = self.flights[seq], self.train.bound
-        if not ledger.is_fresh(flight.version, self.version, bound):
+        if not payload:
+            del self.flights[seq]
+            self.emit(Forget(seq))
+        elif not ledger.is_fresh(flight.version, self.version, bound):
             self._send_again(seq, "client", "stale", self.version - flight.version)
         elif not ledger.is_fresh(flight.merges, merges, bound):
             self._send_again(seq, "client", "stale", merges - flight.merges)

@@ -98,6 +98,7 @@ class Hello(Message, frozen=True):
     has_start: bool = False  # the block that the job started from, which makes those
     chats: Ranges = Ranges()  # the indices of its first epoch's, or the earliest, for anchors
     secret: Annotated[bytes, Meta(max_length=32)] = b""  # see `server/locked_sums.py`
+    takes_bare_results: bool = False  # in a round. Before release 0.6.0 each needed its tensor 4
 
     def __post_init__(self) -> None:
         if len(self.chats.edges) > MOST_EDGES:
@@ -274,7 +275,7 @@ class Output(Message, frozen=True):
 
 class Result(Message, frozen=True):
     seq: int
-    payload: bytes
+    payload: bytes  # tensor 4. A round's trip has none, since it trains only the servers' layers
     merges: int  # so far, which the client may not have heard of
 
 

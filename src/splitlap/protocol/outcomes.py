@@ -33,3 +33,4 @@ class Accumulate(Effect):
     is_lent: bool = False  # then note only its checksum, since the lender adds it
     lag: int = 0
     spare: int = 0  # the places with no loss, were its trips of feedback whole micro-batches
+    is_round: bool = False  # so no part of it joins a merge

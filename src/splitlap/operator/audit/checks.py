@@ -8,7 +8,7 @@ from contextlib import closing
 from splitlap.errors import UserError
 from splitlap.job import Job
 from splitlap.operator.audit.history import History
-from splitlap.operator.audit.logs import Event, Evidence, LogReader
+from splitlap.operator.audit.logs import BEFORE_ROUNDS, Event, Evidence, LogReader
 from splitlap.operator.audit.replay import Replay
 from splitlap.operator.audit.report import Report, listed, named
 from splitlap.operator.audit.spool import Spool
@@ -147,7 +147,8 @@ def _name_offices(record: Record, evidence: Evidence, report: Report) -> None:
     for life in evidence.lives:
         if not life.in_doubt:
             logged[life.client] |= life.applied
-    saved = {name: each.client_set for name, each in record.accounts.items() if each.saved.edges}
+    taught = (each for each in record.accounts.items() if each[1].saved.edges)
+    saved = {name: each.client_set & BEFORE_ROUNDS for name, each in taught}  # those have no step
     absent = sorted(name for name in saved if not logged[name].edges)
     partly = sorted(n for n in saved.keys() - absent if (saved[n] - logged[n]).edges)
     report.counts.update(offices=len(saved), checked=len(saved) - len(absent) - len(partly))

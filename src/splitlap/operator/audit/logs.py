@@ -13,12 +13,14 @@ from splitlap.operator.audit.spool import Spool
 from splitlap.operator.audit.sums import StepReader
 from splitlap.protocol.ledger import number
 from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import ROUNDS_FROM
 from splitlap.storage.commit import Restore, restore_mark
 from splitlap.storage.migration import AT_CHECKPOINT, from_block_event
 
 Event = dict[str, Any]
 
 BEGINNING = -1  # of a generation, in the place of a checkpoint's number
+BEFORE_ROUNDS = Ranges.below(ROUNDS_FROM)
 UNKNOWN_PER_EPOCH = 2**36  # more than any client has, so that numbers stay distinct
 LEDGER_FIELDS = ("seqs", "merged", "members", "trace", "sets", "terms")
 TRIP_FIELDS = {"time", "event", "generation", "client", "epoch", "index", "side", "tokens"}
@@ -176,11 +178,13 @@ class LogReader:
             case "contribute":
                 self._contribute(event)
             case "fold":
-                seqs = Ranges(tuple(event["seqs"]))
-                evidence.clients.add(event["client"])
-                evidence.spool.add("fold", generation, event["merge"], event["client"], seqs.edges)
+                seqs = self._take_client_halves(event)
                 self._steps.expect(generation, "client", event["merge"], len(seqs))
                 self._note_merge_age(event)
+            case "waive":
+                if (owed := self._take_client_halves(event) & BEFORE_ROUNDS).edges:
+                    what = f"the client half of {named(owed)} of {event['client']}"
+                    self.report.violate("complete", f"{self.node} waived {what}, in no round.")
             case "withdraw":
                 self._withdrawn = Ranges(tuple(event["seqs"]))
             case "reread":
@@ -246,6 +250,12 @@ class LogReader:
         if "base_checkpoint" in event:
             numbers["base"] = [int(event[f"base_{x}"]) for x in ("checkpoint", "version", "merges")]
         evidence.generations[generation].commits.append(numbers | {"merges": event.get("merges")})
+
+    def _take_client_halves(self, event: Event) -> Ranges:
+        seqs, client = Ranges(tuple(event["seqs"])), event["client"]
+        self.evidence.clients.add(client)
+        self.evidence.spool.add("fold", event["generation"], event["merge"], client, seqs.edges)
+        return seqs
 
     def _note_anchor(self, event: Event) -> None:
         """One with no `base` claims to have come through no layer that learns.

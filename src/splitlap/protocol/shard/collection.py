@@ -7,6 +7,8 @@
 3. The leader puts a merge off while it would make a micro-batch too old, unless that client has
    fallen silent. The silence that is borne doubles each time that a client loses work to it.
 4. A slow client that has lost work puts off every merge, so that all K are left for checkpoints.
+5. A round trains only the servers' layers, since text that repeats itself hides nothing. So its
+   client halves are *waived*: the ledger has them, and no merge has their gradients.
 """
 
 from collections import Counter
@@ -66,6 +68,12 @@ class Collection:
             self._holders[session] = None
         else:
             session.release(trip.base)
+
+    def waive(self, trip: Trip) -> None:
+        """Applies rule 5 to a trip whose office is sent no tensor 4."""
+        trip.session.release(trip.base)
+        self._count(trip.session, Ranges.of([trip.seq]), trip.tokens)
+        self._log_waiver(trip.session, Ranges.of([trip.seq]))
 
     def close_version(self, merge: bool, barrier: bool, is_unmixed: bool = False) -> int:
         """Returns the summed ages, in versions, of the micro-batches in the merge."""
@@ -225,20 +233,32 @@ class Collection:
 
     def _fold(self, session: Session, offer: m.Contribution, taken: list[Unmerged]) -> None:
         tokens, merge = sum(each.tokens for each in taken), self.merges + 1
-        session.client_set |= offer.seqs
+        self._count(session, offer.seqs, tokens)
+        if ledger.is_round(offer.seqs.edges[0]):  # from an office that takes no bare Result
+            self._log_waiver(session, offer.seqs)
+        else:
+            self._add_to_merge(session, offer, taken, tokens)
+        self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))
+
+    def _count(self, session: Session, seqs: Ranges, tokens: int) -> None:
+        session.client_set |= seqs
         session.misses = max(0, session.misses - session.is_prompt)
         self._contributors.add(session.client)
+        self._folded += len(seqs)
+        self._folded_tokens += tokens
+
+    def _log_waiver(self, session: Session, seqs: Ranges) -> None:
+        self.core.log("waive", client=session.client, seqs=seqs.edges, merge=self.merges + 1)
+
+    def _add_to_merge(
+        self, session: Session, offer: m.Contribution, taken: list[Unmerged], tokens: int
+    ) -> None:
         self._in_open_merge += len(taken)
         self._base_versions += sum(each.base.version for each in taken)
-        self._folded += len(taken)
-        self._folded_tokens += tokens
         self.ages.update(self.merges - each.base.merges for each in taken)
-        base = min((each.base.merges for each in taken), default=0)
+        base, merge = min((each.base.merges for each in taken), default=0), self.merges + 1
         self.core.log("fold", client=session.client, seqs=offer.seqs.edges, merge=merge, base=base)
         chats, prose = (sum(x.padding for x in taken if x.is_prose == y) for y in (False, True))
         distinct = session.account.whole_epoch / self.train.chat_epochs
-        if session.round is not None:  # a lesson may repeat itself from its second micro-batch on
-            distinct = 1
         age = self.merges - base
         self.core.emit(Fold(session.client, offer, tokens, chats, prose, age, distinct))
-        self.core.emit(ToClient(session.link, m.Taken(offer.number, merge)))

@@ -279,6 +279,7 @@ class Shard(Core):
             scale=bulk * scale,
             bulk=bulk,
             stops=hello.stops,
+            takes_bare_results=hello.takes_bare_results,
             may_be_known=bool(self.job.model.start_is_export),
             lacks_history=hello.lacks_history,
             announced_seconds=hello.compute_seconds,

@@ -131,9 +131,7 @@ class StandIns:
             self.core.log("drop_anchors", client=office, anchors=1, reason=reason)
             return
         self._drifts[office] = (self._drifts.get(office, length**2) + length**2) / 2
-        # A learnt answer's target is nearly its label, so a heavy one could be read from a merge.
-        in_merge = min(1, task.weight) if anchor.is_chat else task.weight
-        self.core.emit(JoinAnchor(task.weight, version - task.version, in_merge))
+        self.core.emit(JoinAnchor(task.weight, version - task.version, self._in_merge(task)))
         self.core.log(
             "anchor",
             client=office,
@@ -143,6 +141,13 @@ class StandIns:
             base=None if anchor.base is None else anchor.base[1],
             weight=round(task.weight, 4),
         )
+
+    def _in_merge(self, task: AnchorPass) -> float:
+        """Returns its weight in the shared block, which a round leaves as it is."""
+        if self._pupils:
+            return 0
+        # A learnt answer's target is nearly its label, so a heavy one could be read from a merge.
+        return min(1, task.weight) if task.anchor.is_chat else task.weight
 
     def _is_in_time(self, version: int) -> bool:
         return ledger.is_fresh(version, self.pipeline.version, self.pipeline.max_lag)
