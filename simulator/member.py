@@ -377,7 +377,8 @@ class Member:
                     outcome.sketch = (10 * (trip.session.client == "client-0") + trip.seq % 2,)
                 # A refresh is a forward pass too. It may count only if the office was in time.
                 key = given.terms[0].key
-                redone = trip.redone and task.aged and train.refreshes
+                # It does not mend what the office of feedback has worked out from its Output.
+                redone = trip.redone and task.aged and train.refreshes and not trip.weights
                 in_time = self._at_office[key] <= train.bound
                 version = task.version if redone and in_time else self._computed_at[trip]
                 terms += [Term(key, version)] if given.sound else []

@@ -50,7 +50,8 @@ class Learner:
                 passage = Term((self.spec.name, seq), 0)
                 return m.Recalled(seq, MASK, Symbol.of(passage, shared=self.shared))
             case c.Loss(seq, payload):
-                return m.Gradient(seq, MASK, Symbol.of(self._answered(seq, payload)))
+                weights = (0.5,) if self.spec.has_feedback and seq % 3 else ()
+                return m.Gradient(seq, MASK, Symbol.of(self._answered(seq, payload)), weights)
             case c.Backward(seq, payload):
                 self._gradient.append(self._answered(seq, payload))
                 del self._tapes[seq]

@@ -5,6 +5,9 @@ the weights that its gradient is computed on: those of its kept graph, or of its
 `max_lag` of 0 every gradient is exact, and no backward pass runs beside a step. With more, passes
 go on while versions close and are stepped, and a gradient joins whichever is open when it is done.
 
+Feedback's gradient has a factor that its office works out from the first forward pass, and that no
+refresh mends. So such a trip is as old as that pass, and one that ages goes to its office again.
+
 A GPU's pass costs its host the same whatever its size. So where passes queue for one, the kinds
 take turns, and a pass that is not full waits for the last of its kind to end. Each fills meanwhile.
 """
@@ -125,7 +128,7 @@ class Pipeline:
     def redo(self, trip: Trip) -> None:
         """Enforces *accepted*: a trip that aged here has its forward pass again, and no drop."""
         trip.redone, trip.expiring_since = True, None
-        if self.on_current_weights:  # the refresh is that pass, and needs nothing from the office
+        if self._refresh_renews(trip):
             self._stamp(trip)
             return
         self.remove(trip)
@@ -175,7 +178,7 @@ class Pipeline:
         # An expiring gradient takes a slot even in a full batch. All of a slow server's expire at
         # once, so it has them again instead, unless that would go on for ever.
         if self.is_slow:
-            expiring = [t for t in expiring if t.redone and not self.on_current_weights]
+            expiring = [t for t in expiring if t.redone and not self._refresh_renews(t)]
         slots += sum(t.stage is Stage.AWAITS_SLOT for t in expiring)
         standing = self._standing
         aging = list(takewhile(lambda t: 2 * self.age(t) >= self.bound, standing[:slots]))
@@ -223,7 +226,7 @@ class Pipeline:
     def insisting(self, now: float) -> int:
         """Counts expiring trips on a second try, which a slow server would repeat for ever."""
         redone = [trip for trip in self.expiring(now) if trip.redone]
-        return sum(trip.in_pass or not self.on_current_weights for trip in redone)
+        return sum(trip.in_pass or not self._refresh_renews(trip) for trip in redone)
 
     def next_pass(
         self,
@@ -267,6 +270,10 @@ class Pipeline:
     def next_backward(self, may_run: Callable[[Trip], bool]) -> Pass | None:
         """Returns a backward pass of such trips, for a lane that is not this server's."""
         return self._backward((), may_run)
+
+    def _refresh_renews(self, trip: Trip) -> bool:
+        """Tells whether its refresh is a whole new pass, which needs nothing from the office."""
+        return self.on_current_weights and not trip.weights
 
     def _reserve(self, slots: int, now: float) -> int:
         if not self.most_reserved:
@@ -315,7 +322,7 @@ class Pipeline:
         aged = any(trip.redone or trip.computed_at != version for trip in trips)
         for trip in trips:
             trip.begin_backward(version)
-            if self.on_current_weights and trip.graph is None and (trip.redone or self.is_slow):
+            if self._refresh_renews(trip) and trip.graph is None and (trip.redone or self.is_slow):
                 self.redo(trip)  # so that the pass has K versions in which to end
         return Pass("backward", trips, version, aged=aged)
 

@@ -366,6 +366,7 @@ class Trip:
     output_at: float = 0
     held_until: float = 0  # a version that would make it stale waits for its gradient until then
     output_in: int = 0  # the open version at that time
+    output_of: int | None = None  # the version of the weights that made it
     late: bool = False  # more than K versions passed before the office answered
     redone: bool = False  # its forward pass runs again, since it aged in this server's own hands
     examine: bool = False
@@ -403,7 +404,7 @@ class Trip:
     def take_output(self, outcome: Outcome, version: int, now: float) -> None:
         self.stage, self.output_in, self.output_at = Stage.AT_OFFICE, version, now
         self.output, self.draft = outcome.payload, outcome.draft
-        self.starting_output = outcome.reference
+        self.starting_output, self.output_of = outcome.reference, self.computed_at
         self.held_until = now + self.session.hold_seconds
 
     def take_gradient(self, message: Gradient, is_late: bool, now: float) -> None:

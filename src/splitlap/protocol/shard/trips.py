@@ -145,7 +145,7 @@ class Trips:
             "replay" if trip.replay else "apply",
             trip,
             side="server",
-            computed_at=trip.computed_at,
+            computed_at=trip.output_of if trip.weights else trip.computed_at,
             applied_at=self.pipeline.version,
             lag=self.pipeline.version - task.version,
             tokens=trip.tokens,
