@@ -1111,7 +1111,7 @@ def test_an_office_starts_afresh_if_a_generations_number_is_used_again(story, ou
             engine.shape.width = engine.shape.client.size = 1
             await leader.take_commit()
             begin = await open_generation(JOB, Mock(job=JOB), [name], leader, engine)
-            member = Mock(_channels={0: Mock()}, _marks=begin.marks)
+            member = Mock(_channels={0: Mock()}, _marks=begin.marks, _lacking_start=())
             Member._to_office(member, ToClient(0, m.Welcome(begin.generation, 1, 0, None, None)))
             welcome = member._channels[0].send.call_args.args[0]
             channel = Mock(receive=AsyncMock(side_effect=[welcome, ChannelClosed("")]))

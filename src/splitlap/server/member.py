@@ -504,7 +504,10 @@ class Member:
                 channel.send(Spliced(message, payload) if payload else message)
                 return
             case m.Welcome():
-                message = replace(message, marks=self._marks, start=self._start_for(link))
+                message = replace(message, marks=self._marks)
+                if link in self._lacking_start:
+                    channel.send(Spliced(message, self._start_for(channel.peer.name), "start"))
+                    return
             case m.Collect():
                 self._set_limit(link)
         channel.send(message, partial(self._flushed, link) if sending.report_flush else None)
@@ -780,11 +783,9 @@ class Member:
             return first_layers(payload, self._learning_at(client), model.learning_layers)
         return first_layers(payload, self._cut_of(client).layers, model.cut)
 
-    def _start_for(self, link: int) -> bytes:
-        if link not in self._lacking_start:
-            return b""
-        layers = self._cut_of(self._channels[link].peer.name).layers
-        return first_layers(self._reference.block, layers, self.job.model.cut)
+    def _start_for(self, client: str) -> memoryview:
+        block = memoryview(self._reference.block)
+        return first_layers(block, self._cut_of(client).layers, self.job.model.cut)
 
     def _run(
         self,

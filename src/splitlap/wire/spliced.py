@@ -12,10 +12,10 @@ _BYTES_TAG = b"\xc6"  # MessagePack's "bin 32"
 class Spliced:
     """An encoded message, which is put together only as it is read."""
 
-    def __init__(self, message: msgspec.Struct, payload: memoryview) -> None:
-        """`payload` takes the place of the message's field of that name."""
+    def __init__(self, message: msgspec.Struct, payload: memoryview, field: str = "payload") -> None:
+        """`payload` takes the place of that field of the message."""
         encode = msgspec.msgpack.encode
-        head, tail = encode(replace(message, payload=_PLACE)).split(encode(_PLACE))
+        head, tail = encode(replace(message, **{field: _PLACE})).split(encode(_PLACE))
         self._parts = head + _BYTES_TAG + len(payload).to_bytes(4), payload, tail
 
     def __len__(self) -> int:
