@@ -12,7 +12,9 @@ _BYTES_TAG = b"\xc6"  # MessagePack's "bin 32"
 class Spliced:
     """An encoded message, which is put together only as it is read."""
 
-    def __init__(self, message: msgspec.Struct, payload: memoryview, field: str = "payload") -> None:
+    def __init__(
+        self, message: msgspec.Struct, payload: memoryview, field: str = "payload"
+    ) -> None:
         """`payload` takes the place of that field of the message."""
         encode = msgspec.msgpack.encode
         head, tail = encode(replace(message, **{field: _PLACE})).split(encode(_PLACE))
