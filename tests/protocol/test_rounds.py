@@ -234,6 +234,23 @@ def test_under_a_lag_an_office_has_rounds_before_it_can_vanish(lag, early):
     assert states(result) == ["learnt"]
 
 
+def test_an_early_round_is_no_part_of_the_jobs_progress(monkeypatch):
+    seen, follow = [], StandIns.follow
+
+    def following(stand_ins, close, here):
+        applied = [seq for _, seq in world.referee.newest.client if not is_round(seq)]
+        seen.append((bool(close.pupils), world.tier.generation.leader.progress, len(applied) / 500))
+        follow(stand_ins, close, here)
+
+    monkeypatch.setattr(StandIns, "follow", following)
+    pupil = OfficeSpec("client-1", 200, chats=200, answers="slow")
+    job = make_job(train(batch=4, max_lag=2), every_seconds=3)
+    run_with_rounds(world := World(Scenario(job, (OfficeSpec("client-0", 300), pupil))))
+    in_round = [(progress, saved) for is_in_round, progress, saved in seen if is_in_round]
+    assert in_round[0][1] < 0.5
+    assert all(progress == pytest.approx(saved) for progress, saved in in_round)
+
+
 def test_an_office_with_some_answers_wrong_joins_an_early_round(monkeypatch):
     def count_right(kind, taught, chats, is_taught):
         return counted(kind, taught, chats, is_taught or kind == "noisy")

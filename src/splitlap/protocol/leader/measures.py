@@ -21,7 +21,8 @@ from splitlap.protocol.ledger import (
     count_unsent,
     unsent_in,
 )
-from splitlap.protocol.rounds import RoundBook
+from splitlap.protocol.ranges import Ranges
+from splitlap.protocol.rounds import ROUNDS_FROM, RoundBook
 from splitlap.protocol.status import Ending
 from splitlap.protocol.tier_messages import Report
 from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
@@ -29,6 +30,7 @@ from splitlap.protocol.turns import LITTLE, Reach, Turns, in_doubt
 OFFICES_SWEPT_A_SECOND = 1000
 LONGEST_SWEEP_GAP_SECONDS = 5  # well within a brief absence
 PART = 1 / 8  # of a round: any less counts for nothing, whether it is sent or left
+MAIN_PASS = Ranges.below(ROUNDS_FROM)
 COST_WITHOUT_GRAPHS = 1.5  # a second forward pass
 
 
@@ -39,6 +41,7 @@ class Figures(NamedTuple):
     work: tuple[int, int]  # unsent, and in all
     total: int
     merged: int
+    in_rounds: int  # of `total`
 
 
 class FiguresCache:
@@ -52,7 +55,9 @@ class FiguresCache:
         figures = self._last.get(client)
         if figures is None or figures.account is not account:
             work = count_unsent(account, self._epochs), max(1, account.size(self._epochs))
-            figures = Figures(account, work, account.total(self._epochs), len(account.client_set))
+            total, merged = account.total(self._epochs), len(account.client_set)
+            in_rounds = len((account.client_set | account.retired) - MAIN_PASS)
+            figures = Figures(account, work, total, merged, in_rounds)
             self._last[client] = figures
         return figures
 
@@ -77,13 +82,15 @@ class Measures:
         self.started_at: float | None = None
         self.attendance = Attendance(job, record, was_over)
         self.rounds = record.history.rounds
-        self.is_in_round = bool(self.rounds.pupils)  # until its work is saved
+        self._is_round = bool(self.rounds.pupils)  # this generation, which then has no other trips
+        self.is_in_round = self._is_round  # until its work is saved
         self.owing_rounds: set[str] = set()  # absent offices for which the ending waits
         self.crew = (RoundCrew if self.is_in_round else Crew)(job, start, self.attendance)
         self.owing_scores: set[str] = set()  # absent offices for which the ending waits
         self._running_since: float | None = None
-        self.tokens_before, self._saved_before = start.tokens_saved, start.saved
-        self._saved_before += sum(len(each.retired) for each in start.accounts.values())
+        self.tokens_before = start.tokens_saved
+        done = ((each.saved | each.retired) & MAIN_PASS for each in start.accounts.values())
+        self._saved_before = sum(map(len, done))
         self._seconds_before, self.missed_versions = start.seconds, start.missed_versions
         self.limit_left_at_start = self.limit_left(start.tokens_saved)
         self.count_work()
@@ -139,6 +146,9 @@ class Measures:
 
     @property
     def _trained(self) -> int:
+        """Counts the main pass's micro-batches. A round is no progress, though it spends a limit."""
+        if self._is_round:
+            return self._saved_before
         total = self.batching.total
         return self._saved_before + total("folded") + total("uncollected_trips")
 
@@ -324,7 +334,8 @@ class Measures:
         self.attendance.weigh(work, self.limit_left(self.tokens))
         self.crew.outdate()
         given_up = (each[0] for c, each in work.items() if each and self.attendance.has_departed(c))
-        self._expected = self.micro_batches - sum(given_up)
+        in_rounds = sum(each.in_rounds for each in live.values())
+        self._expected = self.micro_batches - in_rounds - sum(given_up)
 
 
 def servers_limit(reports: Collection[Report], measures: Measures, did: bool) -> bool:
