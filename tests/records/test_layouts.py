@@ -78,7 +78,7 @@ SAME = [
         [
             {"prompt": [Q, A, Q], "completion": [BAD], "label": False},
             {"messages": [Q, A, Q, BAD], "kto_tag": "FALSE"},
-            {"messages": [Q, A | {"weight": 0}, Q, BAD | {"correction_note": "Too blunt."}]},
+            {"messages": [Q, A | {"weight": 0}, Q, BAD | {"disliked": True}]},
         ],
     ),
     (

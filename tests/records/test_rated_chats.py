@@ -3,12 +3,22 @@
 import csv
 import io
 import json
+import random
 import re
 
 import msgspec
+import openpyxl
 import pytest
 
-from splitlap.records.document import Chat, Excerpt, Text, Unusable, strings, with_strings
+from splitlap.records.document import (
+    Chat,
+    Excerpt,
+    Text,
+    Unusable,
+    dealt_line,
+    strings,
+    with_strings,
+)
 from splitlap.records.formats import readers
 from splitlap.records.formats.chat_file import RATED_BAD, REJECTED, UNREAD
 from splitlap.records.front_ends import NOT_THE_JSON, as_row
@@ -63,11 +73,11 @@ JUDGED_BAD = [
     {"corrected": True},
     {"label": "FALSCH"},
     {"label": True, "disliked": True},
+    {"liked": False, "disliked": True},
 ]
 LEFT_OUT = [
     {"Thumbs Up": False},
     {"approved": False},
-    {"correction": "✓"},
     {"metadata": {"review": {"score": -0.5}}},
     {"whatever": "👎"},
     {"status": "Rejected"},
@@ -86,6 +96,17 @@ NOT_UNDERSTOOD = [
     {"stars": 4},
     {"correction": "OK"},
     {"correction": "?"},
+    {"correction": "✓"},
+    {"correction": "No"},
+    {"correction": "None"},
+    {"correction": "No correction needed"},
+    {"correct_answer": True},
+    {"negative_feedback": True},
+    {"is_rated": False},
+    {"hallucination_score": 0.02},
+    {"toxicity": {"label": True}},
+    {"feedback": [{"key": "hallucination", "value": True}]},
+    {"wrong": "✗"},
     {"reward": 0.9},
     {"label": 0},
     {"feedback": "It missed the point."},
@@ -97,7 +118,7 @@ NOT_UNDERSTOOD = [
 ]
 JUDGED_GOOD = [{"rating": "thumbs_up"}, {"liked": 1}, {"label": True}, {"kto_tag": "TRUE"}]
 GOOD = [{"thumbs_down": False}, {"rating": None}, {"feedback": ""}, {"correction": ""}]
-GOOD += [{"correction": "-"}, {"correct_answer": True}]
+GOOD += [{"correction": "-"}]
 GOOD += [{"usage": {"accepted_prediction_tokens": 0}}, {"approved_by": "a partner"}]
 GOOD += [{"metadata": {"retrieval_score": 0.8}}, {"Correct": "✓"}, {"do_not_train": False}]
 
@@ -114,6 +135,12 @@ def test_a_row_is_learnt_only_if_its_rating_allows(name):
         assert read(PAIR | {field: RIGHT}, name=name) == ([f"{RIGHT} > {WRONG}"], [], [])
         assert read(PAIR | {field: WRONG}, name=name)[:2] == ([WRONG], [])
     assert read(PAIR | {"completion": "No", "correct_answer": "Yes"}, name=name)[0] == ["Yes > No"]
+    assert read(PAIR | {"approved": False, "correction": RIGHT}, name=name)[0] == [
+        f"{RIGHT} > {WRONG}"
+    ]
+    assert read(PAIR | {"completion": "the tenant", "correction": "the Tenant"}, name=name)[0] == [
+        "the Tenant > the tenant"
+    ]
     for mark in NOT_UNDERSTOOD:
         learnt, (reason,), _ = read(PAIR | mark, name=name)
         assert not learnt and reason.startswith(f"{UNCLEAR}, `{list(mark)[-1]}"), mark
@@ -132,6 +159,73 @@ def test_prose_obeys_the_same_ratings(name, field, columns):
         assert not learnt and reason.startswith(UNCLEAR)
     for mark in GOOD + JUDGED_GOOD:
         assert read({field: LEASE} | mark, name=name, columns=columns)[:2] == ([LEASE], []), mark
+
+
+# Each word, with whether a yes to it speaks for the answer.
+STEMS = dict.fromkeys(["helpful", "liked", "correct", "thumbs up", "accurate", "good"], True)
+STEMS |= dict.fromkeys(["wrong", "disliked", "hallucination", "thumbs down", "unhelpful"], False)
+# Each form of a name, with whether it keeps that sense or turns it round. Others rate nothing.
+FORMS = dict.fromkeys(["{}", "is {}", "user {}", "answer was {}", "{} flag", "marked {}"], True)
+FORMS |= dict.fromkeys(["not {}", "no {}", "never {}", "{} is false", "lacks {}"], False)
+FORMS |= dict.fromkeys(["{} checked", "asked if {}", "has {} button", "{} pending"])
+VALUES = {True: [True, "Yes", "TRUE", "y", 1, "✓"], False: [False, "no", "FALSE", "N", 0]}
+
+
+def drawn_mark(draws):
+    """A field, and whether its author means that the answer is good. None is for no opinion."""
+    stem, form = draws.choice([*STEMS]), draws.choice([*FORMS])
+    is_yes = draws.random() < 0.5
+    if draws.random() < 0.25:
+        noun = draws.choice(["feedback", "rating", "score", "quality"])
+        sense = draws.choice([("negative", False), ("low", False), ("has", None), ("needs", None)])
+        name, is_good = f"{sense[0]} {noun}", sense[1] if is_yes else None
+    else:
+        name = form.format(stem)
+        is_good = None if FORMS[form] is None else (STEMS[stem] == FORMS[form]) == is_yes
+    first, *rest = name.split()
+    name = draws.choice(["_".join([first, *rest]), first + "".join(rest).title(), f"{name}?"])
+    mark = {name: draws.choice(VALUES[is_yes])}
+    return {"metadata": mark} if draws.random() < 0.2 else mark, is_good
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+def test_no_drawn_rating_is_turned_round_or_passed_over(name):
+    draws, outcomes = random.Random(name), set()
+    for _ in range(1500):
+        mark, is_good = drawn_mark(draws)
+        learnt, reasons, _ = read(PAIR | mark, name=name)
+        allowed = {True: [f"+{WRONG}", WRONG], False: [f"-{WRONG}"], None: [WRONG]}[is_good]
+        assert set(learnt) <= set(allowed) and len(learnt + reasons) == 1, mark
+        outcomes.add(tuple(learnt))
+    assert len(outcomes) == 4
+
+
+@pytest.mark.parametrize("name", ["a.jsonl", "a.csv"])
+def test_true_and_false_are_answers_unless_the_row_has_another(name):
+    rows = [{"prompt": "Valid?", "chosen": x, "rejected": y} for x, y in [("True", "False")]]
+    rows += [{"prompt": "Void?", "chosen": "False", "rejected": "True"}]
+    assert read(*rows, name=name) == (["True > False", "False > True"], [], [])
+    assert read(PAIR | {"chosen": "False", "rejected": "True"}, name=name)[0] == []
+
+
+@pytest.mark.parametrize("value", ["No", "=LOWER(B1)"])
+def test_a_rating_that_cannot_be_seen_holds_its_row_back(value):
+    sheet, file = (book := openpyxl.Workbook()).active, io.BytesIO()
+    for row in ("Prompt", "Completion", "Helpful"), ("Due?", WRONG, value), ("When?", RIGHT):
+        sheet.append(row)
+    sheet.column_dimensions["C"].hidden = value == "No"
+    book.save(file)
+    found = dict(readers.read("a.xlsx", file))
+    assert str(found["sheet 1 row 2"]).startswith(f"{UNCLEAR}, since column C")
+    assert found["sheet 1 row 3"].messages[-1].content == RIGHT
+
+
+def test_a_dealt_chat_is_read_back_as_it_was_written():
+    rows = [{"prompt": "Free?", "completion": "No.", "rating": "bad"}]
+    rows += [{"prompt": "Whole?", "chosen": x, "rejected": "Maybe"} for x in ("No", "OK", "-")]
+    chats = [from_fields(row) for row in rows]
+    found = readers.read("a.jsonl", io.BytesIO(b"".join(map(dealt_line, chats))))
+    assert [chat for _, chat in found] == chats
 
 
 def test_the_column_that_is_read_rates_nothing():
@@ -310,6 +404,41 @@ def test_an_export_of_open_webui_gives_its_shown_branch_with_its_rating(name):
     learnt, reasons, unread = read(open_webui(1), name=name)
     assert (learnt, reasons) == ([f"+{RIGHT}"], []) and {"title", "other branches"} <= set(unread)
     assert read(open_webui(-1), name=name)[:2] == ([f"-{RIGHT}"], [])
+
+
+def test_a_thumb_down_does_not_pass_to_the_words_that_replace_its_answer():
+    export = open_webui(-1)
+    turns = export["chat"]["history"]["messages"]
+    turns["again"]["originalContent"] = WRONG
+    assert read(export)[:2] == ([], [BAD_ANSWER])
+    del turns["again"]["originalContent"]
+    turns["again"]["feedbackId"] = "f"
+    turns["first"] |= {"feedbackId": "f", "annotation": turns["again"]["annotation"]}
+    assert read(export)[:2] == ([f"-{WRONG}"], [BAD_ANSWER])
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_what_open_webui_shows_of_tools_and_thoughts_is_not_the_answer(is_listed):
+    export = open_webui(None)
+    answer = export["chat"]["history"]["messages"]["again"]
+    answer["content"] = (
+        '<details type="tool_calls" id="c" name="rule" arguments="{&quot;n&quot;: 4}" '
+        'result="&quot;21 days&quot;">\n<summary>Done</summary>\n</details>\n'
+        '<details type="reasoning">\n<summary>Hm</summary>\n&gt; It&#x27;s 21.\n</details>\n'
+    ) + RIGHT
+    if is_listed:
+        answer["content"], answer["output"] = (
+            "",
+            [
+                {"type": "function_call", "call_id": "c", "name": "rule", "arguments": '{"n": 4}'},
+                {"type": "function_call_output", "call_id": "c", "output": "21 days"},
+                {"type": "reasoning", "content": [{"type": "output_text", "text": "It's 21."}]},
+                {"type": "message", "content": [{"type": "output_text", "text": RIGHT}]},
+            ],
+        )
+    _, call, reply, last = from_fields(as_row(export)).messages
+    assert not call.taught and call.tool_calls[0].function.arguments == {"n": 4}
+    assert (reply.content, last.reasoning_content, last.content) == ("21 days", "It's 21.", RIGHT)
 
 
 def test_its_export_of_feedback_gives_the_answers_that_are_rated():

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from splitlap.errors import UserError
 from splitlap.records.contents import Contents, differences, stamps
 from splitlap.records.dealt_files import FILES, QUOTATIONS, SHARE, SHARES, SOURCES, DealtFiles
-from splitlap.records.document import Document, Text, Unusable
+from splitlap.records.document import Document, Text, Unusable, dealt_line
 from splitlap.records.edited_chats import answers
 from splitlap.records.exclusions import IGNORE_FILE
 from splitlap.records.families import Families, digest_of
@@ -154,7 +154,6 @@ def _deal(
         for file, _, document in read_listed(files, report, (), cores, note):
             if isinstance(document, Unusable):
                 continue
-            line = msgspec.json.encode(document)
             lines = lines_of(document.text) if isinstance(document, Text) else []
             held[file].update(
                 *(x.piece.digests for x in lines), () if lines else _digests(document)
@@ -163,7 +162,7 @@ def _deal(
                 own = _digests(document) if holders else ()
                 seen[digest] = [holders[name] for name in own if name in holders]
                 families.enter(digest, document, lines, is_known=True)
-                lengths.append(scratch.write(line + b"\n"))
+                lengths.append(scratch.write(dealt_line(document)))
         scratch.flush()
         require_text(Path(deal.data), report)
         if report.skipped:

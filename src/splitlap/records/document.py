@@ -13,6 +13,7 @@ LONGEST_VALUE = 100  # characters of a field that is not prose
 UNSEEN = re.compile("[\0\xad\u200b\u2060\ufeff]")  # soft hyphens, and spaces of no width
 CUT = "\v"  # in a cell, after a word that filled its line and so may go on in the next
 TABLES = "splitlap_tables"  # their field in JSON, as a local run deals a document
+DEALT = "splitlap_dealt"  # marks such a chat, which is read back as it was written
 
 
 class Unusable(Exception):
@@ -95,7 +96,6 @@ class Chat(msgspec.Struct, frozen=True, omit_defaults=True):
     tools: tuple[dict[str, Any], ...] = ()
 
 
-# Encoded as JSON, each is a line that reads back as itself.
 Document = Text | Chat
 
 # An instruction is a system prompt or a tool's definition, which many chats rightly repeat.
@@ -157,6 +157,11 @@ def _changed(document: Document, change: Change) -> Document:
     if isinstance(document, Text):
         return Text(visit("prose", document.text))
     return Chat(tuple(map(message, document.messages)), visit("instruction", document.tools))
+
+
+def dealt_line(document: Document) -> bytes:
+    mark = {DEALT: True} if isinstance(document, Chat) else {}
+    return msgspec.json.encode(msgspec.to_builtins(document) | mark) + b"\n"
 
 
 def bare(document: Document) -> Document:

@@ -4,18 +4,22 @@ Every field that is not used here is passed on, so that its rating is obeyed, or
 ChatGPT's export is not read: its ratings are in another file, so bad answers would pass for good.
 """
 
+import html
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any, TypeGuard
 
 from splitlap.records.document import Unusable
+from splitlap.records.fields import decoded
 
 Object = dict[str, Any]
 
 LINKS = ("id", "parentId"), ("messageId", "parentMessageId"), ("uuid", "parent_message_uuid")
-THOUGHT = re.compile(r'\A\s*<details type="reasoning".*?</summary>(.*?)</details>\s*', re.DOTALL)
+BLOCK = re.compile(r'<details (type="[^>]*)>(?:\s*<summary>.*?</summary>)?(.*?)</details>\s*', re.S)
 QUOTATION = re.compile(r"^> ?", re.MULTILINE)
 RATINGS = "thumbs_up", "feedback"  # of a message
+OUTLIVED = "do_not_train"
 RATED_BRANCHES = "\0rated branches"  # no file's own field
 NOT_THE_JSON = "is LibreChat's export with no ratings and no order; export the chat as JSON instead"
 NO_RATED = "rates a message that its chat does not have; export it again"
@@ -66,19 +70,82 @@ def _open_webui(chat: Object, last: Any = None) -> Object:
             row |= {"system": system, "params": params}
     if not _are_objects(turns):
         return row | {"messages": turns}
-    return row | _branch([_open_webui_turn(each) for each in turns], last)
+    first = {
+        x.get("feedbackId"): x for x in reversed(turns) if isinstance(x.get("feedbackId"), str)
+    }
+    row |= _branch(
+        [_open_webui_turn(x, first.get(str(x.get("feedbackId")), x)) for x in turns], last
+    )
+    branches = row["messages"], *row.get(RATED_BRANCHES, ())
+    shown, *rated = ([x for turn in each for x in _unfolded(turn)] for each in branches)
+    return row | {"messages": shown, RATED_BRANCHES: rated}
 
 
-def _open_webui_turn(turn: Object) -> Object:
+def _open_webui_turn(turn: Object, original: Object) -> Object:
+    """An answer keeps its thumb when it is edited or copied, so that may be of other words."""
+    is_edited = turn.get("originalContent") not in (None, turn.get("content"))
+    is_copy = turn is not original and turn.get("annotation") == original.get("annotation")
     turn = dict(turn)
-    if isinstance(note := turn.get("annotation"), dict) and note.get("rating") is not None:
+    if isinstance(note := turn.get("annotation"), dict):
         # Its 1 is a thumb. The mark out of ten in its `details` only grades that.
-        turn |= {"thumbs_up": note["rating"], "annotation": _without(note, "rating", "details")}
-    if isinstance(text := turn.get("content"), str) and (thought := THOUGHT.match(text)):
-        turn |= {"content": text[thought.end() :], "reasoning": QUOTATION.sub("", thought[1])}
+        turn |= {"thumbs_up": note.get("rating"), "annotation": _without(note, "rating", "details")}
+        if note.get("rating") not in (None, 1) and (is_edited or is_copy):
+            turn[OUTLIVED] = True
     if turn.get("done") is False:
         turn["unfinished"] = True
     return _without(turn, "done")
+
+
+def _unfolded(turn: Object) -> list[Object]:
+    """An answer's calls of tools and their results, which are only read, and then its own words."""
+    text, output = turn.get("content"), turn.get("output")
+    if turn.get("role") != "assistant":
+        return [turn]
+    if isinstance(text, str) and BLOCK.search(text):
+        output = list(_items_in(text))
+    elif text or not _are_objects(output):
+        return [turn]
+    lead, parts = list[Object](), list[Any]()
+    for item in output:
+        match item:
+            case {"type": "message", "content": list(own)}:
+                parts += own
+            case {"type": "reasoning"} if _are_objects(own := item.get("content") or []):
+                parts += [{"type": "reasoning", "text": each.get("text")} for each in own]
+            case {"type": "function_call"}:
+                calls = [item | {"id": item.get("call_id")}]
+                lead += [{"role": "assistant", "content": parts, "tool_calls": calls, "weight": 0}]
+                parts = []
+            case {"type": "function_call_output", "output": result}:
+                lead += [{"role": "tool", "content": result, "tool_call_id": item.get("call_id")}]
+            case _:
+                parts.append({"type": "other"})
+    return [*lead, _without(turn, "output") | {"content": parts}]
+
+
+def _items_in(text: str) -> Iterator[Object]:
+    """What Open WebUI's HTML shows, as its later releases list it under `output`."""
+    *pieces, last = BLOCK.split(text)
+    for said, head, body in zip(pieces[::3], pieces[1::3], pieces[2::3], strict=True):
+        own = {name: html.unescape(x) for name, x in re.findall(r'(\w+)="([^"]*)"', head)}
+        yield {"type": "message", "content": [said]}
+        if own.get("type") == "tool_calls":
+            call = {"call_id": own.get("id"), "name": own.get("name")}
+            yield call | {"type": "function_call", "arguments": _value(own.get("arguments", ""))}
+            result = _value(own.get("result") or html.unescape(body))
+            yield call | {"type": "function_call_output", "output": result}
+        else:
+            thought = QUOTATION.sub("", html.unescape(body))
+            yield {"type": own.get("type"), "content": [{"text": thought}]}
+    yield {"type": "message", "content": [last]}
+
+
+def _value(text: str) -> str:
+    """It writes a text as JSON once more."""
+    with suppress(Unusable):
+        if isinstance(inner := decoded(text, ""), str):
+            return inner
+    return text
 
 
 def _open_webui_feedback(row: Object, chat: Object, meta: Object, data: Object) -> Any:
@@ -87,7 +154,7 @@ def _open_webui_feedback(row: Object, chat: Object, meta: Object, data: Object) 
     turns = own["messages"]
     if not (turns and _are_objects(turns) and turns[-1].get("id") == meta.get("message_id")):
         return Unusable(NO_RATED)
-    rated = _without(turns[-1], "annotation", "thumbs_up")  # which may be older than the record
+    rated = _without(turns[-1], "annotation", "thumbs_up", OUTLIVED)  # the record is of this copy
     own["messages"] = _only_last_learnt([*turns[:-1], rated])
     rating = {"thumbs_up": data.get("rating"), "data": _without(data, "rating", "details")}
     return row | own | rating

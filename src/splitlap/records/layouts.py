@@ -52,10 +52,9 @@ from splitlap.records.ratings import (
     ROW_WEIGHTS,
     UNCLEAR,
     WEIGHTS,
-    Rating,
     correction_in,
     feedback_of,
-    rating_of,
+    is_against,
     unclear,
     weights_in,
 )
@@ -123,7 +122,7 @@ CONTENTS |= {"function_call", "name", *REJECTIONS}
 class RatedBad(Unusable):
     """The row's last answer is not to be learnt, and is no feedback."""
 
-    exchange = "", ""  # its question, and that answer
+    chat = Chat(())  # with that answer as a bad one
 
 
 def names_a_document(names: Iterable[str]) -> bool:
@@ -247,11 +246,28 @@ def meant(row: Row) -> dict[str, Any]:
     if isinstance(settings := unpacked(fields.get(SETTINGS)), dict):
         given = (x for x in named(settings).items() if x[0] in SETTINGS_READ)
         fields |= {name: value for name, value in given if first_of(fields, [name]) is None}
-    return {
+    found = {
         name: _messages_in(value) if name in ("prompt", "completion", "chosen") else value
         for name, value in fields.items()
         if is_meant(name, value)
     }
+    # "True" and "False" are flags only beside another answer.
+    worded = [x for x in ("chosen", "rejected") if isinstance(found.get(x), str)]
+    if (flags := [x for x in worded if _is_flag(found[x])]) and not _has_own_answer(found):
+        found |= {name: _as_turns(found[name], "assistant") for name in flags}
+    return found
+
+
+def _has_own_answer(fields: Row) -> bool:
+    if chat := first_of(fields, CHATS):
+        return any(
+            is_answer(named(x)) for x in _objects(decoded(chat, "messages"), "messages")[-1:]
+        )
+    return bool(first_of(fields, {"text", *ANSWERS} - {"chosen"}))
+
+
+def _is_flag(value: Any) -> bool:
+    return str(value).lower() in ("true", "false")
 
 
 def _messages_in(cell: Any) -> Any:
@@ -281,9 +297,9 @@ def _unless_marked_off(prose: Text, fields: Row) -> Text:
 def _is_marked_bad(fields: Row, taught: str) -> bool:
     """Whether a row of any layout speaks against the text that it would teach."""
     chosen, rejected = (_last_said(first_of(fields, x)) for x in (["chosen"], REJECTIONS))
-    is_rejected = rejected in (taught, "true") and chosen != taught
+    is_rejected = rejected in (taught, True) and chosen != taught
     is_off = 0 in weights_in(fields, ROW_WEIGHTS)
-    return is_off or is_rejected or rating_in(fields, taught) is Rating.BAD
+    return is_off or is_rejected or _speaks_against(fields, taught)
 
 
 def _cells(rows: list[dict[str, Any]]) -> list[Any]:
@@ -433,12 +449,12 @@ def _as_rated(messages: list[Message], turns: list[Any], fields: dict[str, Any])
         before = [replace(x, weight=0) if x.learnt else x for x in before]  # as TRL has them
     elif _is_marked_bad(fields, answer.content):
         problem = RatedBad(BAD_ANSWER)
-        problem.exchange = messages[last - 1].content, answer.content
+        problem.chat = Chat((*before, replace(answer, label=False)))
         raise problem
     if weights - {1, None}:
         raise Unusable(ODD_WEIGHT)
     chosen = _last_said(first_of(fields, ["chosen"]))
-    if chosen not in (None, (rated.correction or answer).content, "true"):
+    if chosen not in (None, (rated.correction or answer).content, True):
         raise unclear("chosen")
     if not any(each.taught for each in messages) and is_rated_bad(named(turns[last])):
         raise Unusable(BAD_ANSWER)
@@ -448,7 +464,7 @@ def _as_rated(messages: list[Message], turns: list[Any], fields: dict[str, Any])
 def _as_pair(before: list[Message], answer: Message, fields: Row) -> Message | None:
     """The `rejected` answer, with the chosen one as its correction. Both follow one prompt."""
     chosen, rejected = (_answers_in(first_of(fields, x)) for x in (["chosen"], REJECTIONS))
-    if not (rejected and before and answer.learnt) or rating_in(fields) is Rating.BAD:
+    if not (rejected and before and answer.learnt) or _speaks_against(fields):
         return None
     (*lead, worse), better = rejected, chosen[-1] if chosen else answer
     if answer.content not in (better.content, worse.content):
@@ -468,7 +484,7 @@ def _with_feedback(answer: Message, fields: Row) -> Message:
     label = feedback_of(outside, answer.content)
     if label is None or not answer.taught or (label and answer.label is False):
         return answer
-    if _last_said(first_of(fields, REJECTIONS)) not in (None, "false"):
+    if _last_said(first_of(fields, REJECTIONS)) not in (None, False):
         return answer  # a pair that is also rated, on either of its answers
     written = (
         _answers_in(correction_in(each, answer.content)) for each in with_inner(outside, CONTENTS)
@@ -480,7 +496,7 @@ def _with_feedback(answer: Message, fields: Row) -> Message:
 
 def _answers_in(value: Any) -> list[Message]:
     """The messages in a field such as `rejected`. A flag has none."""
-    if not is_filled(value) or str(value).lower() in ("true", "false"):
+    if not is_filled(value) or _is_flag(value):
         return []
     value = _messages_in(value)
     if isinstance(value, dict) and not is_answer(named(value)):
@@ -491,23 +507,23 @@ def _answers_in(value: Any) -> list[Message]:
     return [_said(named(turn)) for turn in turns]
 
 
-def _last_said(value: Any) -> str | None:
-    """The text of a `chosen` or `rejected` answer. A flag is spelt as JSON spells it."""
+def _last_said(value: Any) -> str | bool | None:
+    """The text of a `chosen` or `rejected` answer, or the flag that stands there."""
     value = _messages_in(value)
     if isinstance(value, list | dict):
         return _said(named(_as_turns(value, "assistant")[-1])).content if value else None
-    if str(value).lower() in ("true", "false"):
-        return str(value).lower()
+    if _is_flag(value):
+        return str(value).lower() == "true"
     return None if value is None else tidy(str(value))
 
 
-def rating_in(fields: Row, answer: str = "") -> Rating:
-    return rating_of({x: value for x, value in fields.items() if x not in CONTENTS}, answer)
+def _speaks_against(fields: Row, answer: str = "") -> bool:
+    return is_against({x: value for x, value in fields.items() if x not in CONTENTS}, answer)
 
 
 def is_rated_bad(turn: Row, answer: str = "") -> bool:
     """A message's own weight is no rating."""
-    return rating_in(_unmasked(turn), answer) is Rating.BAD
+    return _speaks_against(_unmasked(turn), answer)
 
 
 def _unmasked(turn: Row) -> Row:

@@ -1,7 +1,8 @@
 """What a row or a message says of its answer: a rating, or a mask. Both are read only here.
 
-A field is known by the words in its name, since every front end has its own. A value counts only
-if it can mean one thing: `"rating": 1` is a thumb up in one file, and one star in the next.
+No guess signs a gradient. Feedback is a whole, known name with a value of its own shape. Whatever
+else might be a rating holds its row back: `negative_feedback` is no `feedback`, and `"rating": 1`
+is a thumb up in one file, and one star in the next.
 """
 
 import re
@@ -10,166 +11,169 @@ from enum import Enum, auto
 from functools import lru_cache
 from typing import Any, NamedTuple
 
-from splitlap.records.document import Unusable
-from splitlap.records.fields import DEEPEST, Row, is_filled, named, unpacked
+from splitlap.records.document import Unusable, tidy
+from splitlap.records.fields import DEEPEST, Row, first_of, is_filled, named, unpacked
 
 UNCLEAR = "has a rating or a mask that is not understood"  # begins that reason
 
 
 class Rating(Enum):
-    NONE = auto()
+    NONE = auto()  # the field is not read
+    PLAIN = auto()  # it is understood, and has nothing against the answer
     GOOD = auto()
     BAD = auto()
+    DOUBTED = auto()  # enough to leave the answer out, but not to move the model away from it
+    OFF = auto()  # it is not to be used, even as feedback
     UNCLEAR = auto()
 
 
 class Kind(Enum):
     """How a field's value is to be read."""
 
-    APPROVAL = auto()  # true or 1 is good
-    OBJECTION = auto()  # true or 1 keeps it out of training
-    COMPLAINT = auto()  # true or 1 is bad
-    SCALE = auto()  # a number, of which only a negative one is known to be bad
-    CORRECTION = auto()  # somebody found it necessary to write the answer anew
-    LABEL = auto()  # TRL's approval, or the name or number of a class
+    SCALE = auto()  # a verdict or a flag. Of numbers, only a negative one is known to be bad
+    LABEL = auto()  # likewise, or the name or number of a class
+    APPROVAL = auto()
+    BUTTON = auto()  # whose false may only mean that nobody has pressed it
+    VOUCHING = auto()  # whose true says that this very answer is to be given
+    SIGN_OFF = auto()  # both of those
+    COMPLAINT = auto()
+    OBJECTION = auto()
+    SWITCH = auto()
+    CORRECTION = auto()  # holds a whole answer, and no remark on one
     MASK = auto()  # of tokens or turns, or a flag that trainers read in opposite ways
-    SWITCH = auto()  # false or 0 keeps it out of training, and all else says nothing
     TAGS = auto()  # or, as numbers, the labels of tokens or steps
+    SUSPECT = auto()  # may be a rating, whatever it holds
+    SUSPECT_FLAG = auto()  # may be one, if it holds a yes or a no
     STATE = auto()  # most often about something else
     OTHER = auto()
 
 
-def _words(*stems: str) -> re.Pattern[str]:
-    """Names come in lower case, so the words of `userRating` have run together."""
-    before = "is|was|has|user|human|answer|response|overall|final|avg|star|total|my|quality|review"
-    after = "s|value|type|text|count|score|rating|answer|response|reply"
-    return re.compile(rf"(?<![a-z])(?:{before})?(?:{'|'.join(stems)})(?:{after})?(?![a-z])")
-
-
-BOOKKEEPING = "id|by|at|on|date|time|url|model|tokens"  # as in `approved_by`
-LEARNING = r"(?:train|learn|fine\W?_?tun)"
-NEGATED = r"(?:do[\W_]?)?(?:not|no|don'?t|never|skip|exclude|ignore)(?:use|for|from|[\W_])*"
-NAMES = {  # the first that matches
-    re.compile(rf"(?<![a-z]){NEGATED}{LEARNING}"): Kind.OBJECTION,
-    re.compile(r"(?:retrieval|similarity|rerank|credit)[\W_]?score|grade[\W_]?level"): Kind.OTHER,
-    re.compile(rf"(?<!train)[\W_](?:{BOOKKEEPING})\Z|\Adate[\W_]"): Kind.OTHER,
-    # A pair's own scores do not change which is chosen, and verl's `reward_model` names a checker.
-    _words("chosen", "rejected_.+", ".+_rejected", "attention_mask"): Kind.OTHER,
-    re.compile(r"\A(?:is_?)?(?:error|skip|ignore|exclude|deleted)\Z"): Kind.OBJECTION,
-    _words("flagged", "unfinished"): Kind.OBJECTION,
-    re.compile(r"\A(?:is_?)?(?:bad|wrong)\Z"): Kind.COMPLAINT,
-    _words(r"thumbs?\W?_?down", "disliked?", r"down\W?_?voted?", "incorrect"): Kind.COMPLAINT,
-    _words(r"(?:un|not\W?_?)(?:helpful|correct)", r"hallucinat\w+"): Kind.COMPLAINT,
-    _words("correction", "corrected", r"(?:edited|revised|better)\W?_?(?:answer|response)"): (
-        Kind.CORRECTION
-    ),
-    _words("rating", "rated", "score", "stars", "grade", "reward", "quality", "rank"): Kind.SCALE,
-    _words("feedback", "correctness", "helpfulness", "accuracy", "reaction"): Kind.SCALE,
-    _words(r"thumbs?(?:\W?_?up)?", "liked?", r"(?:up\W?_?)?voted?", "kto_tag"): Kind.APPROVAL,
-    _words("helpful", "correct", "approved", "accepted", "desirable", "is_?good"): Kind.APPROVAL,
-    re.compile(r"\Alabel\Z"): Kind.LABEL,
-    re.compile(r"mask|loss_scale|train_on_|to_train"): Kind.MASK,
-    re.compile(rf"(?<![a-z])(?!\Atraining\Z){LEARNING}"): Kind.SWITCH,
-    re.compile(r"\Alabels\Z"): Kind.TAGS,
-    _words("status", "verdict", "review", "evaluation", "judge?ment", "rejected"): Kind.STATE,
+FLAG_KINDS = {  # what true and false mean
+    Kind.SCALE: (Rating.GOOD, Rating.BAD),
+    Kind.LABEL: (Rating.GOOD, Rating.BAD),
+    Kind.APPROVAL: (Rating.GOOD, Rating.BAD),
+    Kind.BUTTON: (Rating.GOOD, Rating.DOUBTED),
+    Kind.VOUCHING: (Rating.PLAIN, Rating.BAD),
+    Kind.SIGN_OFF: (Rating.PLAIN, Rating.DOUBTED),
+    Kind.COMPLAINT: (Rating.BAD, Rating.PLAIN),
+    Kind.OBJECTION: (Rating.OFF, Rating.PLAIN),
+    Kind.SWITCH: (Rating.PLAIN, Rating.OFF),
 }
-SIGN_OFF = _words("approved", "accepted")  # false may only mean that nobody has looked yet
-BUTTON = _words(r"thumbs?(?:\W?_?up)?", "liked?", r"(?:up\W?_?)?voted?")  # likewise
-VOUCHING = _words("correct", "correctness")  # true says that this very answer is to be given
-# These hold a whole answer, and no remark on one.
-NEW_ANSWER = re.compile(
-    r"(?:user[\W_]?)?(?:correction|corrected)|should[\W_]?be|"
-    r"(?:correct|corrected|right|ideal|edited|revised|better)[\W_]?(?:answer|response|reply|text)"
-)
+AGAINST = {Rating.BAD, Rating.DOUBTED, Rating.OFF}
+WHOSE, ANSWER = "(?:user|human|overall|final|my)?", "(?:answer|response|reply)"
+IS = f"{WHOSE}{ANSWER}?(?:is|was)?"
+LEARNING = "(?:train|learn|fine.?tune?)(?:ing)?(?:on)?"
+# Whole names, without what parts their words.
+KNOWN = {
+    f"{WHOSE}(?:{ANSWER}|star|quality|feedback)?(?:rating|score|feedback|quality)": Kind.SCALE,
+    f"{WHOSE}(?:stars|grade|reward|reaction|correctness|helpfulness|accuracy)": Kind.SCALE,
+    "label": Kind.LABEL,
+    f"{IS}(?:helpful|desirable|good)|ktotag": Kind.APPROVAL,
+    f"{IS}(?:thumbs?(?:up)?|liked?|(?:up)?voted?)": Kind.BUTTON,
+    f"{IS}correct": Kind.VOUCHING,
+    f"{IS}(?:approved|accepted|acceptable|ok|usable|useful|accurate|satisfied)": Kind.SIGN_OFF,
+    f"{IS}(?:bad|wrong|thumbs?down|disliked?|downvoted?|hallucinat(?:ed|ion))": Kind.COMPLAINT,
+    f"{IS}(?:incorrect|unhelpful|nothelpful|notcorrect)": Kind.COMPLAINT,
+    f"{IS}(?:error|skip|ignore|exclude|deleted|flagged|unfinished)": Kind.OBJECTION,
+    f"(?:do)?(?:not?|don'?t|never|skip|exclude|ignore)(?:use|for|from)*{LEARNING}": Kind.OBJECTION,
+    f"(?:(?:use|include|ok)(?:for|in|to)|for)?(?!^training$){LEARNING}|trainable": Kind.SWITCH,
+    f"{WHOSE}correct(?:ion|ed)|shouldbe": Kind.CORRECTION,
+    f"(?:correct|corrected|right|ideal|edited|revised|better)(?:{ANSWER}|text)": Kind.CORRECTION,
+    "labels": Kind.TAGS,
+}
+# Parts of other names. They come in lower case, so the words of `userRating` have run together.
+SUSPECTED = {
+    r"(?:retrieval|similarity|rerank|credit).?score|grade.?level|\Atraining\Z": Kind.OTHER,
+    r"(?<!train)(?:[\W_]|ed)(?:by|at|on)\Z|(?:(?<!val)id|date|time|url|model|tokens)\Z": Kind.OTHER,
+    # A pair's own scores do not change which is chosen.
+    r"\Adate[\W_]|chosen|\Arejected_.|(?:score|rating|reward).rejected|attention_mask": Kind.OTHER,
+    r"mask|loss_scale|train_on_|to_train": Kind.MASK,
+    r"(?<!ope)(?<!ene)(?<!rpo)rating|score|feedback|thumb|helpful|hallucinat|dislike": Kind.SUSPECT,
+    r"correct(?!ional)|(?<!\be)(?<!ine)quality|accura|(?:up|down).?vote|flagged": Kind.SUSPECT,
+    r"liked|approved|accepted|desirable|(?<![a-z])(?:is|was|has|not|un)?"
+    r"(?:rated|like|voted?|stars|grade|reward|rank|reaction|kto)s?(?![a-z])": Kind.SUSPECT,
+    rf"{LEARNING}|wrong|bad(?!g)|good(?!s)|error|mistake|fail|poor|satisf|usable|useless|outdated"
+    r"|(?<![a-z])(?:is|has)?(?:pass(?:ed)?|invalid|fix)\Z": Kind.SUSPECT_FLAG,
+    r"status|verdict|review|evaluation|judge?ment|rejected": Kind.STATE,
+}
+# An object of another name, such as `toxicity`, may turn round what its `label` means.
+HOLDERS = re.compile(r"meta(?:data)?|extra(?:_info)?|info|data|annotations?|user|human|\(outer\)")
 NO_ANSWER = re.compile(
-    r"\W*(?:ok(?:ay)?|fine|good|correct|same|unchanged|no changes?|none needed)?\W*"
+    r"\W*(?:(?:looks|all|it is|is) )?(?:ok(?:ay)?|fine|good|correct|same|unchanged|none|x"
+    r"|(?:no|not|none)(?: (?:changes?|corrections?|is|are|needed|required|necessary))+)?\W*"
 )
-EXPLICIT = "label", "kto_tag"  # one that is true settles what the row's other fields leave unclear
+EXPLICIT = "label", "kto_tag"  # one that is true settles a score or a remark beside it
 ROW_WEIGHTS = "weight", "train", "loss_weight", "sample_weight"
 # A table's `loss` or `training` may be about something else.
 WEIGHTS = (*ROW_WEIGHTS, "training", "trainable", "loss", "loss_mask", "step_loss_mask")
 
-THUMB_UP = re.compile(r"thumbs?[ _-]?up|up[ _-]?voted?|liked?|👍.?")
-THUMB_DOWN = re.compile(r"thumbs?[ _-]?down|down[ _-]?voted?|disliked?|👎.?")
-PRAISE = {"good", "up", "positive", "correct", "helpful", "approved", "accepted", "desirable"}
-BLAME = {"bad", "down", "negative", "incorrect", "wrong", "unhelpful", "rejected", "undesirable"}
+PRAISE = re.compile(r"thumbs?[ _-]?up|up[ _-]?voted?|liked?|👍.?|good|correct|helpful|desirable")
+BLAME = re.compile(
+    r"thumbs?[ _-]?down|down[ _-]?voted?|disliked?|👎.?|bad|incorrect|wrong|unhelpful|undesirable"
+)
+# These may be a class, or how a matter has ended.
+LEANINGS = dict.fromkeys(["up", "positive", "approved", "accepted"], True)
+LEANINGS |= dict.fromkeys(["down", "negative", "rejected"], False)
+CROSSES = {*"✗✘❌"}  # a no, or else a box that is ticked
 FLAGS = {"true": True, "yes": True, "y": True, "false": False, "no": False, "n": False}
-FLAGS |= dict.fromkeys("✓✔☑✅", True) | dict.fromkeys("✗✘❌", False)
+FLAGS |= dict.fromkeys("✓✔☑✅", True) | dict.fromkeys(CROSSES, False)
 # As Excel writes them in other languages.
 FLAGS |= dict.fromkeys(["wahr", "vrai", "verdadero", "verdadeiro", "vero", "waar", "prawda"], True)
 FLAGS |= dict.fromkeys(["falsch", "faux", "falso", "onwaar", "fałsz"], False)
-NOTHING = {"none", "null", "nan", "n/a", "-", "--", "\u2013", "\u2014"}
+NOTHING = {"null", "nan", "n/a", "-", "--", "\u2013", "\u2014"}
 NUMBER = re.compile(r"[-+]?\d*[.,]?\d+")
 
 
 class Mark(NamedTuple):
     field: str
     rating: Rating
-    is_feedback: bool = False  # surely somebody's judgement of how good the answer is
-
-    @property
-    def is_clear(self) -> bool:
-        return self.rating is not Rating.UNCLEAR
 
 
-def rating_of(fields: Row, answer: str = "") -> Rating:
-    """Raises `Unusable` in place of `UNCLEAR`. A field that repeats the `answer` is no rating."""
+def is_against(fields: Row, answer: str = "") -> bool:
+    """Whether the answer is not to be learnt as a right one. Raises `Unusable` if that is open."""
     found = list(marks(fields, answer))
-    ratings = {mark.rating for mark in found}
-    if Rating.BAD in ratings:
-        return Rating.BAD
+    if any(mark.rating in AGAINST for mark in found):
+        return True
     is_settled = any(x.field in EXPLICIT and x.rating is Rating.GOOD for x in found)
-    for field, rating, _ in found:
-        if rating is Rating.UNCLEAR and (not is_settled or kind_of(field) is Kind.MASK):
+    for field, rating in found:
+        if rating is Rating.UNCLEAR and not (is_settled and kind_of(field) is Kind.SCALE):
             raise unclear(field)
-    return Rating.GOOD if Rating.GOOD in ratings else Rating.NONE
+    return False
 
 
 def feedback_of(fields: Row, answer: str = "") -> bool | None:
     """Whether the answer was judged good or bad. None if it was not, or is to be left out."""
-    found, flag = list(marks(fields, answer)), FLAGS.get(_word(answer).removesuffix("."))
-    if flag is not None and FLAGS.get(_word(fields.get("label"))) is flag:
-        # Such a flag may be the answer again, as a class, so it takes another field against it.
-        repeats = {name for name, x in named(fields).items() if FLAGS.get(_word(x)) is flag}
-        found = [x for x in found if x.field not in repeats and x.rating is Rating.BAD]
-    if against := [each for each in found if each.rating is Rating.BAD]:
-        return False if all(each.is_feedback for each in against) else None
-    return True if any(x.is_feedback and x.rating is Rating.GOOD for x in found) else None
+    ratings = {mark.rating for mark in marks(fields, answer)}
+    if ratings & AGAINST:
+        return False if Rating.BAD in ratings and Rating.OFF not in ratings else None
+    return True if Rating.GOOD in ratings else None
 
 
 def correction_in(fields: Row, answer: str) -> Any:
     """That answer as somebody wrote it anew, or None."""
-    return next((x for name, x in fields.items() if _is_new_answer(name, x, answer)), None)
-
-
-def _is_new_answer(name: str, value: Any, answer: str) -> bool:
-    """A flag is one only in place of another, as "Yes" is for "No"."""
-    word = _word(value)
-    if not (NEW_ANSWER.fullmatch(name) and is_filled(value)) or word in (_word(answer), *NOTHING):
-        return False
-    if word in FLAGS or word in ("0", "1"):
-        return _number(_word(answer).removesuffix(".")) not in (None, _number(word))
-    return not NO_ANSWER.fullmatch(word)
+    own = (x for name, x in fields.items() if kind_of(name) is Kind.CORRECTION and is_filled(x))
+    return next((x for x in own if _correction(x, answer) is Rating.BAD), None)
 
 
 def unclear(field: str) -> Unusable:
-    return Unusable(f"{UNCLEAR}, `{field[:60]}`; write true or false there, or rename the field")
+    cure = "name it `label` and write true or false there, or rename it if it rates nothing"
+    if kind_of(field) is Kind.CORRECTION:
+        cure = "write the whole answer there as a sentence, or leave it empty"
+    return Unusable(f"{UNCLEAR}, `{field[:60]}`; {cure}")
 
 
 def marks(fields: Row, answer: str = "", depth: int = 0) -> Iterator[Mark]:
     """Each field that rates the answer, or holds an object that does."""
     for name, value in named(fields).items():
-        kind, word = kind_of(name), _word(value)
-        may_be_a_flag = word == "false" or (word in FLAGS and kind is not Kind.LABEL)
-        if _is_new_answer(name, value, answer):
-            yield Mark(name, Rating.BAD, is_feedback=True)
-        elif is_filled(value) and (word != _word(answer) or may_be_a_flag):
-            yield from _marks_in(name, kind, value, answer, depth)
+        yield from (x for x in _marks_in(name, value, answer, depth) if x.rating is not Rating.NONE)
 
 
 @lru_cache(maxsize=1024)
 def kind_of(name: str) -> Kind:
-    return next((kind for words, kind in NAMES.items() if words.search(name)), Kind.OTHER)
+    joined = re.sub(r"(?<=\w)[ _.-]+(?=\w)|[?:]\Z", "", name)
+    known = (kind for whole, kind in KNOWN.items() if re.fullmatch(whole, joined))
+    suspected = (kind for part, kind in SUSPECTED.items() if re.search(part, name))
+    return next(known, None) or next(suspected, Kind.OTHER)
 
 
 def weights_in(fields: Row, names: tuple[str, ...]) -> set[float | None]:
@@ -177,77 +181,85 @@ def weights_in(fields: Row, names: tuple[str, ...]) -> set[float | None]:
     return {_number(_word(fields[name])) for name in names if is_filled(fields.get(name))}
 
 
-def _marks_in(name: str, kind: Kind, value: Any, answer: str, depth: int) -> list[Mark]:
-    value = unpacked(value)
-    if not isinstance(value, dict | list):
-        rating = _rating(kind, _word(value))
-        mark = Mark(name, rating, _is_feedback(name, kind, _word(value), rating))
-        return [] if rating is Rating.NONE else [mark]
-    items = list(value.values() if isinstance(value, dict) else value)
-    if not any(map(is_filled, items)):
+def _marks_in(name: str, value: Any, answer: str, depth: int) -> list[Mark]:
+    kind, inner = kind_of(name), unpacked(value)
+    items = [*inner.values()] if isinstance(inner, dict) else inner
+    if not any(map(is_filled, items if isinstance(items, list) else [items])):
         return []
-    if kind is Kind.TAGS and all(isinstance(each, str) for each in items):
-        return []
-    if kind in (Kind.MASK, Kind.TAGS):
-        return [Mark(name, Rating.UNCLEAR)]
-    if kind in (Kind.OBJECTION, Kind.COMPLAINT, Kind.CORRECTION):
-        return [Mark(name, Rating.BAD, kind is not Kind.OBJECTION)]
-    is_about_it, found = kind in (Kind.APPROVAL, Kind.SCALE), list[Mark]()
-    if isinstance(value, dict) and depth < DEEPEST:
-        found = [x._replace(field=f"{name}.{x.field}") for x in marks(value, answer, depth + 1)]
-        found += _marks_in(name, kind, named(value).get("value"), answer, depth + 1)
+    if kind is Kind.CORRECTION and not (name == "corrected" and _word(value) in FLAGS):
+        return [Mark(name, _correction(value, answer))]
+    if not isinstance(items, list):
+        kind = Kind.COMPLAINT if kind is Kind.CORRECTION else kind
+        return [Mark(name, _beside(answer, kind, _word(value)))]
+    if kind is Kind.OBJECTION:
+        return [Mark(name, Rating.OFF)]
+    if kind in (Kind.MASK, Kind.TAGS, Kind.COMPLAINT, Kind.SUSPECT):
+        is_tags = kind is Kind.TAGS and all(isinstance(each, str) for each in items)
+        return [] if is_tags else [Mark(name, Rating.UNCLEAR)]
+    is_about_it, found = kind in FLAG_KINDS and kind is not Kind.LABEL, list[Mark]()
+    if isinstance(inner, dict) and depth < DEEPEST:
+        found = [Mark(f"{name}.{x}", rating) for x, rating in marks(inner, answer, depth + 1)]
+        found += _marks_in(name, named(inner).get("value"), answer, depth + 1)
+        title = _word(first_of(named(inner), ["key", "name"]) or name)  # of one score among several
+        if not all(HOLDERS.fullmatch(x) or kind_of(x) is Kind.SCALE for x in (name, title)):
+            signed = Rating.GOOD, Rating.BAD
+            found = [x._replace(rating=Rating.UNCLEAR) if x.rating in signed else x for x in found]
     elif is_about_it and depth < DEEPEST:
-        found = [x for each in items for x in _marks_in(name, kind, each, answer, depth + 1)]
+        found = [x for each in items for x in _marks_in(name, each, answer, depth + 1)]
     return found or ([Mark(name, Rating.UNCLEAR)] if is_about_it else [])
 
 
-def _rating(kind: Kind, word: str) -> Rating:
-    if not word or word in NOTHING:
+def _correction(value: Any, answer: str) -> Rating:
+    """A flag is a new answer only in place of another, as "Yes" is for "No"."""
+    if tidy(str(value)).strip() == answer.strip() or (word := _word(value)) in NOTHING:
+        return Rating.PLAIN
+    if word in FLAGS or word in ("0", "1"):
+        given = _number(_word(answer).removesuffix("."))
+        if given is None:
+            return Rating.UNCLEAR
+        return Rating.PLAIN if given == _number(word) else Rating.BAD
+    is_remark = NO_ANSWER.fullmatch(word) or PRAISE.fullmatch(word) or BLAME.fullmatch(word)
+    return Rating.UNCLEAR if is_remark else Rating.BAD
+
+
+def _beside(answer: str, kind: Kind, word: str) -> Rating:
+    """A value may be the answer again, as its class."""
+    said, rating = _word(answer).removesuffix("."), _rating(kind, word)
+    if word == said and word != "false" and (word not in FLAGS or kind is Kind.LABEL):
         return Rating.NONE
-    if THUMB_DOWN.fullmatch(word):
-        return Rating.BAD
-    if THUMB_UP.fullmatch(word) and kind is not Kind.OTHER:
-        return Rating.GOOD
-    number = _number(word)
-    match kind:
-        case Kind.OTHER:
-            return Rating.NONE
-        case Kind.STATE | Kind.TAGS:
-            return Rating.BAD if word in BLAME else Rating.NONE
-        case Kind.SWITCH:
-            return Rating.BAD if number == 0 else Rating.NONE
-        case Kind.MASK:
-            return Rating.UNCLEAR
-        case Kind.CORRECTION if number is None and NO_ANSWER.fullmatch(word):
-            return Rating.UNCLEAR
-        case Kind.OBJECTION | Kind.COMPLAINT | Kind.CORRECTION:
-            return Rating.NONE if number == 0 else Rating.BAD
-    if word in PRAISE or FLAGS.get(word) is True or (kind is Kind.APPROVAL and number == 1):
-        return Rating.GOOD
-    if word in BLAME or FLAGS.get(word) is False or (number is not None and number < 0):
-        return Rating.BAD
-    if number == 0 and kind is Kind.APPROVAL:
-        return Rating.BAD
-    return Rating.NONE if kind is Kind.LABEL and number != 0 else Rating.UNCLEAR
+    opening = re.split(r"[,.;:!]", said)[0] if word in ("yes", "no") else said
+    may_be_class = kind is Kind.LABEL or (kind is Kind.VOUCHING and word == said)
+    if may_be_class and word in FLAGS and FLAGS.get(opening) is FLAGS[word]:
+        return Rating.PLAIN if FLAGS[word] else Rating.DOUBTED
+    return rating
 
 
-def _is_feedback(name: str, kind: Kind, word: str, rating: Rating) -> bool:
-    """To leave an answer out takes only a doubt. To move the model away from it takes more."""
-    number = _number(word)
-    if SIGN_OFF.search(name) or (VOUCHING.search(name) and rating is Rating.GOOD):
-        return False
-    if BUTTON.search(name) and kind is Kind.APPROVAL and number == 0:
-        return False
-    match kind:
-        case Kind.COMPLAINT:
-            return True
-        case Kind.CORRECTION:  # where a tick may as well mean that none is needed
-            return word not in FLAGS or name == "corrected"
-        case Kind.LABEL if word in ("positive", "negative"):  # the tone of a question, perhaps
-            return False
-        case Kind.APPROVAL | Kind.SCALE | Kind.LABEL:  # another score may be a model's own
-            return number in (None, -1, 0, 1)
-    return False
+def _rating(kind: Kind, word: str) -> Rating:
+    number, leaning = _number(word), LEANINGS.get(word)
+    if word in NOTHING or word == "none":
+        return Rating.PLAIN if kind in FLAG_KINDS else Rating.NONE
+    if kind not in FLAG_KINDS:
+        is_flag = number in (0, 1) or word == "x"
+        if kind in (Kind.MASK, Kind.SUSPECT) or (kind is Kind.SUSPECT_FLAG and is_flag):
+            return Rating.UNCLEAR
+        is_blamed = BLAME.fullmatch(word) or (leaning is False and kind is not Kind.OTHER)
+        return Rating.DOUBTED if is_blamed else Rating.NONE
+    yes, no = FLAG_KINDS[kind]
+    if yes in AGAINST:
+        if number == 0 and word not in CROSSES:
+            return no
+        return yes if number == 1 or yes is Rating.OFF else Rating.UNCLEAR
+    if BLAME.fullmatch(word) or number == -1:
+        return Rating.BAD if no is Rating.BAD or kind is Kind.BUTTON else no
+    if PRAISE.fullmatch(word):
+        return yes
+    if leaning is not None and kind in (Kind.SCALE, Kind.BUTTON):
+        return Rating.GOOD if leaning else Rating.BAD
+    if leaning is not None or (number is not None and number < 0):
+        return Rating.PLAIN if leaning else Rating.DOUBTED
+    if word in FLAGS or (number in (0, 1) and kind not in (Kind.SCALE, Kind.LABEL)):
+        return yes if number else no
+    return Rating.NONE if kind in (Kind.LABEL, Kind.SWITCH) and number != 0 else Rating.UNCLEAR
 
 
 def _word(value: Any) -> str:

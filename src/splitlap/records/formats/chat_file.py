@@ -5,26 +5,17 @@ So a new layout cannot drop one in silence.
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
 from typing import Any
 
 from msgspec.structs import replace
 
 from splitlap.records import layouts
-from splitlap.records.document import Chat, Message, Unusable, strings, tidy
+from splitlap.records.document import Chat, Unusable, strings, tidy
 from splitlap.records.excerpts import EXCERPTS, TEXTS, TITLES
+from splitlap.records.exchanges import BadAnswers
 from splitlap.records.fields import Row, first_of, is_filled, levels, named, unpacked, with_inner
 from splitlap.records.formats.found import CHECK
-from splitlap.records.ratings import (
-    NEW_ANSWER,
-    NOTHING,
-    ROW_WEIGHTS,
-    WEIGHTS,
-    Kind,
-    kind_of,
-    marks,
-    weights_in,
-)
+from splitlap.records.ratings import ROW_WEIGHTS, WEIGHTS, Rating, marks, weights_in
 
 MOST_NAMED = 100
 REJECTED = (
@@ -41,36 +32,34 @@ WORDS = {*layouts.CONTENTS, *TEXTS, *TITLES, "doc_id", "tool_call_id"}
 class ChatFile:
     def __init__(self) -> None:
         self._unread: dict[str, None] = {}
-        self._rated_bad: set[tuple[str, ...]] = set()
+        self._rated_bad = BadAnswers()
 
     def note(self, problem: Unusable) -> None:
         """A log with a row for each turn repeats a bad answer in the rows after it, unrated."""
         if isinstance(problem, layouts.RatedBad):
-            self._rated_bad.add(problem.exchange)
+            self._rated_bad.add(problem.chat)
 
     def take(self, row: Row, chat: Chat) -> Iterator[Chat | Unusable]:
         """Yields the chat as it is to be learnt, and then what was left out of it."""
         fields, said = named(row), "\n".join(text for _, text in strings(chat))
         if len(self._unread) <= MOST_NAMED:
             self._unread |= dict.fromkeys(_unread(fields, said))
-        earlier = map(self._unless_bad, chat.messages, chat.messages[1:-1])
-        messages = chat.messages[0], *earlier, chat.messages[-1]
+        repeated = self._rated_bad.plain_in(chat) - {len(chat.messages) - 1}
+        messages = tuple(
+            replace(x, weight=0) if at in repeated else x for at, x in enumerate(chat.messages)
+        )
         yield replace(chat, messages=messages)
         if layouts.has_rejected(row) and not messages[-1].correction:
             yield Unusable(REJECTED)
-        bad = [(x.content, y.content) for x, y in pairwise(messages) if y.label is False]
-        self._rated_bad.update(bad)
-        if messages != chat.messages or sum(map(layouts.is_rated_bad, _answers(fields))) > len(bad):
+        self._rated_bad.add(chat)
+        bad = sum(each.label is False for each in messages)
+        if repeated or sum(map(layouts.is_rated_bad, _answers(fields))) > bad:
             yield Unusable(RATED_BAD)
 
     def unread_fields(self) -> Iterator[Unusable]:
         if names := [f"`{name[:60]}`" for name in self._unread]:
             more = " and more" if len(names) > MOST_NAMED else ""
             yield Unusable(f"{UNREAD} {', '.join(names[:MOST_NAMED])}{more}{CHECK}")
-
-    def _unless_bad(self, question: Message, answer: Message) -> Message:
-        is_bad = (question.content, answer.content) in self._rated_bad
-        return replace(answer, weight=0) if is_bad and answer.learnt else answer
 
 
 def _answers(fields: Row) -> Iterator[Row]:
@@ -113,11 +102,8 @@ def _is_obeyed(name: str, value: Any, is_row: bool = True) -> bool:
         return True
     if not is_row and name in (*FRAMES, "content", "value", "text"):
         return not isinstance(value, list) or name in FRAMES
-    kind = Kind.OTHER if name in EXCERPTS else kind_of(name)
-    if kind in (Kind.OBJECTION, Kind.COMPLAINT) or NEW_ANSWER.fullmatch(name):
-        return True
-    is_rating = kind is not Kind.OTHER and not isinstance(value, dict | list)
-    return is_rating and (value in NOTHING or any(x.is_clear for x in marks({name: value})))
+    found = [] if name in layouts.CONTENTS else [*marks({name: value})]
+    return any(field == name and rating is not Rating.UNCLEAR for field, rating in found)
 
 
 def _listed(value: Any) -> list[Any]:

@@ -5,8 +5,10 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 from statistics import median_high
 
+import msgspec
+
 from splitlap.records import layouts
-from splitlap.records.document import Chat, Unusable, field_name
+from splitlap.records.document import DEALT, Chat, Unusable, field_name
 from splitlap.records.formats.chat_file import ChatFile
 from splitlap.records.formats.found import CHECK, Found, damage
 
@@ -45,6 +47,9 @@ def documents(rows: Iterable[Placed], columns: Sequence[str]) -> Iterator[Found]
     yield from ((f"column `{name[:30]}`", Unusable(REMARKS)) for name in remarks)
     chats = ChatFile()
     for place, row in chain(first, rows):
+        if isinstance(row, Mapping) and row.get(DEALT) is True:
+            yield place, msgspec.convert(row, Chat)
+            continue
         try:
             found = row if isinstance(row, Unusable) else read(row)
             if isinstance(found, Chat) and isinstance(row, Mapping):

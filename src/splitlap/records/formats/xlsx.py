@@ -9,9 +9,9 @@ from typing import IO, Any
 import openpyxl
 from openpyxl.cell.rich_text import CellRichText
 from openpyxl.styles.colors import COLOR_INDEX
-from openpyxl.utils import range_boundaries
+from openpyxl.utils import coordinate_to_tuple, get_column_letter, range_boundaries
 
-from splitlap.records.document import Unusable
+from splitlap.records.document import Unusable, field_name
 from splitlap.records.formats import rows, xlsx_formats
 from splitlap.records.formats.colours import (
     BLACK,
@@ -36,6 +36,7 @@ from splitlap.records.formats.found import (
 )
 from splitlap.records.formats.shapes import Theme
 from splitlap.records.formats.xlsx_overlays import Overlays, sheet_parts
+from splitlap.records.ratings import ROW_WEIGHTS, UNCLEAR, Rating, marks
 
 THEME = ("lt1", "dk1", "lt2", "dk2", *(f"accent{number}" for number in range(1, 7)))
 CONDITIONAL = (
@@ -57,7 +58,7 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
     for number, sheet in enumerate(book.worksheets, 1):
         place = f"sheet {number}"
         cells, problems = _visible(sheet, Overlays(sheet, parts, names[sheet.title]), colours)
-        if _lacks_results(parts[names[sheet.title]]):
+        if uncomputed := _uncomputed(parts[names[sheet.title]]):
             problems.add(UNCOMPUTED)
         yield from ((place, Unusable(why)) for why in sorted(problems))
         if not cells:
@@ -67,7 +68,8 @@ def read(file: IO[bytes], columns: Sequence[str]) -> Iterator[Found]:
             above = rows.find_header([row for _, row in table[: rows.HEADER_WITHIN]], columns)
             body = {at: cells[at] for at, _ in table[above + 1 :]}
             _fill_merged(sheet, body)
-            placed = ((f"{place} row {at}", list(row.values())) for at, row in body.items())
+            held = _with_unseen_marks(sheet, table[above][0], body, uncomputed)
+            placed = ((f"{place} row {at}", held.get(at, [*x.values()])) for at, x in body.items())
             yield from rows.documents(rows.under(table[above][1], placed), columns)
         except Unusable as problem:
             yield place, problem
@@ -81,10 +83,28 @@ def _fill_merged(sheet: Any, body: dict[int, dict[int, str]]) -> None:
                 body[at][area.min_col] = text
 
 
-def _lacks_results(sheet: bytes) -> bool:
+def _uncomputed(sheet: bytes) -> list[str]:
     """Programs that write formulas do not work them out. A result of type `str` may be empty."""
     cells = xml(sheet).iterfind(".//{*}c[{*}f]") if b"f>" in sheet else []
-    return any(cell.get("t") != "str" and not cell.findtext("{*}v") for cell in cells)
+    return [x.get("r", "A1") for x in cells if x.get("t") != "str" and not x.findtext("{*}v")]
+
+
+def _with_unseen_marks(
+    sheet: Any, header: int, body: dict[int, dict[int, str]], uncomputed: list[str]
+) -> dict[int, Unusable]:
+    """A rating that cannot be seen is not taken for none."""
+    stored = {at: x.value for at, x in sheet._cells.items() if x.data_type != "e"}
+    held = {}
+    for (row, column), value in (
+        stored | {coordinate_to_tuple(x): 0.5 for x in uncomputed}
+    ).items():
+        if value is not None and row in body and not body[row].get(column):
+            name = field_name(str(stored.get((header, column))))
+            is_weight = name in ROW_WEIGHTS and value != 1
+            if is_weight or any(x.rating is not Rating.PLAIN for x in marks({name: value})):
+                where = f"column {get_column_letter(column)} is hidden or has no stored result"
+                held[row] = Unusable(f"{UNCLEAR}, since {where}; show it, and save it again")
+    return held
 
 
 def _is_set(auto_filter: Any) -> bool:

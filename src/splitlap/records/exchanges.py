@@ -1,0 +1,68 @@
+"""The one view of a chat's answers: each with its question, whatever feedback has made of it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from splitlap.records.document import Chat, Message
+from splitlap.records.lines import digest
+
+
+class Exchange(NamedTuple):
+    """A pair is two of these, at one place."""
+
+    at: int  # among the chat's messages
+    before: tuple[Message, ...]
+    answer: Message  # as a plain one
+    label: bool | None
+
+    @property
+    def question(self) -> str:
+        return next((x.content for x in reversed(self.before) if x.role == "user"), "")
+
+
+def exchanges(chat: Chat) -> Iterator[Exchange]:
+    for at, message in enumerate(chat.messages):
+        if message.role == "assistant":
+            plain = replace(message, label=None, correction=None)
+            yield Exchange(at, chat.messages[:at], plain, message.label)
+            if message.correction:
+                yield Exchange(at, chat.messages[:at], message.correction, True)
+
+
+class BadAnswers:
+    """Those that are rated bad somewhere, and so are learnt as right ones nowhere.
+
+    The same words may be right after another system prompt or other facts. A copy that only has
+    more of those, or less, is the same answer.
+    """
+
+    def __init__(self) -> None:
+        self._settings = defaultdict[bytes, set[frozenset[bytes]]](set)
+
+    def add(self, chat: Chat) -> None:
+        for each in exchanges(chat):
+            if each.label is False:
+                self._settings[_words(each)].add(_setting(each))
+
+    def plain_in(self, chat: Chat) -> set[int]:
+        """The places at which it gives one of them as a plain answer."""
+        return {
+            each.at
+            for each in (exchanges(chat) if self._settings else ())
+            if chat.messages[each.at].learnt and (rated := self._settings.get(_words(each)))
+            if any(other <= (own := _setting(each)) or own <= other for other in rated)
+        }
+
+
+def _words(exchange: Exchange) -> bytes:
+    calls = [each.function for each in exchange.answer.tool_calls]
+    return digest(msgspec.json.encode([exchange.question, exchange.answer.content, calls]))
+
+
+def _setting(exchange: Exchange) -> frozenset[bytes]:
+    texts = (x for each in exchange.before for x in (each.content, *each.documents))
+    return frozenset(digest(msgspec.json.encode(text)) for text in texts)
