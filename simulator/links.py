@@ -107,6 +107,15 @@ class Network:
         self.scenario, self.clock, self.rng = scenario, clock, rng
         self.checkpoint_bytes_sent = 0
         self._cut_until: dict[frozenset[str], float] = {}
+        self._sites = {f"server-{number}": site for number, site in enumerate(scenario.sites)}
+
+    def apart(self, one: str, other: str) -> float:
+        """Returns the seconds that distance adds to a message."""
+        return 0 if self._sites.get(one) == self._sites.get(other) else self.scenario.site_delay
+
+    def to_registry(self, server: str) -> float:
+        """Likewise to a call and its answer."""
+        return 2 * self.apart(server, "server-0") + self.scenario.registry_delay
 
     def cut(self, one: str, other: str, seconds: float) -> None:
         pair = frozenset((one, other))
@@ -169,6 +178,7 @@ class End:
         # Nothing waits for a `Merged`, so it draws nothing from the seed.
         network = self.network
         delay = network.scenario.ledger_delay if isinstance(argument, Merged) else network.delay()
+        delay += network.apart(self.name, self.peer.name)
         seconds = self.network.seconds_cut((self.name, self.peer.name)) + delay
         self._arrives_at = max(self._arrives_at, self.process.clock.now + seconds)
         self.peer.process.at(self._arrives_at, action, argument)

@@ -5,11 +5,12 @@ Symbols stand in for tensors. A block's weights are the micro-batches that have 
 
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any, NamedTuple, Self, cast
 
 from simulator.scenario import TOKENS, Scenario
+from splitlap.job import Job
 from splitlap.lab.plan.clock import Clock
 from splitlap.protocol.effects import Log
 from splitlap.protocol.ledger import Account, Record, Rereads, all_numbers, is_round
@@ -96,6 +97,7 @@ class Referee:
         self._versions = {(name, text.rereads.digests): text for name, text in self.texts.items()}
         self._welcomed: dict[str, tuple[int, Account]] = {}  # the last, with its generation
         self.gone: dict[str, str] = {}  # the offices that will not be back, and why
+        self.dismissed: set[str] = set()  # which may be back all the same
         self.spoilt: set[Key] = set()  # micro-batches that were ever sent with a bad tensor
         self.longest_stall = 0.0
         self.accepted_at: dict[int, dict[tuple[object, ...], float]] = {}  # by generation
@@ -110,6 +112,10 @@ class Referee:
         self._applied_at: float | None = None
         hangs = [f for f in scenario.faults if f.kind in ("hoard", "never_read")]
         self._hung = f"client-{hangs[0].target}" if hangs and len(scenario.faults) == 1 else None
+
+    def take_settings(self, job: Job) -> None:
+        """Takes those of a new generation. They may differ in what no office has to know."""
+        self.scenario = replace(self.scenario, job=job)
 
     def record(self, node: str, generation: int, log: Log) -> None:
         leaks = [name for name, value in log.fields.items() if isinstance(value, bytes)]
@@ -241,17 +247,17 @@ class Referee:
         paused = {each.name for each in status.clients if each.fault}
         honest = paused - {name for name, _ in self.spoilt}
         require(not honest, "complete", "{} were paused without cause", honest)
-        missing = self._unsaved(self.work.keys() - self.gone.keys() - paused)
+        missing = self._unsaved(self.work.keys() - self.gone.keys() - paused - self.dismissed)
         require(not missing, "complete", "the job is {} without {}", status.ending, missing)
         lost = self._unsaved(name for name, why in self.gone.items() if why == "vanish")
-        lost += self._unsaved(paused - self.gone.keys())
+        lost += self._unsaved((paused | self.dismissed) - self.gone.keys())
         if status.ending == "complete":
             require(not lost, "complete", "the job claims to be complete without {}", lost)
             retired = sum(each.retired for each in status.clients if each.state != "removed")
             counts = (status.saved + retired, status.micro_batches)
             require(counts[0] == counts[1], "complete", "{} of {} were saved", *counts)
         else:
-            away = self.gone.keys() | paused
+            away = self.gone.keys() | paused | self.dismissed
             unlearnt = [x for x in status.clients if x.answers and x.answers.is_mostly_wrong]
             lacks = lost or any(each.name in away for each in unlearnt)
             require(lacks, "complete", "the job is {} with everything saved", status.ending)

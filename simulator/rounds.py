@@ -25,11 +25,11 @@ def simulate_rounds(seed: int) -> Result:
     drawn = [draw_absences, draw, draw_absences, draw_with_lag][seed % 4](seed)
     rng = Random(f"rounds {seed}")
     job = with_settings(drawn.job, [f"train.rounds={rng.choice([2, MOST_ROUNDS, MOST_ROUNDS])}"])
-    scenario = replace(drawn, job=job, offices=tuple(_with_chats(x, rng) for x in drawn.offices))
+    scenario = replace(drawn, job=job, offices=tuple(with_chats(x, rng) for x in drawn.offices))
     return run_with_rounds(World(scenario) if seed % 2 else OfficeHours(scenario))
 
 
-def _with_chats(spec: OfficeSpec, rng: Random) -> OfficeSpec:
+def with_chats(spec: OfficeSpec, rng: Random) -> OfficeSpec:
     return replace(
         spec,
         chats=min(spec.per_epoch, rng.choice([0, 3, 12, 12])),
@@ -41,7 +41,7 @@ def _with_chats(spec: OfficeSpec, rng: Random) -> OfficeSpec:
 def run_with_rounds(world: World) -> Result:
     _Waits(world).check()
     result = world.run()
-    _check_trips(world.scenario, result)
+    check_trips(world.scenario, result)
     _check_ending(world.scenario, result)
     return result
 
@@ -72,7 +72,7 @@ class _Waits:
             require(is_brief, "progress", "{} is awaited though it is here", spec.name)
 
 
-def _check_trips(scenario: Scenario, result: Result) -> None:
+def check_trips(scenario: Scenario, result: Result) -> None:
     specs, most = {each.name: each for each in scenario.offices}, scenario.job.train.most_rounds
     is_long = sum(each.chats for each in scenario.offices) >= 2 * FEWEST_VERSIONS
     for event in (each for log in result.events.values() for each in log):

@@ -22,6 +22,7 @@ SERVER_FAULTS = (
 )
 MACHINE_FAULTS = ("lose_power", "cut_link", "lose_registry", "fill_disk", "busy_disk")
 MEMBERSHIP_FAULTS = ("restart", "stop_registry")
+ORDERS = ("dismiss", "change_settings")
 SALVAGE_FAULTS = ("crash_in_step", "pause_in_step", "crash_in_salvage", "pause_in_salvage")
 
 
@@ -66,6 +67,8 @@ class Scenario:
     block_bytes: int = 2**16  # of the server block, in fp32
     seed: int = 0
     sites: tuple[str, ...] = ()  # of each server, or none
+    site_delay: float = 0  # seconds between two sites, one way. The registry is at the first
+    registry_delay: float = 0  # seconds that the registry takes over any call
     loans_astray: float = 0  # the chance that a lent pass or its answer is late or lost
     ledger_delay: float = 0  # seconds for a merge's ledger to reach a follower
 

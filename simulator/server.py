@@ -25,6 +25,7 @@ from splitlap.protocol.shard.kept import Kept
 DIAL_SECONDS = 2.0
 PROBE_SECONDS = 1.5
 SOURCE_PATIENCE_SECONDS = 5.0
+LOOK_TRIPS, LEASE_TRIPS, DIAL_TRIPS = 4, 2, 3  # round trips, one after the other
 REBUILT_BYTES_A_SECOND = 5e8
 
 
@@ -129,7 +130,8 @@ class Server:
             self._carry_out(effect)
 
     def _carry_out(self, effect: Effect) -> None:
-        soon = partial(self.term.after, self.tier.scenario.tier_delay * self.rng.uniform(1, 3))
+        seconds = self.tier.scenario.tier_delay * self.rng.uniform(1, 3) + self._travel(effect)
+        soon = partial(self.term.after, seconds)
         match effect:
             case Log():
                 self.tier.referee.record(self.name, self.rules.view.generation, effect)
@@ -165,6 +167,18 @@ class Server:
             case f.End():
                 self._clear_away()
 
+    def _travel(self, effect: Effect) -> float:
+        """Returns the seconds that distance and a slow registry add to its answer."""
+        call = self.network.to_registry(self.name)
+        match effect:
+            case f.Campaign():
+                return (LOOK_TRIPS + LEASE_TRIPS) * call
+            case f.Renew() | f.Prepare() | f.Open():
+                return LEASE_TRIPS * call
+            case f.Follow(leader):
+                return DIAL_TRIPS * 2 * self.network.apart(self.name, leader)
+        return 0
+
     def _clear_away(self) -> None:
         self.term.alive, self.term = False, Process(self.clock)
         if self.member:
@@ -176,16 +190,23 @@ class Server:
 
     # The registry.
 
-    def _look(self) -> bool:
+    def _look(self, late_by: float = 0) -> bool:
         if self.clock.now < self.machine.registry_lost_until:
             self.rules.view = replace(self.rules.view, obstacle="the registry does not answer")
             return False
         self.registry.seen_at[self.name] = self.clock.now
-        self.rules.view = self.tier.view()
+        if late_by:
+            self.process.after(late_by, self._take_view, self.tier.view())
+        else:
+            self.rules.view = self.tier.view()
         return True
 
+    def _take_view(self, view: f.View) -> None:
+        if view.seen_at > self.rules.view.seen_at:
+            self.rules.view = view
+
     def _keep_looking(self) -> None:
-        self._look()
+        self._look(late_by=LOOK_TRIPS * self.network.to_registry(self.name))
         if self.member and not self.takes_offices:
             self.member.let_offices_go()
         self.process.after(1, self._keep_looking)
@@ -376,6 +397,7 @@ class Server:
     def _open(self, members: list[str], salvage: f.Salvage | None) -> None:
         def begin() -> None:
             salvaged = self._checked(salvage, before) if salvage else None
+            self.tier.referee.take_settings(self.rules.view.job)
             generation = Generation(self, members, before, salvage, salvaged)
             generation.replicas.must_be_saved = bool(salvage) and self._has_failed(members)
             self.tier.generation = generation

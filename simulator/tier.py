@@ -46,6 +46,7 @@ class Tier:
         self.process = Process(self.clock)  # never fails
         self.servers = [f"server-{number}" for number in range(self.scenario.servers)]
         self.sites = dict(zip(self.servers, self.scenario.sites, strict=False))
+        self.job = self.scenario.job  # as the registry has it
         self.rollbacks = 0
         self.offered: dict[tuple[str, int], Checkpoint] = {}  # by survivor and version
         self.roster = frozenset(office.name for office in self.scenario.offices)
@@ -76,11 +77,11 @@ class Tier:
         return View(
             servers=self.servers,
             clients=self.roster,
-            dismissed=frozenset(),
+            dismissed=frozenset(self.referee.dismissed),
             alive=self.registry.alive,
             generation=commit.generation,
             leader=commit.leader,
-            job=self.scenario.job,
+            job=self.job,
             stop_requested=self.stop_requested,
             ended=commit.ended,
             seen_at=self.clock.now,

@@ -11,6 +11,7 @@ from simulator.referee import Referee, require
 from simulator.scenario import (
     MACHINE_FAULTS,
     MEMBERSHIP_FAULTS,
+    ORDERS,
     SALVAGE_FAULTS,
     SERVER_FAULTS,
     Fault,
@@ -18,6 +19,7 @@ from simulator.scenario import (
     Scenario,
 )
 from simulator.tier import Tier
+from splitlap.job import with_settings
 from splitlap.lab.plan.clock import Clock
 from splitlap.protocol.ledger import Account, all_numbers
 from splitlap.protocol.ranges import Ranges
@@ -25,6 +27,10 @@ from splitlap.protocol.status import Status
 
 SLOWDOWN = 30
 AT_SERVERS = SERVER_FAULTS + MACHINE_FAULTS + MEMBERSHIP_FAULTS + SALVAGE_FAULTS
+SETTINGS = (
+    *("train.max_lag=0", "train.max_lag=1", "train.max_lag=3", "train.batch=2", "train.batch=9"),
+    *("train.merge_every=2", "checkpoint.every_seconds=2", "checkpoint.keep=5"),
+)
 
 
 @dataclass(frozen=True)
@@ -56,8 +62,15 @@ class World:
         for spec in scenario.offices:
             self._after(late.get(spec.name, 0), self._ensure_running, spec)
         for fault in scenario.faults:
-            at_server = fault.kind in AT_SERVERS
-            self._after(fault.at, self._hit_server if at_server else self._hit_office, fault)
+            self._after(fault.at, self.hit, fault)
+
+    def hit(self, fault: Fault) -> None:
+        if fault.kind in ORDERS:
+            self._give_order(fault)
+        elif fault.kind in AT_SERVERS:
+            self._hit_server(fault)
+        else:
+            self._hit_office(fault)
 
     def run(self) -> Result:
         while self.tier.final is None:
@@ -84,6 +97,12 @@ class World:
         name = office.spec.name
         require(name in self._suspect, "progress", "{} was refused: {}", name, reason)
         self._after(20, self._ensure_running, office.spec)
+
+    def _give_order(self, fault: Fault) -> None:
+        if fault.kind == "dismiss":
+            self.referee.dismissed.add(self._spec(fault).name)
+        else:
+            self.tier.job = with_settings(self.tier.job, [SETTINGS[fault.target % len(SETTINGS)]])
 
     def _hit_office(self, fault: Fault) -> None:
         spec = self._spec(fault)
