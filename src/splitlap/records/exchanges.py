@@ -8,7 +8,6 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.records.document import Chat, Message
-from splitlap.records.lines import digest
 
 
 class Exchange(NamedTuple):
@@ -41,7 +40,7 @@ class BadAnswers:
     """
 
     def __init__(self) -> None:
-        self._settings = defaultdict[bytes, set[frozenset[bytes]]](set)
+        self._settings = defaultdict[int, set[frozenset[int]]](set)
 
     def add(self, chat: Chat) -> None:
         for each in exchanges(chat):
@@ -58,11 +57,10 @@ class BadAnswers:
         }
 
 
-def _words(exchange: Exchange) -> bytes:
+def _words(exchange: Exchange) -> int:
     calls = [each.function for each in exchange.answer.tool_calls]
-    return digest(msgspec.json.encode([exchange.question, exchange.answer.content, calls]))
+    return hash(msgspec.json.encode([exchange.question, exchange.answer.content, calls]))
 
 
-def _setting(exchange: Exchange) -> frozenset[bytes]:
-    texts = (x for each in exchange.before for x in (each.content, *each.documents))
-    return frozenset(digest(msgspec.json.encode(text)) for text in texts)
+def _setting(exchange: Exchange) -> frozenset[int]:
+    return frozenset(hash(x) for each in exchange.before for x in (each.content, *each.documents))
