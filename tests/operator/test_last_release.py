@@ -15,19 +15,20 @@ from wheels import ROOT
 from splitlap.lab.notes import write_case_notes
 from splitlap.wire.connect import RELEASE
 
-LAST_RELEASE, ITS_COMMIT = "0.4.0", "e79c7379"
+COMMITS = {"0.4.0": "e79c7379"}
 SERVERS, OFFICES = ["s0", "s1"], ["client-0", "client-1"]
 
 
-@pytest.fixture
-def old(tmp_path):
-    """The environment in which `python -m splitlap` is the last release, and says so."""
-    source = subprocess.run(["git", "-C", ROOT, "archive", ITS_COMMIT, "src"], capture_output=True)
+@pytest.fixture(params=COMMITS)
+def old(tmp_path, request):
+    """The environment in which `python -m splitlap` is an earlier release, and says so."""
+    release, commit = request.param, COMMITS[request.param]
+    source = subprocess.run(["git", "-C", ROOT, "archive", commit, "src"], capture_output=True)
     if source.returncode:
         pytest.skip("needs the repository's history")
     subprocess.run(["tar", "-xC", tmp_path], input=source.stdout, check=True)
-    (info := tmp_path / f"src/splitlap-{LAST_RELEASE}.dist-info").mkdir()
-    (info / "METADATA").write_text(f"Name: splitlap\nVersion: {LAST_RELEASE}\n")
+    (info := tmp_path / f"src/splitlap-{release}.dist-info").mkdir()
+    (info / "METADATA").write_text(f"Name: splitlap\nVersion: {release}\n")
     (info / "entry_points.txt").write_text(distribution("splitlap").read_text("entry_points.txt"))
     return os.environ | {"PYTHONPATH": str(tmp_path / "src")}
 

@@ -302,6 +302,17 @@ def test_a_leader_that_can_renew_its_lease_but_not_commit_makes_way(has_others):
         assert (f.Release("a") in rules.poll(now)) == (has_others and now == 14)
 
 
+@pytest.mark.parametrize("seen_at", [0, 12])
+def test_a_leader_whose_look_at_the_registry_hangs_leads_no_more(seen_at):
+    """Such a look never fails, so the view names no obstacle."""
+    view = f.View("ab", frozenset(), frozenset(), 3, 1, "a", JOB, False, False, seen_at=0)
+    rules = Failover("a", "", view, 0)
+    rules.poll(0), rules.elected("a", 0)
+    rules.view = replace(view, seen_at=seen_at)
+    rules.poll(13)
+    assert (rules.phase == "resting") == (seen_at == 0)
+
+
 def test_a_follower_that_loses_the_registry_leaves_until_it_is_back():
     world = run(world_of(4), 20)
     world.tier.lose_registry(cut_off := members(world)[1], 60)

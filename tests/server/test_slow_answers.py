@@ -18,7 +18,7 @@ from splitlap.protocol.status import Status
 from splitlap.server.enrol import open_server
 from splitlap.server.watch import Watch
 from splitlap.storage.commit import AHEAD_LEASES, HEAD_KEY, JOB_KEY, OWNER_KEY, Commit, read_commit
-from splitlap.storage.registry import RegistrySettings
+from splitlap.storage.registry import RegistrySettings, RegistryUnavailable
 from splitlap.wire.credentials import Identity
 
 JOB, ENDED = Job(Model("m")), Status(mode="async", ending="complete")
@@ -167,3 +167,17 @@ def test_a_commit_that_overtakes_a_look_does_not_make_the_registry_outdated(clus
     asyncio.run(watch.look())
     assert ahead and not watch.obstacle and watch.commit.generation == 2
     assert not cluster.shared.holders(AHEAD_LEASES)
+
+
+def test_a_hung_disk_does_not_hold_up_the_report_of_an_outdated_registry(
+    cluster, watch, monkeypatch
+):
+    mended = threading.Event()
+    monkeypatch.setattr("splitlap.server.witness.copy_names", lambda _: mended.wait())
+    cluster.registry.put(HEAD_KEY, msgspec.json.encode(Commit()))
+    try:
+        with pytest.raises(RegistryUnavailable):
+            asyncio.run(asyncio.wait_for(watch.look(), 60))
+    finally:
+        mended.set()
+    assert cluster.shared.holders(AHEAD_LEASES)

@@ -76,6 +76,7 @@ def start_step(
     log = str(folder / "log") if quiet else None
     launch = Launch(f"{__name__}:{_do.__name__}", words, log, namespace=namespace, shielded=True)
     process = launcher.start(launch)
+    cleanup.callback(process.kill)  # before its folder is removed, in which it may still write
 
     def answer() -> Result:
         code = process.exit_code.result()

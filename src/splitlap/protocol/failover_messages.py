@@ -34,6 +34,7 @@ class View:
     sites: Mapping[str, str] = field(default_factory=dict)  # by server
     is_full: bool = False  # so that commit fails, as would any other server's
     upgraded: bool = True  # see `Rollout.is_upgraded`
+    current: bool = True  # see `Rollout.is_current`
 
 
 class Health(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -39,6 +39,7 @@ from splitlap.protocol.leader.placement import SLOW_FACTOR
 from splitlap.protocol.lineup import TOO_SLOW, Lineup
 from splitlap.protocol.outage import (
     CUT_OFF_DRAIN_SECONDS,
+    OLD_VIEW,
     REGISTRY_SILENCE_SECONDS,
     Outage,
     has_registry,
@@ -109,7 +110,7 @@ class Failover(Core):
         self._gone: list[str] = []  # the last leader, and members that fell silent: not waited for
         self._heard_at: dict[str, float] = {}
         self._gather_until = self._warm_until = self._steer_at = self._accompanied_at = 0.0
-        self._began_upgraded = True  # the generation that this server leads
+        self._began_upgraded = self._began_current = True  # the generation that this server leads
         self._probing = self._draining = False
         self._has_failed = False  # its last generation
         self._most_are_late = False  # for this gathering
@@ -305,9 +306,11 @@ class Failover(Core):
             self.phase, self._offers = "probing", {self.name: offer}
             self._probe()
 
-    def leads(self, leader: Leader, now: float, upgraded: bool = True) -> None:
+    def leads(
+        self, leader: Leader, now: float, upgraded: bool = True, current: bool = True
+    ) -> None:
         if self.phase == "leading":
-            self._began_upgraded = upgraded
+            self._began_upgraded, self._began_current = upgraded, current
             self.leader, self._stalls = leader, Stalls(self.name, now)
             self._steer_at = self._accompanied_at = self._led_since = now
             leader.cadence.expect(self._save_seconds)
@@ -413,7 +416,7 @@ class Failover(Core):
         if view.generation != self._followed_in and view.leader != self._followed:
             self.end("another server has become the leader", self.now)
         elif self.outage.is_cut_off(view, self.now - drain):
-            self.end(view.obstacle, self.now)
+            self.end(view.obstacle or OLD_VIEW, self.now)
         elif self._usual_seconds is not None and not self._is_member and self.now >= self._time_at:
             self._time_at = inf
             self.emit(f.TimePasses())
@@ -460,7 +463,7 @@ class Failover(Core):
     def _keep_lease(self) -> None:
         # Perhaps only this server has lost the registry, and another could save.
         if self._is_cut_off:
-            self.end(self.view.obstacle, self.now)
+            self.end(self.view.obstacle or OLD_VIEW, self.now)
         elif self.outage.cannot_commit(self.view, self.now) and self.lineup.linked:
             self._stand_down("this server cannot write to the registry")
         elif self.now >= self._due_at:
@@ -546,7 +549,8 @@ class Failover(Core):
         self._note_save()
         self._pass_on_view(leader)
         self._regroup_without_laggards(leader)
-        if self.view.job != leader.job or self.view.upgraded != self._began_upgraded:
+        formats = self.view.upgraded, self.view.current
+        if self.view.job != leader.job or formats != (self._began_upgraded, self._began_current):
             self._regroup(leader)
         self._regroup_for_partings(leader)
         self._regroup_for_newcomers(leader)

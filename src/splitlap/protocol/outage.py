@@ -14,6 +14,7 @@ REGISTRY_SILENCE_SECONDS = 12.0
 STALE_VIEW_SECONDS = 4.0  # a call that hangs shows in this long before it fails
 OUTAGE_SECONDS = 300.0
 CUT_OFF_DRAIN_SECONDS = 20.0  # for the others to save the work of a follower that is cut off
+OLD_VIEW = "this server has had no news of the registry for too long"
 NO_WITNESS = "no other server answers, so this one may have been revoked"
 
 
@@ -49,7 +50,8 @@ class Outage:
         return is_shared and 2 * together > view.alive and seconds_to_ride(view, now) > 0
 
     def is_cut_off(self, view: View, now: float) -> bool:
-        return bool(view.obstacle) and self._is_long(view.seen_at, now)
+        """Goes by the view's age alone, since a look that hangs names no obstacle."""
+        return self._is_long(view.seen_at, now)
 
     def cannot_commit(self, view: View, now: float) -> bool:
         """Tells whether commits have been failing for too long, and another server's might not.

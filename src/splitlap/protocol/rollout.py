@@ -17,7 +17,8 @@ from splitlap.text import counted, first_few
 GROWTH = 3
 LARGEST_WAVE = 1 / 4  # of the offices
 PRESENT_SECONDS = 300  # an office that was seen within this time can take a place in a wave
-NEWEST_FORMATS = "0.5.0"  # the last release that added a message, a job key or a stored format
+NEWEST_FORMATS = "0.6.0"  # the last release that added a message, a job key or a stored format
+FORMATS_BEFORE = "0.5.0"
 OLDEST_SERVER = "0.4.0"
 
 
@@ -32,8 +33,13 @@ class Rollout(Struct, frozen=True):
 
     @property
     def is_upgraded(self) -> bool:
-        """Whether the newest formats may be used. Nodes that lack them are then turned away."""
-        return has_newest_formats(self.level)
+        """Whether the formats of `FORMATS_BEFORE` may be used. Older nodes are then turned away."""
+        return has_formats(self.level, FORMATS_BEFORE)
+
+    @property
+    def is_current(self) -> bool:
+        """Likewise for `NEWEST_FORMATS`."""
+        return has_formats(self.level, NEWEST_FORMATS)
 
     @property
     def recency(self) -> tuple[Version, int, bool]:
@@ -113,8 +119,8 @@ class Progress(Struct, frozen=True):
         return " ".join(said)
 
 
-def has_newest_formats(release: str) -> bool:
-    return _is_same(release, NEWEST_FORMATS) or _precedes(NEWEST_FORMATS, release)
+def has_formats(release: str, of: str) -> bool:
+    return _is_same(release, of) or _precedes(of, release)
 
 
 def can_train_beside(release: str) -> bool:

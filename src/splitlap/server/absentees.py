@@ -19,6 +19,7 @@ from splitlap.server.watch import Watch
 from splitlap.server.witness import publish_report
 from splitlap.storage.commit import JOB_KEY, OWNER_KEY, has_cluster
 from splitlap.storage.declines import kept_declines
+from splitlap.storage.ownership import copy_names
 from splitlap.storage.registry import RegistryUnavailable
 from splitlap.storage.registry_copy import RegistryCopy, cluster_id, read_copy
 from splitlap.wire.channel import Channel, ChannelClosed
@@ -84,9 +85,8 @@ async def keep_reporting_commit(server: ServerIdentity, folder: Path) -> None:
     def if_empty(copy: RegistryCopy) -> None:
         with suppress(RegistryUnavailable):
             if not (registry.get(OWNER_KEY) or registry.get(JOB_KEY)):
-                publish_report(
-                    server, folder, copy.commit, copy.jobs, declines=kept_declines(folder, copy)
-                )
+                copies, declines = copy_names(folder), kept_declines(folder, copy)
+                publish_report(server, copies, copy.commit, copy.jobs, declines=declines)
 
     while copy and copy.cluster == cluster_id(server.credentials.root):
         await asyncio.to_thread(if_empty, copy)

@@ -121,6 +121,7 @@ async def open_generation(
     past = rollback, commit.marks, restore
     upgraded = watch.server.upgraded.is_set()
     begin = Begin(commit.generation, job, addresses, commit.start, *past, upgraded=upgraded)
+    begin = replace(begin, current=watch.server.current.is_set())
     return replace(begin, salvage=salvage, next_checkpoint=commit.next_checkpoint)
 
 
@@ -176,6 +177,7 @@ class Committer:
             holds_sum(begin.job, start),
             member.salvage,
             bool(begin.salvage and begin.salvage.is_planned),
+            current=begin.current,
         )
         self.leader.set_roster(watch.offices, watch.not_awaited)
         self.poller = Poller(self._poll)

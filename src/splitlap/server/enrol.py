@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from splitlap.errors import UserError
-from splitlap.protocol.rollout import has_newest_formats
+from splitlap.protocol.rollout import FORMATS_BEFORE, NEWEST_FORMATS, has_formats
 from splitlap.server import peers
 from splitlap.server.guests import Guests, is_guest
 from splitlap.server.vouching import fetch_voucher, vouch
@@ -57,6 +57,7 @@ class ServerIdentity:
     waves: Waves
     first_peers: tuple[str, ...] = ()  # the addresses in its invite
     upgraded: Event = field(default_factory=Event)  # once it has heard of `Rollout.is_upgraded`
+    current: Event = field(default_factory=Event)  # likewise of `Rollout.is_current`
     overheard: dict[str, peers.TellKnown] = field(default_factory=dict)  # by the caller's serial
     # For what callers need of the registry, so that no save waits behind a crowd of them.
     door: Executor = field(default_factory=lambda: ThreadPoolExecutor(8, "door"))
@@ -69,6 +70,11 @@ class ServerIdentity:
     async def ask_endpoints(self) -> list[str]:
         answers = await asyncio.gather(*(self.ask_peer(at, True) for at in self.first_peers))
         return self.heard_endpoints(answers)
+
+    def turns_away(self, release: str) -> bool:
+        """Tells whether a node of that release lacks formats that the cluster uses."""
+        in_use = {FORMATS_BEFORE: self.upgraded, NEWEST_FORMATS: self.current}
+        return any(x.is_set() and not has_formats(release, of) for of, x in in_use.items())
 
     def heard_endpoints(self, answers: Iterable[peers.TellKnown] = ()) -> list[str]:
         """Lists etcd's members as those servers and any callers name them, unless revoked.
@@ -204,7 +210,7 @@ async def serve(
         return HANDSHAKE_SECONDS if peer.role == "invite" else silence(peer)
 
     def is_too_old(caller: Caller) -> bool:
-        return server.upgraded.is_set() and not has_newest_formats(caller.release)
+        return server.turns_away(caller.release)
 
     return await listen(
         host, port, server.credentials, dispatch, patience, admit, server.note_caller, is_too_old

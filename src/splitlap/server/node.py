@@ -28,7 +28,6 @@ from splitlap.protocol.ledger import unsent
 from splitlap.protocol.lifecycle import fetching
 from splitlap.protocol.outage import NO_WITNESS, knows_roster
 from splitlap.protocol.regrouping import CUT_OFF_SECONDS, may_wait
-from splitlap.protocol.rollout import has_newest_formats
 from splitlap.protocol.shard.effects import HangUp
 from splitlap.protocol.status import ServerLoad
 from splitlap.protocol.terms import Decline
@@ -478,7 +477,7 @@ class Node:
                     await self._tell_ending(channel, hello, job)
             else:
                 channel.close(m.NOT_READY)
-        elif self.watch.server.upgraded.is_set() and not has_newest_formats(channel.release):
+        elif self.watch.server.turns_away(channel.release):
             pass  # it connected before the upgrade was finished, and its next call is told
         elif self.watch.commit.resumed_at != resumed_at:
             pass  # after a recovery, the ids of the blocks that it has may name others

@@ -50,9 +50,10 @@ class Begin(Message, frozen=True):
     wary_until: int = EVER  # only a leader of release 0.4.0 sets it: see `older_leader.py`
     # Seeds the audit's projections of gradients. It is never stored or logged.
     secret: bytes = msgspec.field(default_factory=secrets.token_bytes)
-    upgraded: bool = False  # see `Rollout.is_upgraded`. If so, every node has the newest formats
+    upgraded: bool = False  # see `Rollout.is_upgraded`
     salvage: f.Salvage | None = None  # work since `start`, from which it goes on
     next_checkpoint: int = 0
+    current: bool = False  # see `Rollout.is_current`. If so, every node has the newest formats
 
 
 class Sealed(Message, frozen=True):

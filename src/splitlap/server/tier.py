@@ -187,6 +187,7 @@ class Tier:
             sites=roster.sites,
             is_full=watch.is_full,
             upgraded=watch.server.upgraded.is_set(),
+            current=watch.server.current.is_set(),
         )
 
     def _poll(self, now: float) -> None:
@@ -345,6 +346,8 @@ class Tier:
             case Begin():
                 if message.upgraded:
                     self.watch.server.upgraded.set()
+                if message.current:
+                    self.watch.server.current.set()
                 self._rules.invited()
                 self._spawn(self._serve_under(leader, message))
             case peers.ProbePeers():
@@ -517,7 +520,7 @@ class Tier:
         committer.leader.note_gathered(gathered)
         self._spawn(self._see_through(committer))
         self._cleanup.callback(committer.poller.stop)
-        self._rules.leads(committer.leader, time.monotonic(), begin.upgraded)
+        self._rules.leads(committer.leader, time.monotonic(), begin.upgraded, begin.current)
         while self._early:
             committer.from_shard(*self._early.popleft())
 

@@ -6,7 +6,7 @@ import math
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -20,6 +20,7 @@ from splitlap.protocol.outage import REGISTRY_SILENCE_SECONDS
 from splitlap.protocol.rollout import Rollout
 from splitlap.protocol.terms import Decline
 from splitlap.server.enrol import ServerIdentity
+from splitlap.server.peers import PROBE_SECONDS
 from splitlap.storage import commit as keys
 from splitlap.storage.checkpoints import Reference
 from splitlap.storage.commit import (
@@ -101,6 +102,7 @@ class Witness:
         self._learnt_at = -LEARN_SECONDS
         self.told_endpoints: Sequence[str] = ()  # by others, while none of its own answers
         self._noting = threading.Lock()
+        self._listing: Future[frozenset[str]] | None = None
         self.learn_endpoints()
         if self._endpoints and not keys.has_cluster(server.registry):  # all may have been replaced
             told = asyncio.run(server.ask_endpoints())
@@ -145,6 +147,8 @@ class Witness:
         self._rollout = max(stored, self._rollout, key=lambda each: each.recency)
         if self._rollout.is_upgraded:
             self._server.upgraded.set()
+        if self._rollout.is_current:
+            self._server.current.set()
 
     def follow_sizing(self) -> None:
         """A job that has not begun may yet be resolved again, and then for other offices."""
@@ -197,7 +201,15 @@ class Witness:
 
     def _publish_report(self, seen: Commit, is_earlier: bool = False) -> None:
         jobs = self._latest.jobs if self._latest else ()
-        publish_report(self._server, self._folder, seen, jobs, is_earlier, self._declines)
+        publish_report(self._server, self._copies(), seen, jobs, is_earlier, self._declines)
+
+    def _copies(self) -> frozenset[str] | None:
+        """Lists the folder, unless its disk is late: no look at the registry may hang on that."""
+        if self._listing is None or self._listing.done():
+            self._listing = self._disk.submit(copy_names, self._folder)
+        with suppress(TimeoutError):
+            return self._listing.result(PROBE_SECONDS)
+        return None
 
     def note_commit(self, commit: Commit, revision: int, asked_at: float) -> None:
         """Keeps the newest. Revisions order only overlapping calls: a new registry has others."""
@@ -250,14 +262,14 @@ class Witness:
 
 def publish_report(
     server: ServerIdentity,
-    folder: Path,
+    copies: frozenset[str] | None,
     seen: Commit,
     jobs: Sequence[KeptJob],
     is_earlier: bool = False,
     declines: dict[str, Decline] | None = None,
 ) -> None:
     """Publishes, under a short lease, the newest commit that a server has seen, and its copies."""
-    ahead = replace(report_of(seen, jobs, copy_names(folder), is_earlier), declines=declines or {})
+    ahead = replace(report_of(seen, jobs, copies, is_earlier), declines=declines or {})
     text = msgspec.json.encode(ahead, order="deterministic").decode()
     key = AHEAD_LEASES + server.name
     held = server.registry.hold(key, text, AHEAD_SECONDS)  # only the same text renews it

@@ -28,7 +28,7 @@ def write_rollout(registry: Registry, rollout: Rollout) -> None:
 
 def use_newest_formats(registry: Registry) -> None:
     """For a cluster that has no older node: a new one, or one whose nodes all start together."""
-    if not (rollout := read_rollout(registry)).is_upgraded:
+    if not (rollout := read_rollout(registry)).is_current:
         write_rollout(registry, replace(rollout, to=NEWEST_FORMATS, level=NEWEST_FORMATS))
 
 
@@ -49,7 +49,7 @@ def read_progress(registry: Registry, roster: RosterView) -> Progress | None:
 def upgrade_notice(registry: Registry, roster: RosterView) -> str:
     if progress := read_progress(registry, roster):
         return str(progress)
-    if read_rollout(registry).is_upgraded:
+    if read_rollout(registry).is_current:
         return ""
     return (
         "The cluster keeps to an earlier release's rules until its upgrade is finished: "

@@ -74,6 +74,7 @@ class Leader(Core):
         holds_sum: bool = False,
         salvage: Record | None = None,
         is_planned: bool = False,
+        current: bool = True,
     ) -> None:
         """Leads one generation from a checkpoint's record, or from a `salvage` of later work.
 
@@ -93,6 +94,7 @@ class Leader(Core):
         self._patience = min(job.clients.gather_seconds, RETURN_SECONDS)
         self._gather_seconds = max(left, self._patience) if resumed else self._patience
         book, self._upgraded = record.history.rounds, upgraded
+        self.is_current = current  # see `Rollout.is_current`
         self.directory = Directory(self, generation, start.accounts, model, job.train.epochs, book)
         max_lag = lag_of_round(job, book) if book.pupils else job.train.lag_bound
         self.batching = Batching(servers, max_lag)

@@ -44,7 +44,7 @@ class Ahead(Struct, frozen=True):
 
 
 def report_of(
-    seen: Commit, jobs: Sequence[KeptJob], copies: frozenset[str], is_earlier: bool = False
+    seen: Commit, jobs: Sequence[KeptJob], copies: frozenset[str] | None, is_earlier: bool = False
 ) -> Ahead:
     """Builds the report of a server that has seen this commit, and keeps these jobs and copies."""
     known, newest = {each.commit.job: Seen.of(each) for each in jobs}, seen.checkpoints[-1:]
