@@ -146,7 +146,7 @@ class Measures:
 
     @property
     def _trained(self) -> int:
-        """Counts the main pass's micro-batches. A round is no progress, though it spends a limit."""
+        """Counts the main pass's micro-batches. A round spends only a limit."""
         if self._is_round:
             return self._saved_before
         total = self.batching.total
