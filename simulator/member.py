@@ -27,8 +27,9 @@ from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.failover_messages import SILENCE_SECONDS
-from splitlap.protocol.ledger import BlockId, Record
+from splitlap.protocol.ledger import BlockId, Record, is_round
 from splitlap.protocol.loans import Settlement
+from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.borrowing import ToLender
@@ -84,7 +85,15 @@ class Replicas:
         return Checkpoint(record, server, self.shared[merge].keys, merge, self._missed[merge])
 
     def fold(self, terms: tuple[Term, ...], merge: int) -> None:
+        repeats = [term.key for term in terms if is_round(term.key[1])]
+        require(not repeats, "private", "a round's {} joined the shared block", repeats)
         self._folded[merge] += terms
+
+    def waive(self, keys: list[Key], merge: int) -> None:
+        """The shared block owes a round's trips nothing, so it has them with their server half."""
+        are_excused = all(is_round(key[1]) and key in self._taken for key in keys)
+        require(are_excused, "complete", "the client halves of {} were waived", keys)
+        self._folded[merge] += [Term(key, 0, merge - 1) for key in keys]
 
     def step(
         self,
@@ -348,6 +357,9 @@ class Member:
 
     def _log(self, log: Log) -> None:
         self.referee.record(self.name, self.generation, log)
+        if log.event == "waive":
+            keys = [(log.fields["client"], seq) for seq in Ranges(log.fields["seqs"])]
+            self.replicas.waive(keys, self._open_merge)
         if log.event in ("accept", "apply", "replay", "drop"):
             key = (log.fields["client"], log.fields["epoch"], log.fields["index"])
             paired = (key in self._accepted) != (log.event == "accept")

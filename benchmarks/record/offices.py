@@ -174,7 +174,9 @@ def check_own_counter(office: str, record: Record, findings: Findings) -> None:
             bound = row["fields"]["bound"]
         if "link" in row:
             continue
-        if kind == "HeldOut":  # a new learner, as after an exclusion, has none of the last one's sums
+        if (
+            kind == "HeldOut"
+        ):  # a new learner, as after an exclusion, has none of the last one's sums
             gathered = []
         elif kind == "Forward":
             began[row["seq"]] = version, bound

@@ -25,7 +25,7 @@ from splitlap.learning.threads import executor
 from splitlap.protocol import messages as m
 from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
-from splitlap.protocol.ledger import chat_epoch
+from splitlap.protocol.ledger import chat_epoch, is_round
 from splitlap.protocol.loans import Answer, Settlement
 from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
 from splitlap.protocol.shard import effects as s
@@ -554,7 +554,7 @@ class Member:
         self._calmest.note([done.calmest])
         if isinstance(effect, Pass) and done.gradient is not None:
             done = self._corrected(done, effect.version)
-            self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in effect.trips))
+            self._note_length(done, effect)
         self._done = done
         if isinstance(effect, Pass) and effect.kind == "forward":
             lengths = (self.sizes.codec.length_of(1, trip.activation) for trip in effect.trips)
@@ -579,13 +579,13 @@ class Member:
         assert done is not None
         self._version_terms.append(Term(done.checksum, joined.count))
         self._merge.spare += joined.spare
-        if self.job.model.cuts or self.job.model.rehearsal:
+        if (self.job.model.cuts or self.job.model.rehearsal) and not joined.is_round:
             self._merge.ages.append(self._served_ages[joined.lag])
         if joined.is_lent:
             return  # its lender adds it, in `_settle`
         self._add(done)
         self._run(self._tier, None, self._count, joined)
-        if self._has_shared_part(done):
+        if self._has_shared_part(done) and not joined.is_round:
             merge = self._merge, self._merge_terms
             self._run(self._folder, None, self._fold_own, *merge, done, joined)
 
@@ -652,7 +652,7 @@ class Member:
             self._fold_served(merge, terms, joined.weight_in_merge * self._sum.below(done), [])
 
         self._add(done, joined.weight)
-        if self._has_shared_part(done):
+        if self._has_shared_part(done) and joined.weight_in_merge:
             self._merge.ages.append(self._served_ages[joined.lag])
             self._run(self._folder, None, add_below, self._merge, self._merge_terms)
 
@@ -670,7 +670,7 @@ class Member:
         for done, joined in self.shard.lending.gradients(theirs):
             self._accumulate(done)
             self._count(joined)
-            if self._has_shared_part(done):
+            if self._has_shared_part(done) and not joined.is_round:
                 self._folder.submit(self._fold_own, merge, terms, done, joined).result()
         return theirs
 
@@ -819,8 +819,12 @@ class Member:
     def _answered(self, answer: Answer) -> None:
         done = self._done = read_receipt(answer.receipt) if answer.receipt else None
         if (work := self.shard.answered(answer, time.monotonic())) and done:
-            self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in work.trips))
+            self._note_length(done, work)
         self.poller.now()  # an Accumulate refers to this checksum
+
+    def _note_length(self, done: Done, work: Pass) -> None:
+        to_come = (trip for trip in work.trips if not is_round(trip.seq))  # in contributions
+        self._screen.note_pass(done.length, ((x.session.client, x.seq) for x in to_come))
 
     def _note_pace(self) -> None:
         self.shard.set_pace(self.lanes.seconds_per_micro_batch * fmean(self._trip_costs))

@@ -134,7 +134,6 @@ class SharedBlock:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
-        self._has_repeats |= bool(close.pupils)
         for opened in self._locked.open() if self._locked else ():
             self.replica.take_up(carried_over(opened, learnt.layout))  # the rank may have grown
         self.replica.accumulate(

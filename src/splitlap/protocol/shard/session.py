@@ -60,6 +60,7 @@ class Session:
     bulk: int = 1  # the factor in `scale` that is for feedback's tensors, and not for length
     stops: tuple[int, ...] = ()  # the tokens that end its answers
     announced_seconds: float = 0  # of its own computing for a trip, until it reports its load
+    takes_bare_results: bool = False
     may_be_known: bool = False  # its text to the starting model, so it scores the base model first
     lacks_history: bool = False  # it cannot tell what it taught that model itself
     wake: Callable[["Session"], None] = lambda _: None  # see idle.py

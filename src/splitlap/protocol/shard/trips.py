@@ -132,6 +132,7 @@ class Trips:
         whole = self.pipeline.trip_tokens
         spare = sum(max(0, whole - trip.tokens) for trip in trips if trip.weights)
         task.joined = Accumulate(tokens, len(trips), each, padding, bool(task.lender), lag, spare)
+        task.joined.is_round = any(ledger.is_round(trip.seq) for trip in trips)
         self.core.emit(task.joined)
         self.done += len(trips)
 
@@ -159,8 +160,12 @@ class Trips:
         self.result_tokens += trip.tokens
         self._remove(trip)
         trip.session.note_result(now)
-        self.collection.note_result(trip, outcome.padding, outcome.is_prose)
-        result = m.Result(trip.seq, outcome.payload, self.collection.merges)
+        if ledger.is_round(trip.seq) and trip.session.takes_bare_results:
+            self.collection.waive(trip)
+            result = m.Result(trip.seq, b"", self.collection.merges)
+        else:
+            self.collection.note_result(trip, outcome.padding, outcome.is_prose)
+            result = m.Result(trip.seq, outcome.payload, self.collection.merges)
         self.core.emit(ToClient(trip.session.link, result, True))
 
     # What can befall it on the way.
