@@ -4,7 +4,7 @@ import pytest
 from test_protocol_scenarios import offices, train
 
 from simulator.scenario import Fault, Scenario, make_job
-from simulator.world import World, simulate
+from simulator.world import simulate
 from splitlap.job import with_settings
 from splitlap.protocol.leader.core import Leader
 
@@ -24,25 +24,3 @@ def test_it_comes_once_the_wait_for_an_absent_office_has_ended(monkeypatch, mode
     *earlier, last = cuts
     assert result.status.ending == "incomplete" and last.record.work == earlier[-1].record.work
     assert last.is_last and not last.record.same_as and not any(x.is_last for x in earlier)
-
-
-def test_after_every_servers_restart_it_waits_for_an_office_to_bring_the_sums_key(monkeypatch):
-    present = []
-
-    def begin(self, job, generation, record, *more, real=Leader.__init__, **keys):
-        real(self, job, generation, record, *more, **keys)
-        self.holds_sum = record.saved == 16
-
-    def close(self, merge, barrier=False, real=Leader._close):
-        real(self, merge, barrier)
-        if barrier and self.open.steps_held_sum:
-            present.append(bool(self.directory.answered))
-
-    monkeypatch.setattr(Leader, "__init__", begin)
-    monkeypatch.setattr(Leader, "_close", close)
-    world = World(Scenario(make_job(train()), offices(8, 8), 3, (Fault("lose_connection", 1),)))
-    while world.referee.newest.record.saved < 16:
-        world.clock.step()
-    for server in world.tier.servers:
-        world.tier.crash(server, 1)
-    assert world.run().status.ending == "complete" and present == [True]

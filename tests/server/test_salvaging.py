@@ -11,9 +11,8 @@ from splitlap.learning.rare_steps import SUM
 from splitlap.protocol.failover_messages import Offer, Salvage
 from splitlap.protocol.ledger import Account, Record
 from splitlap.server.collective import Collective
-from splitlap.server.locked_sums import WAITING
 from splitlap.server.peers import Begin
-from splitlap.server.replica import Replica
+from splitlap.server.replica import WAITING, Replica
 from splitlap.server.salvaging import (
     AtMerge,
     Salvaged,

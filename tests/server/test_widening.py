@@ -10,8 +10,7 @@ from splitlap.learning.layout import Learnt
 from splitlap.learning.model import describe, initial_weights
 from splitlap.protocol.ledger import Record
 from splitlap.server.collective import Collective
-from splitlap.server.locked_sums import WAITING
-from splitlap.server.replica import Replica
+from splitlap.server.replica import WAITING, Replica
 from splitlap.server.widening import widened
 from splitlap.storage.contents import Contents
 

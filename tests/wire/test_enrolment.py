@@ -121,22 +121,6 @@ async def test_a_crash_after_the_invite_is_spent_costs_only_a_retry(cluster, tmp
 
 
 @on_uvloop
-async def test_offices_share_a_secret_that_no_server_is_given_and_keep_an_older_one(
-    cluster, tmp_path, monkeypatch
-):
-    async def invited(name):
-        cluster.invite_client(name, tmp_path / "next")
-        return (await enrol(tmp_path / "next", tmp_path / name))[0].secret
-
-    async with running(tmp_path):
-        with monkeypatch.context() as release_0_4:
-            release_0_4.setattr(cluster, "_offices_secret", lambda: b"")
-            own = await invited("old")
-        assert await invited("old") == own != await invited("new") == await invited("other")
-    assert len(own) == 32 and not read_invite(tmp_path / "s0").secret
-
-
-@on_uvloop
 async def test_enrolment_waits_for_any_server(cluster, tmp_path):
     joining = asyncio.create_task(enrol(tmp_path / "invite", tmp_path / "node"))
     await asyncio.sleep(0.2)

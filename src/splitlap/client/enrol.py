@@ -1,7 +1,6 @@
 """An office's credentials: the key made on its own box, the invite spent on it, and renewal."""
 
 import asyncio
-import hmac
 import logging
 import random
 from collections.abc import Collection
@@ -41,17 +40,10 @@ class _Kept(msgspec.Struct, frozen=True):
     servers: list[str]
     chain: str = ""  # empty until a server has answered
     revocations: frozenset[Revocation] = frozenset()
-    first_secret: bytes = b""  # from this folder's first invite, which a later one leaves
-
-    @property
-    def secret(self) -> bytes:
-        """An invite of release 0.4.0 had none, so such an office has one of its own."""
-        return self.first_secret or hmac.digest(self.key.encode(), b"waiting sums", "sha256")
 
     def credentials(self, key: str, chain: str) -> Credentials:
         credentials = Credentials(self.root, key, chain)
         credentials.revoked.update(each.serial for each in self.revocations)
-        credentials.secret = self.secret
         return credentials
 
 
@@ -66,7 +58,8 @@ async def enrol(
             whose = "another cluster" if kept.root != invite.root else repr(kept.name)
             raise UserError(f"{node_dir} belongs to {whose}. Choose another folder with --dir.")
         if kept is None or kept.serial != invite.serial:
-            kept = await _spend(invite, kept, node_dir, proxy, keep_trying)
+            revocations = kept.revocations if kept else frozenset()
+            kept = await _spend(invite, revocations, node_dir, proxy, keep_trying)
     credentials = kept.credentials(kept.key, kept.chain)
     await renew_if_due(credentials, node_dir, proxy)
     return credentials, kept.servers
@@ -126,7 +119,7 @@ def judged(closed: ChannelClosed, credentials: Credentials, address: str) -> Cha
 
 async def _spend(
     invite: Invite,
-    earlier: _Kept | None,
+    revocations: frozenset[Revocation],
     node_dir: Path,
     proxy: str | None,
     keep_trying: bool,
@@ -138,9 +131,7 @@ async def _spend(
         key = key_to_text(new_key())
         pending = _Kept(invite.name, invite.serial, invite.root, key, invite.servers)
         _save(pending_path, pending)
-    pending = replace(pending, first_secret=invite.secret)
-    if earlier:
-        pending = replace(pending, revocations=earlier.revocations, first_secret=earlier.secret)
+    pending = replace(pending, revocations=revocations)
     bootstrap = pending.credentials(invite.key, invite.chain)
     pause, warned = 0.1, False
     while True:

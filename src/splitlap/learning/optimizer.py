@@ -8,7 +8,7 @@ of gradients that arrive late and that no refresh can mend, so its rule differs:
 - Lateness makes a step overshoot only where the loss curves sharply. So age damps those
   directions, and the flat ones keep a long step.
 - Every office is sent the change, so it must not list another's words. See `levelled`, and
-  `rare_steps.py` for LoRA's A.
+  `rare_steps.py` for LoRA's A. A sum that cannot wait for enough text has `filling.py`'s noise.
 """
 
 import math
@@ -24,6 +24,7 @@ from torch import Tensor
 from splitlap import parts
 from splitlap.errors import UserError
 from splitlap.job import Job, Train
+from splitlap.learning.filling import filled
 from splitlap.learning.layout import Layout, first_layers_a, is_a
 from splitlap.learning.rare_steps import COUNTS, RareSteps
 from splitlap.learning.soap import EPSILON, TURN_EVERY, Soap
@@ -215,14 +216,18 @@ class BlockOptimizer:
         step: Step,
         norm: float | None = None,
         weights: Tensor | None = None,
+        real: float | None = None,
     ) -> Tensor:
-        """What to add to the owned `weights`. `norm` is the whole sum's, if that is more."""
+        """What to add to the owned `weights`. `norm` is the whole sum's, if that is more.
+
+        With `real`, the share of its cover that a merge has, no gradient is left to wait.
+        """
         if weights is None:
-            return self._descent(gradient_sum, step, norm)
+            return self._descent(gradient_sum, step, norm, real)
         for name, view in self.layout.views(weights).items():
             if isinstance(rule := self._rules.get((name,)), FromTorch):
                 rule.weights.copy_(view)
-        change = self._descent(gradient_sum, step, norm)
+        change = self._descent(gradient_sum, step, norm, real)
         if self._decay:  # decoupled, and not of norms and biases, as is usual for AdamW
             moved = self.layout.views(change)
             for name, view in self.layout.views(weights).items():
@@ -230,7 +235,9 @@ class BlockOptimizer:
                     moved[name].sub_(view, alpha=step.rate * self._decay)
         return change
 
-    def _descent(self, gradient_sum: Tensor, step: Step, norm: float | None) -> Tensor:
+    def _descent(
+        self, gradient_sum: Tensor, step: Step, norm: float | None, real: float | None
+    ) -> Tensor:
         if norm is None:
             norm = math.sqrt(squared_norm(gradient_sum))
         if not math.isfinite(norm):
@@ -248,12 +255,14 @@ class BlockOptimizer:
         views = self.layout.views(change)
         for name in self._frozen & views.keys():  # a contribution's rounding may have reached it
             views[name].zero_()
-        of_a = self.rare.gather(views, step.rate, step.tokens) if self.rare else None
+        of_a = self.rare.gather(views, step.rate, step.tokens, bool(real)) if self.rare else None
 
         def direct(names: tuple[str, ...], rule: Rule) -> None:
             if self.rare and is_a(names[0]) and not of_a:
                 return
             stack = torch.stack([views[name] for name in names])
+            share = of_a.real if of_a and is_a(names[0]) else real or 1
+            stack = filled(stack, share, rule.like_gradients if isinstance(rule, Soap) else None)
             if not isinstance(rule, Soap):
                 stack = rule.direction(stack[0], self.steps, damping)[None]
             elif of_a and is_a(names[0]):

@@ -27,6 +27,7 @@ class StepOfA(NamedTuple):
     number: int
     rate: float  # over B's in this merge, as is the damping
     damping: float
+    real: float = 1  # the share of its cover that it has
 
 
 class RareSteps:
@@ -82,7 +83,13 @@ class RareSteps:
             total.zero_()
         self.age, self._squared_rates, self._cover = 0, 0, 0
 
-    def gather(self, gradients: dict[str, Tensor], rate: float, tokens: float) -> StepOfA | None:
+    @property
+    def holds_sum(self) -> bool:
+        return self._cover > 0
+
+    def gather(
+        self, gradients: dict[str, Tensor], rate: float, tokens: float, must_step: bool = False
+    ) -> StepOfA | None:
         """Takes one merge's gradients of A, and returns its step if one is due.
 
         In their place it leaves zeros, or the sum to step on, scaled to one merge's noise.
@@ -92,7 +99,11 @@ class RareSteps:
             gradients[name].zero_()
         self._squared_rates += rate**2
         self._cover += rate * math.sqrt(tokens)
-        if not self._is_covered(rate, tokens, 0):
+        if self._is_covered(rate, tokens, 0):
+            real = 1.0
+        elif must_step:
+            real = self._cover**2 / (self._least_tokens * self._squared_rates)
+        else:
             return None
         length = math.sqrt(self._squared_rates)
         for name, total in self._sums.items():
@@ -100,7 +111,8 @@ class RareSteps:
             total.zero_()
         self.steps, self._squared_rates, self._cover = self.steps + 1, 0, 0
         longer, warm = length / rate, min(1, self.steps / WARM_UP_STEPS)
-        return StepOfA(self.steps, warm * self._share * longer, max(1, DAMPING_SHARE * longer))
+        damping = max(1, DAMPING_SHARE * longer)
+        return StepOfA(self.steps, warm * self._share * longer, damping, real)
 
     def state(self) -> dict[str, Tensor]:
         counts = torch.tensor([float(self.steps), self._squared_rates, self._cover])
@@ -108,16 +120,8 @@ class RareSteps:
         return sums | {COUNTS: counts, AGE: torch.tensor(self.age)}
 
     def load(self, state: dict[str, Tensor]) -> None:
-        self.steps, age = int(state[COUNTS][0]), int(state.get(AGE, -1))
+        steps, self._squared_rates, self._cover = state[COUNTS].tolist()
+        self.steps, age = int(steps), int(state.get(AGE, -1))
         self.age = age if age >= 0 else TOO_OLD  # release 0.3.0 kept no count
-        self.take_up(state)
-
-    def take_up(self, state: dict[str, Tensor]) -> None:
-        """Adds the sums that it has, if any. The block has not stepped since they were saved."""
-        if COUNTS in state:
-            _, squared_rates, cover = state[COUNTS].tolist()
-            self._squared_rates += squared_rates
-            self._cover += cover
         for name, total in self._sums.items():
-            if (saved := state.get(f"{name}/{SUM}")) is not None:
-                total += saved.to(total.device)
+            total.copy_(state[f"{name}/{SUM}"])

@@ -67,8 +67,7 @@ class Soap:
 
     def direction(self, gradient: Tensor, steps: int, damping: float, at_once: float = 1) -> Tensor:
         state = self.state
-        tiles = gradient.view(self._grid).transpose(1, 2).flatten(0, 1)
-        turned = state["left"].mT @ tiles @ state["right"]
+        turned = state["left"].mT @ self._tiles(gradient) @ state["right"]
         newest = self._weight_of_newest(steps)
         state["left_gram"].baddbmm_(turned, turned.mT, beta=1 - newest, alpha=newest)
         state["right_gram"].baddbmm_(turned.mT, turned, beta=1 - newest, alpha=newest)
@@ -82,9 +81,20 @@ class Soap:
             deferred = state["mean"].lerp_(turned * (1 - at_once), 1 / self._spread)
             turned = turned.mul_(at_once).add_(deferred)
         turned /= self._divisor(steps, damping)
-        tiles = state["left"] @ turned @ state["right"].mT
+        direction = self._turned_back(turned)
         if (steps + self._phase) % min(TURN_EVERY, steps // 2 + 1) == 0:
             self._turn(steps)
+        return direction
+
+    def like_gradients(self, white: Tensor) -> Tensor:
+        """Gives white noise the variances of the past gradients. It stays white if there are none."""
+        return self._turned_back(self._tiles(white) * _deviation(self.state["variance"]))
+
+    def _tiles(self, stack: Tensor) -> Tensor:
+        return stack.view(self._grid).transpose(1, 2).flatten(0, 1)
+
+    def _turned_back(self, turned: Tensor) -> Tensor:
+        tiles = self.state["left"] @ turned @ self.state["right"].mT
         return torch.unflatten(tiles, 0, self._grid[::2]).transpose(1, 2).reshape(self._shape)
 
     def right_gram(self) -> Tensor:

@@ -97,7 +97,6 @@ class Hello(Message, frozen=True):
     has_feedback: bool = False  # so some of its trips come with a reference
     has_start: bool = False  # the block that the job started from, which makes those
     chats: Ranges = Ranges()  # the indices of its first epoch's, or the earliest, for anchors
-    secret: Annotated[bytes, Meta(max_length=32)] = b""  # see `server/locked_sums.py`
     takes_bare_results: bool = False  # in a round. Before release 0.6.0 each needed its tensor 4
 
     def __post_init__(self) -> None:

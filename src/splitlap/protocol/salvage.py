@@ -13,8 +13,7 @@
    generation ends, and the next starts from the last checkpoint instead.
 5. The optimizers' moments are sharded, so a salvage has those that were last gathered. Over the
    whole job, they may miss only one version in `VERSIONS_FOR_EACH_MISSED`. A merge gathers them if
-   it could not be salvaged otherwise, which in a long job is hardly ever. The steps that momentum
-   or a lag had yet to take are lost with the moments, and count as missed versions too.
+   it could not be salvaged otherwise, which in a long job is hardly ever.
 6. A large job regroups in the same way to take a server in, or to leave a slow one out. It drains
    into a *last* merge, and ends the generation once every member has that whole. If none of them
    has failed since, the salvage is *planned*: training goes on at once, and a checkpoint follows.
@@ -26,7 +25,7 @@ from collections import Counter, deque
 from collections.abc import Mapping, Sequence, Set
 from typing import Generic, NamedTuple, TypeVar
 
-from splitlap.job import SPREAD_FOR_EACH_LAG, Train
+from splitlap.job import Train
 from splitlap.protocol import failover_messages as f
 from splitlap.protocol.ledger import Record
 from splitlap.protocol.tier_messages import Close, Merged, Ready
@@ -56,26 +55,16 @@ class Gatherings:
 
     A barrier always does. Other merges do as rule 5 demands, before the checkpoint `pays_until`.
     A large job's gathering takes long. With `beside`, a merge waits for one only if it must.
-    A start that `is_spent` has lost its deferred steps already.
     """
 
     def __init__(
-        self,
-        train: Train,
-        start: Record,
-        servers: int,
-        pays_until: int = EVER,
-        beside: bool = True,
-        is_spent: bool = False,
+        self, train: Train, start: Record, servers: int, pays_until: int = EVER, beside: bool = True
     ) -> None:
         self._version = self._gathered_at = start.version
         self._missed, self._checkpoint = start.missed_versions, start.number
         self._momentum = SOAP_MOMENTUM_VERSIONS if train.optimizer == "soap" else MOMENTUM_VERSIONS
         self._may_survive, self._pays_until = servers > WITNESSES, pays_until
         self._beside = beside
-        defers = beside and train.optimizer == "soap"  # servers of release 0.4.0 do not count it
-        self._most_deferred = SPREAD_FOR_EACH_LAG * train.lag_bound if defers else 0
-        self._deferred_from = start.version if is_spent else 0
 
     def close(self, close: Close) -> Keeping | None:
         """Counts a version. Returns how to keep it, if it is a merge."""
@@ -84,8 +73,7 @@ class Gatherings:
             return None
         self._checkpoint = close.barrier or self._checkpoint
         may_exchange = self._may_survive and self._checkpoint < self._pays_until
-        untaken = self._momentum + min(self._most_deferred, self._version - self._deferred_from)
-        missed = self._missed + self._version - self._gathered_at + untaken
+        missed = self._missed + self._version - self._gathered_at + self._momentum
         is_borne = _may_miss(missed, self._version + ADVANCE * close.versions_to_come)
         if close.barrier is None and (is_borne or not may_exchange):
             return Keeping(False, may_exchange, missed if is_borne else None)

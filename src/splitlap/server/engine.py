@@ -20,7 +20,6 @@ from splitlap.protocol.shard.admission import Budget
 from splitlap.protocol.shard.kept import Kept
 from splitlap.server.collective import Collective
 from splitlap.server.lanes import SHARE_OF_TRIP, Lanes
-from splitlap.server.locked_sums import Keyring
 from splitlap.server.member import Member
 from splitlap.server.peers import Begin
 from splitlap.server.remains import Remains
@@ -57,7 +56,6 @@ class Engine:
         self.shape = self.shape_of(job)
         self._loaded_for = job
         self.anchors, self.remains = Kept(), Remains()
-        self._keyring = Keyring()
 
     def require_model(self, commit: Commit) -> None:
         if commit.model not in ("", self.fingerprint):
@@ -134,10 +132,12 @@ class Engine:
         self.lanes.forget_pace()  # a pause or a drain's last passes may have set it
         self.remains.free()
         block = self.shape.server, job, collective, start.server, start.optimizer
-        replica = await asyncio.to_thread(Replica, *block, upgraded=begin.upgraded)
+        replica = await asyncio.to_thread(
+            Replica, *block, upgraded=begin.upgraded, current=begin.current
+        )
         self.anchors.code_by(job.wire)
         self.anchors.generation = begin.generation
-        parts = self.sizes, replica, self.lanes, self.anchors, self._keyring
+        parts = self.sizes, replica, self.lanes, self.anchors
         since = (base, salvaged.at) if salvaged else None
         member = Member(begin, start, *parts, log, to_leader, earlier, room, since)
         log.write(

@@ -27,7 +27,7 @@ from splitlap.protocol import tier_messages as t
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import chat_epoch, is_round
 from splitlap.protocol.loans import Answer, Settlement
-from splitlap.protocol.salvage import Gatherings, Keeping, Unsaved
+from splitlap.protocol.salvage import Gatherings, Keeping, Owing, Unsaved
 from splitlap.protocol.shard import effects as s
 from splitlap.protocol.shard.borrowing import ToLender
 from splitlap.protocol.shard.conduct import OVERFLOW, WRONG_ANSWER
@@ -40,7 +40,6 @@ from splitlap.protocol.waits import Waits
 from splitlap.server.checksums import Term, change, checksum, step_event
 from splitlap.server.lanes import Lanes
 from splitlap.server.loans import LoanLinks, exchange, read_receipt, task_of, write_receipt
-from splitlap.server.locked_sums import Keyring, has_locks
 from splitlap.server.log_heads import LogHeads
 from splitlap.server.older_leader import exchange_as_they_do, pays_for_salvage_until
 from splitlap.server.peers import Begin
@@ -103,7 +102,6 @@ class Member:
         replica: Replica,
         lanes: Lanes,
         anchors: Kept,
-        keyring: Keyring,
         log: EventLog,
         to_leader: Callable[[m.Message], None],
         earlier: Callable[[int], Awaitable[Contents | None]],
@@ -139,9 +137,8 @@ class Member:
         self._decoding = asyncio.Lock()
         self._begin, self.log_heads = begin, LogHeads(log, begin)
         self.unsaved = Unsaved[AtMerge](origin_of(begin), len(begin.members), start.record, at)
-        is_spent = bool(at and at.unstepped)
         tier = len(begin.members), pays_for_salvage_until(begin, saved), begin.upgraded
-        self._gatherings = Gatherings(begin.job.train, start.record, *tier, is_spent)
+        self._gatherings = Gatherings(begin.job.train, start.record, *tier)
         self._gathered: States = start.optimizer, start.client_optimizer
         self._lines = log.copy = deque[bytes]()  # of the log, since the last merge
         self._done: Done | None = None  # the last pass
@@ -164,11 +161,8 @@ class Member:
         self._tier = executor("tier", 1)
         self._merger = executor("merge", 1)
         self._folder = executor("fold", 1)
-        self._keyring, twin = keyring, replica._collective.twin
-        # Nodes of release 0.4.0 can open no sum.
-        lock = (keyring, begin.secret) if begin.upgraded or has_locks(start) else (None, b"")
         self._shared = self._merger.submit(
-            SharedBlock, begin.job, start, twin, sizes.shape[2], *lock
+            SharedBlock, begin.job, start, replica._collective.twin, sizes.shape[2], begin.current
         )
         # The shared block after the last merge that has closed, and the one that passes run on.
         self._newest_shared = self._served = self._merger.submit(self._held)
@@ -230,9 +224,7 @@ class Member:
                     message.known_answer, self._cut_of(name).layers
                 )
                 refusal = "" if right else WRONG_ANSWER
-                if message.secret:
-                    self._keyring.secrets[name] = message.secret
-                message = replace(message, known_answer=b"", secret=b"")
+                message = replace(message, known_answer=b"")
                 self.shard.from_client(link, name, message, time.monotonic(), refusal)
             elif self._is_well_formed(link, message):
                 refusal = "" if self._is_finite(message) else OVERFLOW
@@ -287,7 +279,7 @@ class Member:
         assert self.at_barrier is not None
         return self.at_barrier.result().rounding
 
-    def _keep(self, keeping: Keeping, at: AtMerge | None) -> None:
+    def _keep(self, keeping: Keeping, at: AtMerge | Owing | None) -> None:
         self._confirm(self.unsaved.stepped(at, keeping.missed_versions))
 
     def _confirm(self, ready: t.Ready | None) -> None:
@@ -740,7 +732,7 @@ class Member:
             else nullcontext()
         ):
             self.replica.step(close.batch, close.progress)
-        self._log_step("server", terms, self.replica)
+        self._log_step("server", terms, self.replica, close)
         return before
 
     def _next_for_passes(self, stepped_from: Future[Tensor], shared: Future[Tensor]) -> Tensor:
@@ -754,11 +746,13 @@ class Member:
         torch.lerp(before, weights, 2, out=both[len(client) :])
         return both
 
-    def _log_step(self, side: str, terms: list[Term], replica: Replica) -> None:
+    def _log_step(self, side: str, terms: list[Term], replica: Replica, close: t.Close) -> None:
         fields = step_event(
             self._begin.secret, side, next(self._steps[side]), terms, replica.summed
         )
         fields |= replica.made._asdict() | replica.factors.logged() | replica.stopwatch.lap()
+        if close.barrier is not None and self._begin.current:
+            fields["saves_sum"] = replica.owes_step
         self.log.write("step", self.generation, servers=len(self._begin.members), **fields)
 
     def _for_passes(self, client: Tensor, server: Tensor) -> Tensor:
@@ -886,7 +880,7 @@ class Member:
     ) -> tuple[bytes, bytes]:
         shared = self._shared.result()
         coded = shared.merge(part, step.ages, step.close)
-        self._log_step("client", terms, shared.replica)
+        self._log_step("client", terms, shared.replica, step.close)
         return coded
 
     def _merged(self, coded: tuple[bytes, bytes]) -> None:
@@ -919,8 +913,10 @@ class Member:
             above = self.replica.gathered_beside(above, self._room)
         self._gathered = above, self._state(self._shared.result().replica)
 
-    def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | None:
+    def _at_merge(self, server: Future[Taken], keeping: Keeping) -> AtMerge | Owing | None:
         taken, shared, unstepped = server.result(), self._shared.result(), None
+        if self._begin.current and shared.replica.owes_step:
+            return Owing()
         if not keeping.awaits_moments:
             if shared.replica.holds_sums and not keeping.may_exchange:
                 return None

@@ -7,12 +7,12 @@ that addition is done twice, so replicas stay bit-identical even on different pr
 import math
 from collections import Counter
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import NamedTuple, cast
 from zlib import crc32
 
 import numpy as np
 import torch
-from msgspec import UNSET
 from torch import Tensor
 from torch.nn.functional import hardshrink
 
@@ -21,16 +21,16 @@ from splitlap.learning.layout import Layout
 from splitlap.learning.optimizer import BlockOptimizer, owners, squared_norm
 from splitlap.learning.step_size import Factors, Pace, Step, Sums, step_size
 from splitlap.planning.pace import trip_tokens
+from splitlap.protocol.tier_messages import FEWEST_CONTRIBUTORS
 from splitlap.server.checksums import Summed, Term, checksum
 from splitlap.server.collective import Collective
 from splitlap.server.crossing import crossing_for
-from splitlap.server.locked_sums import WAITING, LockedSums
 from splitlap.server.stopwatch import Stopwatch
 from splitlap.storage.contents import read_sealed, to_file
 from splitlap.storage.room import Room
 
+WAITING = "waiting"  # begins every label of the sum that waits for the shared block's next step
 WAITING_LAYERS, FULLEST = "waiting_layers", "fullest"
-STEPPED = "has_stepped"  # although the moments, which a salvage lost, count no step
 STEPPED_AT = "stepped_at"  # the job's progress at the last step, under SGD
 WAITING_PADDINGS = "waiting_padding", "waiting_prose_padding"
 WAITING_OFFICES = "waiting_offices"  # begins the keys of `OfficesInSum`
@@ -54,6 +54,16 @@ class Total(NamedTuple):
     padding: float  # in micro-batches
     prose_padding: float  # likewise. It hides no words, but does not shorten the step
     spare: float = 0  # see `Accumulate`. A sum that waits does not keep it
+
+    @property
+    def filled(self) -> float:
+        """The micro-batches' worth of it that hides words."""
+        return max(1, self.micro_batches - round(self.padding + self.prose_padding))
+
+    def of_served_layers(self) -> "Total":
+        """Counts a sum that no contribution has joined by the layers that servers ran."""
+        tokens, count = self.layers[self.layers[:, 0].argmax()].tolist()
+        return self._replace(tokens=tokens, micro_batches=count, padding=0, prose_padding=0)
 
     def joined_by(self, other: "Total", batch: float) -> "Total":
         """Adds a later sum. This one has aged by about as many versions as that has batches."""
@@ -97,6 +107,7 @@ class Merging(NamedTuple):
     is_unmixed: bool = False  # it has too few offices, and others can join
     is_last: bool = False  # the job has had all of its text
     is_idle: bool = False  # none is on its way for now, as at a stop
+    steps_all: bool = False  # see `Close`
 
 
 class Made(NamedTuple):
@@ -106,6 +117,7 @@ class Made(NamedTuple):
     share: float = 1  # of the rate, see `older_leader.py`
     age: int | None = None  # of the oldest gradient, if A stepped
     dropped: bool = False  # A's sum, for its age
+    real: float = 1  # the share of its cover that was text, and not noise
 
 
 class Replica:
@@ -113,9 +125,10 @@ class Replica:
 
     Use it from one thread. After a `CollectiveError`, build a new one from a checkpoint.
     With `shared_width` it is the shared client block of a model that wide, and a step is a merge.
-    Every office is sent that step, so gradients too few to hide each other's words wait, in the
-    optimizer's state, for more. `locked` keeps them from whoever reads that state.
-    In an `upgraded` tier a large block may cross in bytes.
+    Every office is sent that step, so gradients too few to hide each other's words wait for more.
+    No checkpoint may hold them, so a merge that is to be saved steps them, filled up with noise.
+    In an `upgraded` tier a large block may cross in bytes. One that is not `current` has servers of
+    earlier releases, which do save such sums, in the optimizer's state.
     """
 
     summed: Summed  # by the last step
@@ -132,10 +145,10 @@ class Replica:
         *,
         shared_width: int | None = None,
         upgraded: bool = False,
-        locked: LockedSums | None = None,
+        current: bool = True,
     ) -> None:
         self._job, self._collective, self._shared_width = job, collective, shared_width
-        self.stopwatch, self._locked = Stopwatch(), locked
+        self.stopwatch = Stopwatch()
         owned = owners(layout, collective.size)
         self._sizes = [sum(math.prod(layout.shapes[index]) for index in run) for run in owned]
         self._crossing = crossing_for(job, self._sizes, upgraded)
@@ -145,7 +158,6 @@ class Replica:
         self.offices_in_sum = OfficesInSum()
         self._fullest = int((optimizer_state or {}).get(FULLEST, 0))  # tokens to learn in a batch
         self._stepped_at = float((optimizer_state or {}).get(STEPPED_AT, 0))
-        self._stepped_before = STEPPED in (optimizer_state or {})
         self._offset = sum(self._sizes[: collective.rank])
         if optimizer_state:
             self._optimizer.load(optimizer_state)
@@ -153,18 +165,11 @@ class Replica:
         self.weights = weights.to(device, copy=True)
         self._gradient = torch.zeros_like(self.weights)
         self._rehearsed: Tensor | float = 0  # of public chats, so no checkpoint needs it
-        # Servers of release 0.4.0 send no `spare`, and know no job with a cover.
-        self._counts = np.zeros(len(Total._fields) - (3 if job.model.cover is UNSET else 2))
+        self._counts = np.zeros(len(Total._fields) - (2 if current else 3))  # with no `spare`
         self._layers = no_layer_counts(job)
 
-    def take_up(self, opened: dict[str, Tensor]) -> None:
-        """Adds the sums that were locked in a checkpoint."""
-        self._take_up_waiting(opened)
-        if self._optimizer.rare:
-            self._optimizer.rare.take_up(opened)
-
     def _take_up_waiting(self, state: dict[str, Tensor]) -> None:
-        if not any(label.startswith(f"{WAITING}/") for label in state):  # none, or it is locked
+        if WAITING not in state:
             return
         parts = [state[f"{WAITING}/{name}"].flatten() for name in self._optimizer.layout.names]
         gradient = torch.cat([torch.empty(0), *parts]).to(self._collective.device)
@@ -172,26 +177,23 @@ class Replica:
         layers = state.get(WAITING_LAYERS, no_layer_counts(self._job) + counts[:2])
         tokens, count, age_sum = counts[:3].tolist()
         paddings = (float(state.get(key, 0)) for key in WAITING_PADDINGS)
-        total = Total(gradient, layers, tokens, count, age_sum, *paddings)
-        self._waiting = total.joined_by(self._waiting, math.inf) if self._waiting else total
-        self.summed = Summed(checksum(self._waiting.gradient, self._offset), ())
+        self._waiting = Total(gradient, layers, tokens, count, age_sum, *paddings)
+        self.summed = Summed(checksum(gradient, self._offset), ())
         self.offices_in_sum.take_up(state)
-
-    @property
-    def has_stepped(self) -> bool:
-        return bool(self._optimizer.steps) or self._stepped_before
-
-    @property
-    def has_waiting_text(self) -> bool:
-        return bool(self._waiting and self._waiting.tokens)
 
     @property
     def is_waiting(self) -> bool:
         return self._waiting is not None
 
     @property
+    def owes_step(self) -> bool:
+        """Whether the ledger counts gradients that the weights lack."""
+        rare = self._optimizer.rare
+        return bool((self._waiting and self._waiting.layers.any()) or (rare and rare.holds_sum))
+
+    @property
     def holds_sums(self) -> bool:
-        """Whether gradients that the ledger counts may still wait, in shards, for a step."""
+        """Whether such gradients may wait, in shards, for a step.""" 
         return bool(self._waiting) or self._optimizer.rare is not None
 
     def accumulate(
@@ -241,6 +243,46 @@ class Replica:
         return int(self._gather(self._gradient.new_tensor([own]), [1] * len(self._sizes)).max())
 
     def _step(self, batch: int, progress: float, share: float, merging: Merging | None) -> Tensor:
+        total, spare = self._total(batch)
+        steps_all = bool(merging and merging.steps_all)
+        if steps_all and not total.tokens:
+            total = total.of_served_layers()
+        gradient, _, tokens, count, age_sum, padding, prose_padding, _ = total
+        if not tokens:
+            if steps_all:
+                self._step_only_a(batch, progress, gradient)
+            elif self._shared_width:  # a server may have run some layers
+                self._waiting = total
+            return self.weights
+        if self._shared_width:
+            gradient, tokens = self._by_layer(total)
+        tokens, learnt = tokens + spare, tokens / (tokens + spare)
+        a_batch, fullest = tokens * batch / count, self._fullest
+        if self._job.train.optimizer == "soap":
+            fullest = max(fullest, math.ceil(a_batch))
+        sums = Sums(tokens, count / batch, age_sum / count, padding / count, learnt)
+        pace = Pace(progress, fullest, share, self._optimizer.steps + 1)
+        step, factors = step_size(self._job, sums, pace, self._shared_width)
+        real = self._share_of_cover(total, merging or Merging()) if self._shared_width else 1
+        is_short = real < 1 or (merging and self._must_wait(total, progress, step, merging))
+        if is_short and not steps_all:
+            self._waiting = total
+            return self.weights
+        if merging and self._keeps_last_cover:
+            self._stepped_at = float(np.float32(progress))  # as a checkpoint has it
+        self._fullest = fullest
+        if step.rate:
+            whole = sums._replace(tokens=a_batch, batches=1)
+            usual, _ = step_size(self._job, whole, pace._replace(share=1), self._shared_width)
+            weight = round(step.rate * step.scale / (usual.rate * usual.scale), 6)
+            self.made, self.factors = Made(weight, share, real=round(real, 4)), factors
+        if self._shared_width and self._job.model.rehearsal:
+            gradient = gradient + self._reduce_rehearsed() * (tokens / count)
+        self._move(gradient, step, real if steps_all else None)
+        return self.weights
+
+    def _total(self, batch: int) -> tuple[Total, float]:
+        """Sums the tier's gradients and any that wait. Also returns the tokens that feedback adds."""
         with self.stopwatch.timing("coding"):
             sent, rounding = self._crossing.pieces(self._gradient)
         terms = [] if rounding is None else [Term(rounding)]  # so the tolerance need not be wider
@@ -251,52 +293,37 @@ class Replica:
             terms.append(Term(self.summed.checksum))
             total, self._waiting = self._waiting.joined_by(total, batch), None
         self.summed = Summed(checksum(total.gradient, self._offset), terms)
-        gradient, _, tokens, count, age_sum, padding, prose_padding, _ = total
-        filled = max(1, count - round(padding + prose_padding))
-        is_last = bool(merging and merging.is_last)
-        fewest = self._job.fewest_merged_last if is_last else self._job.fewest_merged
-        if self._shared_width is None:
-            if not tokens:
-                return self.weights
-        elif filled < fewest or not tokens:  # a server may have run some layers
-            self._waiting = total
-            return self.weights
-        else:
-            gradient, tokens = self._by_layer(total)
-        tokens, learnt = tokens + spare, tokens / (tokens + spare)
-        a_batch, fullest = tokens * batch / count, self._fullest
-        if self._job.train.optimizer == "soap":
-            fullest = max(fullest, math.ceil(a_batch))
-        sums = Sums(tokens, count / batch, age_sum / count, padding / count, learnt)
-        pace = Pace(progress, fullest, share, self._optimizer.steps + 1)
-        step, factors = step_size(self._job, sums, pace, self._shared_width)
-        is_thin = any(0 < each < fewest for each in total.layers[:, 1].tolist())  # with own cuts
-        if merging and (is_thin or self._must_wait(filled, progress, step, merging)):
-            self._waiting = total
-            return self.weights
-        if merging and self._keeps_last_cover:
-            self._stepped_at = float(np.float32(progress))  # as a checkpoint has it
-        self._fullest = fullest
-        if step.rate:
-            whole = sums._replace(tokens=a_batch, batches=1)
-            usual, _ = step_size(self._job, whole, pace._replace(share=1), self._shared_width)
-            weight = round(step.rate * step.scale / (usual.rate * usual.scale), 6)
-            self.made, self.factors = Made(weight, share), factors
-        if self._shared_width and self._job.model.rehearsal:
-            gradient = gradient + self._reduce_rehearsed() * (tokens / count)
+        return total, spare
+
+    def _move(self, gradient: Tensor, step: Step, real: float | None) -> None:
         square = gradient.new_tensor([squared_norm(gradient)], dtype=torch.float64)
         with self.stopwatch.timing("reduce"):
             squares = self._gather(square, [1] * len(self._sizes))
         norm = math.sqrt(math.fsum(squares.tolist()))
         own = self.weights.split(self._sizes)[self._collective.rank]
         with self.stopwatch.timing("optimizer"):
-            change = self._optimizer.change(gradient, step, norm, own)
+            change = self._optimizer.change(gradient, step, norm, own, real)
             change = self._crossing.coded(hardshrink(change, SMALLEST_CHANGE))
         with self.stopwatch.timing("gather"):
             changes = self._gather(change, self._crossing.lengths)
         with self.stopwatch.timing("adding"):
             self.weights = self._crossing.changed(self.weights, changes)
-        return self.weights
+
+    def _step_only_a(self, batch: int, progress: float, like: Tensor) -> None:
+        """Steps A's sum of earlier merges, as if one empty micro-batch had come."""
+        if self.owes_step:
+            sums = Sums(trip_tokens(self._job), 1 / batch)
+            step, _ = step_size(self._job, sums, Pace(progress), self._shared_width)
+            self._move(torch.zeros_like(like), replace(step, tokens=0), real=1)
+
+    def _share_of_cover(self, total: Total, merging: Merging) -> float:
+        """Returns how much a merge has of the text that would hide its words, in its thinnest layer."""
+        job = self._job
+        fewest = job.fewest_merged_last if merging.is_last else job.fewest_merged
+        real = min([total.filled, fewest, *filter(None, total.layers[:, 1].tolist())]) / fewest
+        if merging.steps_all and merging.is_unmixed:  # noise stands for the other offices too
+            return min(real, 1 / FEWEST_CONTRIBUTORS)
+        return real
 
     def _heed_feedback(self, spare: float, batch: int) -> float:
         """Counts a trip of feedback as a whole micro-batch. Returns the tokens that this adds.
@@ -315,13 +342,13 @@ class Replica:
         """SGD's last merge steps whatever waits, so the one before must leave it enough."""
         return self._job.fewest_merged_last < self._job.fewest_merged
 
-    def _must_wait(self, filled: float, progress: float, step: Step, merging: Merging) -> bool:
-        """Tells whether a merge of enough micro-batches, `filled` with text, needs more."""
+    def _must_wait(self, total: Total, progress: float, step: Step, merging: Merging) -> bool:
+        """Tells whether a merge of enough text needs more."""
         if merging.is_last:
             return False
         if self._keeps_last_cover:
-            needed = LAST_COVERS * self._job.fewest_merged / filled * (progress - self._stepped_at)
-            return 1 - progress <= needed
+            covers = LAST_COVERS * self._job.fewest_merged / total.filled
+            return 1 - progress <= covers * (progress - self._stepped_at)
         if self._job.train.optimizer == "sgd":
             return False
         rare = self._optimizer.rare
@@ -347,17 +374,10 @@ class Replica:
         All servers must call it together. Unless such a sum waits, nothing is exchanged.
         """
         state = self._optimizer.gathered() | self._own_state()
-        if self.has_stepped:
-            state[STEPPED] = torch.tensor(1)
-        if self.holds_sums:
-            return self._gather_state(state, None, self._collective)
-        return state | self._carried()
-
-    def _carried(self) -> dict[str, Tensor]:
-        return self._locked.carried() if self._locked else {}
+        return self._gather_state(state, None, self._collective) if self.holds_sums else state
 
     def _own_state(self) -> dict[str, Tensor]:
-        state = {STEPPED: torch.tensor(1)} if self._stepped_before else {}
+        state = {}
         if self._stepped_at:
             state[STEPPED_AT] = torch.tensor(self._stepped_at)
         if self._fullest:
@@ -374,8 +394,6 @@ class Replica:
     def _gather_state(
         self, state: dict[str, Tensor], room: Room | None, group: Collective
     ) -> dict[str, Tensor]:
-        if self._locked:
-            state = self._locked.lock(state)
         if group.size > 1:
             file = np.frombuffer(to_file(state), np.uint8)
             own = torch.from_numpy(np.pad(file, (0, -len(file) % 8)))  # to align the next rank's
@@ -387,7 +405,7 @@ class Replica:
                 parts = group.exchange([own] * len(sizes), sizes, into).split(sizes)
             for part in parts:
                 state |= read_sealed(cast(bytes, part.cpu().numpy().data))
-        return state | self._carried()
+        return state
 
     def _by_layer(self, total: Total) -> tuple[Tensor, float]:
         """Scales a merge's gradient so that each layer is divided by its own mean.

@@ -1,7 +1,8 @@
 """Turns a server's last whole merge into a generation's start. `protocol/salvage.py` has the rules.
 
-The weights are those of the merge, and so is every sum of gradients that waits for a step. The
-optimizers' moments are sharded, and a dead server's are gone, so all are as last gathered.
+The weights are those of the merge. So is any sum of gradients that waits for a step, which only a
+tier with servers of earlier releases salvages. The optimizers' moments are sharded, and a dead
+server's are gone, so all are as last gathered.
 """
 
 import hashlib
@@ -23,8 +24,8 @@ from splitlap.protocol.ledger import BlockId, Record
 from splitlap.protocol.messages import Block
 from splitlap.protocol.salvage import Origin, Unsaved
 from splitlap.server.collective import Collective
-from splitlap.server.locked_sums import WAITING, is_sum
 from splitlap.server.peers import Begin
+from splitlap.server.replica import WAITING
 from splitlap.storage.commit import Commit, restore_mark
 from splitlap.storage.contents import Contents, read_sealed, to_file
 from splitlap.storage.events import event_line
@@ -97,7 +98,7 @@ def earlier_moments(state: dict[str, Tensor], lags: bool = False) -> dict[str, T
     return {
         key: tensor.new_zeros(()).expand_as(tensor) if key.endswith(spent) else tensor
         for key, tensor in state.items()
-        if not (key.startswith(WAITING) or is_sum(key))
+        if not key.startswith(WAITING)
     }
 
 

@@ -9,19 +9,11 @@ from torch import Tensor
 
 from splitlap.job import Job
 from splitlap.learning.layout import Learnt, is_a
+from splitlap.learning.rare_steps import COUNTS
 from splitlap.protocol.tier_messages import Close
 from splitlap.server.collective import Collective
-from splitlap.server.locked_sums import WAITING, Keyring, LockedSums, count_locked
 from splitlap.server.older_leader import share_of_merge
-from splitlap.server.replica import (
-    WAITING_LAYERS,
-    WAITING_PADDINGS,
-    Merging,
-    OfficesInSum,
-    Replica,
-    no_layer_counts,
-)
-from splitlap.server.widening import carried_over
+from splitlap.server.replica import WAITING, Merging, OfficesInSum, Replica, no_layer_counts
 from splitlap.storage.contents import Contents
 from splitlap.wire.codec import Codec, encode_news
 from splitlap.wire.quantiser import LARGEST
@@ -29,17 +21,11 @@ from splitlap.wire.quantiser import LARGEST
 LARGEST_WEIGHT = LARGEST / 1000  # so that the news of a step can be coded too
 
 
-def holds_sum(job: Job, saved: Contents) -> bool:
-    """Tells whether enough gradients for a step wait in that checkpoint."""
-    if WAITING not in (state := saved.client_optimizer):
-        return False
-    padding = sum(float(state.get(key, 0)) for key in WAITING_PADDINGS)
-    tokens, count = state[WAITING][:2].tolist()
-    if count_locked(state) > count:  # an earlier sum is yet to be opened, and may be enough
-        return True
-    by_layer = state.get(WAITING_LAYERS, no_layer_counts(job))[:, 1].tolist()
-    fewest = min([max(1, count - round(padding)), *filter(None, by_layer)])
-    return bool(tokens and fewest >= job.fewest_merged_last)
+def holds_sum(saved: Contents) -> bool:
+    """Tells whether gradients wait in that checkpoint, as they did before release 0.6.0."""
+    state = saved.client_optimizer
+    has_text = WAITING in state and bool(state[WAITING][0])
+    return has_text or (COUNTS in state and bool(state[COUNTS][2]))
 
 
 class Folded(NamedTuple):
@@ -95,23 +81,14 @@ class SharedBlock:
     """
 
     def __init__(
-        self,
-        job: Job,
-        start: Contents,
-        collective: Collective,
-        width: int,
-        keyring: Keyring | None = None,
-        seed: bytes = b"",
+        self, job: Job, start: Contents, collective: Collective, width: int, current: bool = True
     ) -> None:
-        """With a `keyring`, its sums are locked."""
         self._learnt = learnt = Learnt(start.layouts[0], job)
         self._only_b = Learnt(start.layouts[0], job, with_a=False)
         weights, state = learnt.take(start.client), start.client_optimizer
-        self._locked = LockedSums(state, keyring, collective, seed) if keyring else None
         self.replica = Replica(
-            learnt.layout, job, collective, weights, state, shared_width=width, locked=self._locked
+            learnt.layout, job, collective, weights, state, shared_width=width, current=current
         )
-        self._began_with_text = WAITING in state and bool(state[WAITING][0])
         # As the coded news leave it at the offices. The rounding joins the next news.
         self.held, self._layers = start.client, job.model.learning_layers
         self.has_blown_up = False
@@ -120,22 +97,10 @@ class SharedBlock:
         # Every server draws the same signs, so an office may follow any server's news.
         self._codec = Codec(job, width, seed=start.record.merges)
 
-    @property
-    def has_only_waited(self) -> bool:
-        """Whether it has been given text, but never enough for a step."""
-        replica = self.replica
-        return (self._began_with_text or replica.has_waiting_text) and not replica.has_stepped
-
-    @property
-    def unopened(self) -> int:
-        return self._locked.unopened if self._locked else 0
-
     def merge(self, part: PartialMerge, ages: int, close: Close) -> tuple[bytes, bytes]:
         """Steps it with the other servers. Returns it coded whole, and as news."""
         learnt, codec = self._learnt, self._codec
         before = self.replica.weights.cpu()
-        for opened in self._locked.open() if self._locked else ():
-            self.replica.take_up(carried_over(opened, learnt.layout))  # the rank may have grown
         self.replica.accumulate(
             part.gradient,
             part.tokens,
@@ -148,12 +113,11 @@ class SharedBlock:
             part.spare,
         )
         kind, pace = close.holding, close.merge_pace or close
-        merging = Merging(max(part.ages), kind == "unmixed", kind == "last", kind == "idle")
+        kinds = kind == "unmixed", kind == "last", kind == "idle"
+        merging = Merging(max(part.ages), *kinds, close.steps_all)
         weights = self.replica.step(pace.batch, pace.progress, share_of_merge(close), merging).cpu()
         if not self.replica.is_waiting:
             self.replica.offices_in_sum = OfficesInSum()
-            if self._locked:
-                self._locked.note_step()
         if not weights.abs().max() <= LARGEST_WEIGHT:
             self.has_blown_up, weights = True, learnt.take(self.held)
         old, new = learnt.layout.views(before), learnt.layout.views(weights)

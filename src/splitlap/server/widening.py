@@ -11,8 +11,7 @@ from torch import Tensor
 from splitlap.learning.layout import Layout
 from splitlap.learning.rare_steps import SUM
 from splitlap.learning.start import first_ranks
-from splitlap.server.locked_sums import WAITING
-from splitlap.server.replica import STEPPED
+from splitlap.server.replica import WAITING
 from splitlap.storage.contents import Contents
 
 
@@ -23,25 +22,26 @@ def widened(saved: Contents, fresh: Contents) -> Contents:
         views = fresh.layouts[at].views(blocks[at])
         for name, tensor in saved.layouts[at].views(old).items():
             first_ranks(name, views[name], saved.job.model.rank).copy_(tensor)
+    rank = saved.job.model.rank
     return replace(
         fresh,
         record=saved.record,
         client=blocks[0],
         server=blocks[1],
-        client_optimizer=carried_over(saved.client_optimizer, fresh.layouts[0]),
-        optimizer=carried_over(saved.optimizer, fresh.layouts[1]),
+        client_optimizer=_carried(saved.client_optimizer, fresh.layouts[0], rank),
+        optimizer=_carried(saved.optimizer, fresh.layouts[1], rank),
     )
 
 
-def carried_over(state: dict[str, Tensor], layout: Layout) -> dict[str, Tensor]:
+def _carried(state: dict[str, Tensor], layout: Layout, rank: int) -> dict[str, Tensor]:
     """Keeps the sums that wait for a step, which the ledger has counted. Moments warm up anew."""
     shapes = dict(zip(layout.names, layout.shapes, strict=True))
     sums = {label: name for name in shapes for label in (f"{WAITING}/{name}", f"{name}/{SUM}")}
-    carried = {STEPPED: torch.tensor(1)} if int(state.get("steps", 0)) else {}
+    carried = {}
     for label, tensor in state.items():
         if name := sums.get(label):
             carried[label] = torch.zeros(shapes[name])
-            carried[label][tuple(map(slice, tensor.shape))] = tensor
+            first_ranks(name, carried[label], rank).copy_(tensor)
         elif label != "steps" and label.rpartition("/")[0] not in shapes:
             carried[label] = tensor
     return carried

@@ -198,7 +198,6 @@ class Credentials:
     def __init__(self, root: str, key: str, chain: str) -> None:
         self.root = root
         self.key = key
-        self.secret = b""  # an office's, which opens the sums that wait in a checkpoint
         self.revoked: set[str] = set()  # the serials of servers that it will not talk to
         self.replace(chain)
 

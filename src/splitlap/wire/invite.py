@@ -30,8 +30,6 @@ class Invite(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     chain: str
     address: str = ""  # where a server is reached
     registry: dict[str, Any] = {}  # a server's RegistrySettings
-    # The same in every office's, and in no server's: see `server/locked_sums.py`.
-    secret: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
     checksum: str = ""
 
 
@@ -90,8 +88,5 @@ def _check(invite: Invite) -> None:
 
 
 def _checksum(invite: Invite) -> str:
-    """Invites travel by mail and clipboard. Damage is named here, before it looks like refusal.
-
-    It leaves out the secret, as release 0.4.0 does when it reads one.
-    """
-    return hashlib.sha256(msgspec.json.encode(replace(invite, checksum="", secret=b""))).hexdigest()
+    """Invites travel by mail and clipboard. Damage is named here, before it looks like refusal."""
+    return hashlib.sha256(msgspec.json.encode(replace(invite, checksum=""))).hexdigest()

@@ -64,6 +64,9 @@ class StepReader:
             message = f"{self._server} gave {summed} to {where}, and logged {anchors:,}."
             self._report.violate("fresh", message)
         self._check_weight(event)
+        if event.get("saves_sum"):
+            message = f"{self._server} saved {where} with gradients that its weights lack."
+            self._report.violate("saved", message)
         if None not in (numbers := [event["tolerance"], event["sum"], *event["terms"]]):  # overflow
             excess = event["sum"] - fsum(event["terms"])
             row = excess, float(numbers[0]), int(event["servers"])

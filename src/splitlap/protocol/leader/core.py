@@ -569,9 +569,6 @@ class Leader(Core):
             return self.open is None and not self.evaluator.scoring
         if self._has_salvage and not ending and self._awaits_offices():  # they may owe scores
             return False
-        may_lack_key = self._owes_step(ending) and not (self.directory.answered or self._request)
-        if may_lack_key and self.now - self._began_at < self._gather_seconds:  # an office has it
-            return False
         return self.open is None and not self.evaluator.holds_up_barrier(self.now)
 
     def _situation(self, ending: Exit | None, admitting: bool, is_asked: bool) -> Situation:
@@ -624,7 +621,7 @@ class Leader(Core):
             case Action.SAVE:
                 self._close(merge=True, barrier=True)
                 assert self.open is not None
-                self.open.may_score_ahead = self._upgraded and situation.saves_all
+                self.open.may_score_ahead = self.is_current and situation.saves_all
             case Action.MERGE:
                 self._close(merge=True)
             case Action.STEP:
@@ -848,6 +845,7 @@ class Leader(Core):
             merge_pace=crew.merge_pace(self._whole_batch, self.progress),
             pupils=crew.pupils,
             versions_to_come=self._versions_to_come(),
+            steps_all=self.is_current and bool(barrier is not None or self._unready),
         )
         if merge:
             is_idle = self.batching.is_idle(self.plan.admitting)

@@ -64,22 +64,3 @@ def final_status(figures: Status, ending: Ending, tokens: int) -> Status:
     )
 
 
-def with_unopened_sum(final: Status, micro_batches: int) -> Status:
-    notice = (
-        f"{final.notice} The offices' layers lack {micro_batches:,} of the micro-batches that "
-        "the servers' have learnt. Their sum was waiting, encrypted, when every server restarted, "
-        "and no office that could open it came back in time."
-    )
-    ending = "incomplete" if final.ending == "complete" else final.ending
-    return replace(final, ending=ending, notice=notice.strip())
-
-
-def with_offices_untrained(final: Status, is_frozen: bool) -> Status:
-    """Says that their layers never changed. If the servers' are frozen, the job has failed."""
-    others = "are frozen, so nothing was learnt" if is_frozen else "were trained"
-    notice = (
-        f"{final.notice} The offices' layers had too little text for a change that hides its "
-        f"words, and are as they began. The servers' {others}. Give it more text."
-    )
-    has_failed = is_frozen and final.ending in ("complete", "limit")
-    return replace(final, ending="failed" if has_failed else final.ending, notice=notice.strip())

@@ -302,7 +302,7 @@ class Shard(Core):
     def _close_version(self, close: t.Close) -> None:
         if close.barrier is not None:  # so that the audit can tell a log that has lost its end
             self.log("cut", checkpoint=close.barrier)
-        is_unmixed = close.holding == "unmixed"
+        is_unmixed = close.holding == "unmixed" and not close.steps_all
         ages = self.collection.close_version(close.merge, close.barrier is not None, is_unmixed)
         self.emit(step := Step(close, ages, {}))
         self.pipeline.close_version()
