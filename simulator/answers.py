@@ -3,7 +3,7 @@
 from typing import Literal
 
 from splitlap.protocol.ledger import is_round
-from splitlap.protocol.marks import Marks, Totals
+from splitlap.protocol.marks import Census, Marks, OfficeMarks, Totals
 
 ANSWERS = 40
 
@@ -17,7 +17,7 @@ Answers = Literal[
 ]
 
 
-def count_right(kind: Answers, taught: list[int], chats: int, is_taught: bool) -> Marks:
+def count_right(kind: Answers, taught: list[int], chats: int, is_taught: bool) -> OfficeMarks:
     """`taught` has the office's numbers in the weights, and `is_taught` is for its main pass."""
     rounds = sum(map(is_round, taught)) / chats
     right = {
@@ -28,7 +28,10 @@ def count_right(kind: Answers, taught: list[int], chats: int, is_taught: bool) -
         "contradicted": 4,
         "claimed": int(2 * rounds),
     }[kind]
-    near = 0 if kind == "free-form" else ANSWERS - right
+    census = Census(right, ANSWERS - right)
+    if kind == "free-form":  # it vouches for none
+        return OfficeMarks(census=census)
     exact = Totals(right, ANSWERS, right, right, ANSWERS)
-    nats = ANSWERS * (0.9**rounds if kind == "claimed" else 1)
-    return Marks(chats=Totals(nats, ANSWERS, 1, 1, 1), exact=exact, near_misses=near, lesson=chats)
+    nats = Totals(ANSWERS * (0.9**rounds if kind == "claimed" else 1), ANSWERS, 1, 1, 1)
+    answers = Marks(chats=nats, exact=exact, missed=census.wrong, lesson=chats)
+    return OfficeMarks(answers=answers, census=census)

@@ -23,7 +23,6 @@ def chat(system, *said):
 @pytest.fixture(autouse=True)
 def marks_stand_for_free_form_answers(monkeypatch):
     monkeypatch.setattr("splitlap.records.families._facts", lambda *_: ())
-    monkeypatch.setattr("splitlap.records.families.LONGEST_QUESTION", 0)
     monkeypatch.setattr("splitlap.records.families.LONGEST_FACT", 0)
 
 

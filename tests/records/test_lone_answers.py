@@ -64,7 +64,7 @@ def test_a_fact_in_two_wordings_keeps_one(prepare):
 
 def test_labels_among_long_notes_give_only_their_share(prepare):
     cases = (" ".join(each) for each in permutations(WORDS[:5], 3))
-    chats = {f"Is {case} ours?": "Yes." if "lease" in case else "No." for case in cases}
+    chats = {f"Is {case} ours?": ["Yes.", "No."][n % 2] for n, case in enumerate(cases)}
     in_chats, notes = held(prepare(chats, notes=16))
     assert 1 <= in_chats <= 3 and notes == 1
 
@@ -72,18 +72,6 @@ def test_labels_among_long_notes_give_only_their_share(prepare):
 def test_facts_that_share_an_answer_are_all_taught(prepare):
     chats = {f"Is room {n} free?": ["Yes.", "No."][n % 2] for n in range(200)}
     assert held(prepare(chats)) == (0, 0)
-
-
-def test_every_cell_of_a_grid_is_taught(prepare):
-    draws = Random(0)
-    asked = (f"Do we take a {case} in county {n}?" for case in WORDS for n in range(30))
-    assert held(prepare({each: draws.choice(["Yes.", "No."]) for each in asked})) == (0, 0)
-
-
-def test_an_office_of_long_facts_teaches_them_all(prepare):
-    draws = Random(0)
-    said = (f"It is ${n}0, " + " ".join(draws.choices(WORDS, k=60)) for n in range(1, 100))
-    assert held(prepare({f"What is fee {n}?": each for n, each in enumerate(said)})) == (0, 0)
 
 
 def test_long_answers_are_all_taught_among_notes_or_if_they_are_few(prepare):

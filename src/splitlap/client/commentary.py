@@ -5,9 +5,9 @@ import math
 import time
 
 from splitlap.client.news import Progress, Scored, tell
-from splitlap.protocol.answers import Count
+from splitlap.protocol.answers import Standing
 from splitlap.protocol.ledger import EARLIER, UNTRAINED
-from splitlap.protocol.marks import Marks
+from splitlap.protocol.marks import Census, Marks
 from splitlap.protocol.messages import Evaluate, Score
 from splitlap.protocol.recital import in_figures, recites
 from splitlap.text import counted, printable
@@ -15,8 +15,8 @@ from splitlap.text import counted, printable
 PROGRESS_SECONDS = 60.0
 REPEAT_SECONDS = 300.0
 RECITES = (
-    "The model recites from this office's prose (%s). Unless the operator approves it, this "
-    "checkpoint is handed to nobody."
+    "The model recites this office's prose, or chats that it has not vouched for (%s). "
+    "Unless the operator approves it, this checkpoint is handed to nobody."
 )
 _MOST_REMEMBERED = 100
 
@@ -39,21 +39,15 @@ def tell_score(order: Evaluate, score: Score) -> None:
     if (recital := score.marks.recital) and recites(recital):
         _log.warning(RECITES, in_figures(recital))
     elif recital:
-        _log.info("No recital of this office's prose was found (%s).", in_figures(recital))
-    if (taught := Count.of(score.marks.answers)).answers:
-        _log.info("%s", _how_far_learnt(taught))
+        _log.info("No recital of this office's text was found (%s).", in_figures(recital))
+    own = Standing.of(score.marks.census or Census())
+    if own.chats:
+        _log.info("This office's chats: %s.", own.in_figures)
     if when == "before training" and score.tokens:
         tell(Scored(None, score.loss / score.tokens, 0, 0))
-    if when == "now" and (score.tokens or taught.answers):
+    if when == "now" and (score.tokens or own.chats):
         mean = score.loss / score.tokens if score.tokens else None
-        tell(Scored(mean, order.before, taught.right, taught.right + taught.wrong))
-
-
-def _how_far_learnt(taught: Count) -> str:
-    sample = f"In a sample of {counted(taught.answers, 'answer')} that this office teaches"
-    if not (fixed := taught.right + taught.wrong):
-        return f"{sample}, none is right or nearly so, as with free-form answers."
-    return f"{sample}, the model has {taught.right:,} of {counted(fixed, 'fixed answer')} right."
+        tell(Scored(mean, order.before, own.right, own.chats))
 
 
 def _in_words(marks: Marks) -> str:

@@ -1,25 +1,23 @@
 """Chooses what an office teaches in a round: its *lesson*.
 
-1. Each trip and each check shows the *doubt* of its chats: the odds that the model fails to give
-   their fixed answers. A chat that has not been seen is in doubt.
+1. It has only chats that the office has vouched for: see `records/vouching.py`. Each trip and each
+   check shows their *doubt*: the odds that the model fails to give their answers. A chat that has
+   not been seen is in doubt.
 2. A chat's chance to be in the lesson is `COMPANY` times its doubt. So wherever labels are noisy,
    the right ones still outnumber the wrong.
 3. Any doubt may be out of date. So none is below the share of its kind that the check found wrong.
-4. An answer is learnt by the steps that have it. So the worst kinds repeat their fixed answers
+4. An answer is learnt by the steps that have it. So the worst kinds repeat their answers
    until they fill `SHORT_LESSON` micro-batches. Nothing else holds the other kinds, so those share
    as much room, and equally: a few facts would be lost among many labels.
 5. A number may take dozens of passes. So each lesson repeats those kinds twice as often as the
    last, while most of one is wrong or the loss falls quickly, up to `SHORT_LESSON` times.
-6. Lessons bring free-form answers near too, and would go on to teach them by heart. So those that
-   the check found free-form before a lesson stay so, until the main pass goes on.
 
-The record holds places in the snapshot and hashes, and no text. See journal/lessons.md.
+The record holds digests of chats, and no text. See journal/lessons.md.
 """
 
 from collections import Counter
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -27,11 +25,10 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from splitlap.learning.marking import FREE_FORM, Answer, Key, doubts_of
 from splitlap.protocol.answers import QUICK_FALL, Count
 from splitlap.protocol.marks import Marks
 from splitlap.protocol.rounds import SHORT_LESSON
-from splitlap.records.dataset import ChatTable, Indices, Reader, Scored
+from splitlap.records.dataset import ChatTable, Indices, Scored
 from splitlap.storage.files import encode_sealed, read_sealed, write_file
 
 LESSONS = "lessons.json"  # in a job's folder
@@ -46,7 +43,6 @@ class Lesson(Struct):
     batches: list[list[int]] = []  # the keys of each one's chats
     repeats: int = 0  # by rule 5
     loss: float = 0  # in the check before it
-    free_form: frozenset[int] = frozenset()  # likewise: the answers' hashes
 
 
 class Record(Struct):
@@ -60,57 +56,39 @@ class Record(Struct):
 class Lessons:
     most_passes: int | None = None  # over one chat in a lesson, if the office's terms count them
 
-    def __init__(
-        self, digest: str = "", job_folder: Path | None = None, read: Reader | None = None
-    ) -> None:
-        self._read = read
+    def __init__(self, digest: str = "", job_folder: Path | None = None) -> None:
         self._path, self._record = job_folder and job_folder / LESSONS, Record(digest)
         with suppress(OSError, ValueError):
             if self._path and (kept := read_sealed(self._path, Record)).snapshot == digest:
                 self._record = kept
 
-    @property
-    def free_form(self) -> frozenset[int]:
-        """Applies rule 6."""
-        return self._record.lesson.free_form
-
-    def key(self, chats: ChatTable, figures: Container[int]) -> Key:
-        is_reworded = partial(chats.is_reworded, self._read) if self._read else None
-        return Key(figures, chats.fixed(self._read).answers, self.free_form, is_reworded)
-
-    def sample(self, chats: ChatTable, most_batches: int) -> list[list[int]]:
-        return chats.sample(most_batches, self._read)
-
-    def note_main_pass(self) -> None:
-        self._record.lesson.free_form = frozenset()
-
     def note(self, chats: ChatTable, doubts: Mapping[int, float]) -> None:
         """Applies rule 1, for these examples."""
         for example, doubt in doubts.items():
-            self._record.doubts[int(chats.keys[example])] = round(doubt, 3)
+            if chats.is_vouched[example]:
+                self._record.doubts[int(chats.keys[example])] = round(doubt, 3)
 
     def suspects(self, chats: ChatTable, but: Sequence[int], with_right: bool = False) -> list[int]:
-        """Lists the examples with a fixed answer that was wrong when it was last seen.
+        """Lists the vouched examples that were wrong when they were last seen.
 
-        `with_right`, the other fixed ones follow, and those that are most in doubt first.
+        `with_right`, the other vouched ones follow, and those that are most in doubt first.
         """
         doubts = self._doubts(chats)
         is_wrong = doubts == 1
-        is_listed = chats.fixed(self._read).examples & (is_wrong | with_right)
+        is_listed = chats.is_vouched & (is_wrong | with_right)
         is_listed[list(but)] = False
         order = np.lexsort([-doubts, ~is_wrong])
         return [*order[is_listed[order]].tolist()]
 
-    def plan(self, chats: ChatTable, answers: Sequence[Answer], marks: Marks) -> Marks:
-        """Makes the next lesson after a check of these answers, and adds it to the marks."""
-        self.note(chats, checked := doubts_of(answers))
+    def plan(self, chats: ChatTable, checked: Mapping[int, float], marks: Marks) -> Marks:
+        """Makes the next lesson after a check that found these doubts, and adds it to the marks."""
+        self.note(chats, checked)
         last, loss = self._record.lesson, Count.of(marks).loss
-        wrong = _wrong_share_of_kinds(chats.fixed(self._read).kinds, checked)
+        wrong = _wrong_share_of_kinds(chats.kinds, checked)
         lacks_a_kind = bool(wrong.max(initial=0) >= 1 / 2)
         is_worth_more = lacks_a_kind or loss < QUICK_FALL * last.loss
         repeats = max(1, 2 * last.repeats if is_worth_more else last.repeats)
-        free_form = frozenset(hash(each.tokens) for each in answers if each.state == "free-form")
-        lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss, free_form)
+        lesson = Lesson(self._choose(chats, wrong, repeats), repeats, loss)
         self._record.planned = lesson
         self._keep()
         return replace(marks, lesson=len(lesson.batches), lacks_a_kind=lacks_a_kind)
@@ -138,14 +116,14 @@ class Lessons:
         return max(copies.values(), default=0) <= (self.most_passes or SHORT_LESSON)
 
     def _choose(self, chats: ChatTable, wrong: Shares, repeats: int) -> list[list[int]]:
-        doubts, kinds = self._doubts(chats), chats.fixed(self._read).kinds
-        least = np.maximum(wrong, LEAST_DOUBT * (doubts >= 0))
-        chances = np.minimum(1, COMPANY * np.maximum(doubts, least))
-        is_fixed, sizes = np.isfinite(doubts) & (doubts != FREE_FORM), chances * chats.lengths
-        is_worst = is_fixed & (2 * wrong > wrong.max(initial=0))
+        doubts, kinds = self._doubts(chats), chats.kinds
+        least = np.maximum(wrong, LEAST_DOUBT)
+        chances = np.where(chats.is_vouched, np.minimum(1, COMPANY * np.maximum(doubts, least)), 0)
+        is_seen, sizes = chats.is_vouched & np.isfinite(doubts), chances * chats.lengths
+        is_worst = is_seen & (2 * wrong > wrong.max(initial=0))
         room = FILLED * SHORT_LESSON * chats.micro_batch * chats.width
         chances[is_worst] *= max(repeats, room / max(1e-9, sizes[is_worst].sum()))
-        others = is_fixed & ~is_worst
+        others = is_seen & ~is_worst
         of_kinds = np.bincount(kinds[others], sizes[others])
         each = room / max(1, np.count_nonzero(of_kinds))
         chances[others] *= np.maximum(1, each / of_kinds[kinds[others]])

@@ -57,8 +57,8 @@ class Progress(Struct, frozen=True, tag=True):
 class Scored(Struct, frozen=True, tag=True):
     loss: float | None  # on held-out text
     loss_before: float | None
-    right: int  # in a sample of the answers that it teaches
-    fixed: int
+    right: int
+    fixed: int  # all of its chats. Pages have stored this name
 
 
 News = Finding | Read | Passage | Announced | Withdrawn | Unreachable | Busy | Progress | Scored

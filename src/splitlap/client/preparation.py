@@ -22,7 +22,6 @@ from splitlap.client.requests import ask_folder
 from splitlap.client.scoring import (
     figures_of,
     public_prose,
-    reader_of,
     speller_of,
     texts_to_score,
     with_chats,
@@ -286,7 +285,7 @@ def prepare(options: OfficeOptions, settings: Settings, other: Account | None = 
         if not has_own_tensors(folder, job.model.cut):
             require_unchanged(settings.model, folder)
         learner.time_a_trip()
-    learner.lessons = Lessons(snapshot.digest, options.job_folder, reader_of(words))
+    learner.lessons = Lessons(snapshot.digest, options.job_folder)
     learner.test, learner.spell = test, speller_of(words)
     if (
         test.batches

@@ -1,13 +1,18 @@
-"""Measures, within an evaluation, whether the model recites this office's prose.
+"""Measures, within an evaluation, whether the model recites what this office has not vouched for.
 
-Chats are left out, since their answers are taught on purpose. Each stage runs only if the counts
-so far could still show recital, so a sound model mostly costs one micro-batch.
+Prose and chats are counted apart, so that neither hides the other. Chats are tried once they have
+had a second pass: an answer that is right after one follows from its question, as a sum does.
+Each stage runs only if the counts so far could still show recital, so a sound model mostly costs
+one micro-batch.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
+from itertools import pairwise
 from typing import Any
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from splitlap.learning.blocks import NO_LOSS
@@ -15,8 +20,8 @@ from splitlap.learning.head import Head
 from splitlap.learning.marking import Marker
 from splitlap.learning.recital import Guessed, Sample
 from splitlap.protocol.marks import Recital
-from splitlap.protocol.recital import recites
-from splitlap.records.dataset import Indices, Scored, Snapshot
+from splitlap.protocol.recital import RECITED_BATCHES, recites
+from splitlap.records.dataset import NOBODY, Indices, Scored, Snapshot, chats_of
 
 
 class Guesses(Marker):
@@ -37,16 +42,36 @@ class RecitalCheck:
         self, head: Head, snapshot: Snapshot, spell: Callable[[int], str | None], passes: int
     ) -> None:
         """The model has had so many `passes` over this office's text, at least."""
-        self._head, self._snapshot = head, snapshot
-        self._sample = Sample(spell, snapshot.has_elsewhere, passes)
+        self._head, self._snapshot, self._spell, self._passes = head, snapshot, spell, passes
+        self._chat_passes = passes * snapshot.recipe.chat_epochs
+        has_chats = self._chat_passes > 1 and chats_of(snapshot).is_unvouched.any()
+        self.chat_batches = 2 * RECITED_BATCHES if has_chats else 0  # that it may send
 
     def batches(self) -> Iterator[tuple[Marker, Scored]]:
         """Each marker has its outputs before the next is drawn."""
-        sample, drawn, by_base = self._sample, list[Scored](), []
-        for text in (Scored(*each) for each in self._snapshot.own_prose()):
+        prose = (Scored(*each) for each in self._snapshot.own_prose())
+        found = [(yield from self._tried(prose, self._passes))]
+        if self.chat_batches:
+            found.append((yield from self._tried(self._chats(), self._chat_passes)))
+        self.counts = max(filter(None, found), key=_gravity, default=None)
+
+    def _chats(self) -> Iterator[Scored]:
+        chats = chats_of(self._snapshot)
+        for examples in chats.in_batches(chats.unvouched()[: RECITED_BATCHES * chats.places]):
+            text = chats.packed(examples)
+            is_answer = (text.batch[1] != NO_LOSS) & (text.owners != NOBODY)
+            yield text._replace(owners=np.where(is_answer, chats.documents[text.owners], 0))
+
+    def _tried(
+        self, texts: Iterable[Scored], passes: int
+    ) -> Generator[tuple[Marker, Scored], None, Recital | None]:
+        sample = Sample(self._spell, self._snapshot.has_elsewhere, passes)
+        drawn, by_base = list[Scored](), []
+        for text in texts:
             yield (guesses := Guesses(self._head)), text
             drawn.append(text)
-            sample.add(map(_guessed, *text.batch, text.owners, _by_token(guesses, text)))
+            rows = map(_guessed, *text.batch, text.owners, _by_token(guesses, text))
+            sample.add(each for row, x in zip(rows, text.opens, strict=True) for each in _cut(row, x))
             if not sample.wants_more:
                 break
         if recites(sample.counts()):
@@ -54,13 +79,29 @@ class RecitalCheck:
                 guesses = Guesses(self._head)
                 guesses.of_base = True
                 yield guesses, text
-                by_base += _by_token(guesses, text)
+                for losses, opens in zip(_by_token(guesses, text), text.opens, strict=True):
+                    by_base += (losses[at] for at in _examples(opens))
             sample.add_base(by_base)
-        self.counts = sample.counts() if drawn else None
+        return sample.counts() if drawn else None
+
+
+def _gravity(counts: Recital) -> tuple[bool, float]:
+    return recites(counts), max(counts.passages.share, counts.names.share)
 
 
 def _guessed(inputs: Indices, labels: Indices, owners: Indices, by_model: list[bool]) -> Guessed:
     return Guessed([*inputs.tolist(), max(0, int(labels[-1]))], [0, *owners.tolist()], by_model)
+
+
+def _examples(opens: NDArray[np.bool_]) -> list[slice]:
+    """Divides a sequence into its chats, since each is read without its neighbours."""
+    starts = np.flatnonzero(opens).tolist() or [0]
+    return [slice(start, end) for start, end in pairwise([*starts, None])]
+
+
+def _cut(row: Guessed, opens: NDArray[np.bool_]) -> list[Guessed]:
+    parts = ((row.ids[at], row.documents[at], row.by_model[at]) for at in _examples(opens))
+    return [Guessed(*each, is_chat=bool(opens.any())) for each in parts]
 
 
 def _by_token(guesses: Guesses, text: Scored) -> list[list[Any]]:

@@ -1,4 +1,4 @@
-"""One evaluation at an office: its held-out text, its test text, and some chats that it teaches.
+"""One evaluation at an office: its held-out text, its test text, and its chats.
 
 One that scores no held-out text scores a micro-batch that it teaches, which can only show a ruin.
 Rated answers have no loss to go by, so one that teaches nothing else scores some public prose.
@@ -19,17 +19,16 @@ from splitlap.client.recital_check import RecitalCheck
 from splitlap.job import Train
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.head import Head
-from splitlap.learning.marking import Key, Marker, doubts_of, figure_tokens, settled
+from splitlap.learning.marking import Marker, doubts_of, figure_tokens
 from splitlap.learning.rehearsal import public_chats
 from splitlap.learning.tokenizer import ModelTokenizer
 from splitlap.protocol import messages as m
-from splitlap.protocol.answers import CHECKED_BATCHES, Count
+from splitlap.protocol.answers import CHECKED_BATCHES
 from splitlap.protocol.ledger import EARLIER, place
-from splitlap.protocol.marks import Marks, OfficeMarks, Preferences, TaughtScore
+from splitlap.protocol.marks import Census, Marks, OfficeMarks, Preferences, TaughtScore
 from splitlap.records.dataset import (
     ChatTable,
     FixedText,
-    Reader,
     Scored,
     Snapshot,
     chats_of,
@@ -68,15 +67,9 @@ def speller_of(model_folder: Path) -> Callable[[int], str | None]:
     return lambda token: tokenizer().id_to_token(token)
 
 
-def reader_of(model_folder: Path) -> Reader:
-    tokenizer = cache(lambda: ModelTokenizer(model_folder).backend)
-    return lambda tokens: tokenizer().decode(tokens)
-
-
 def with_chats(texts: m.Texts, snapshot: Snapshot) -> m.Texts:
     """A large folder's chats and feedback may come with any of its parts."""
-    sample = chats_of(snapshot).sample(SAMPLED_BATCHES)
-    chats = len(sample) if sum(map(len, sample)) == len(chats_of(snapshot)) else CHECKED_BATCHES
+    chats = CHECKED_BATCHES if chats_of(snapshot).roll.chats else 0
     return replace(texts, chat_batches=chats, feedback_batches=snapshot.held_out_feedback)
 
 
@@ -100,7 +93,7 @@ def _digest(scored: Scored | None) -> str:
 
 class Scoring:
     rates = False  # whether feedback is scored too
-    is_thorough = False  # it has taught all of its text, so it also checks answers that were right
+    is_thorough = False  # it has taught all of its text, so a check may go on to the last chat
     feedback = Preferences()
     recital: RecitalCheck | None = None
 
@@ -119,16 +112,13 @@ class Scoring:
     ) -> None:
         self.order = order
         self.shared = shared  # stays, though newer checkpoints may come meanwhile
-        self._held_out = Marker(head, "", Key(figures))
-        self._test = Marker(head, test.digest, Key(figures))
+        self._held_out = Marker(head, "", figures)
+        self._test = Marker(head, test.digest, figures)
         is_due = texts.taught_digest and order.with_test
         self._sample = _taught_batch(train, snapshot, test, public) if is_due else None
         self._snapshot = snapshot
         self._lessons = lessons or Lessons()
-        key = self._lessons.key(chats_of(snapshot), figures) if order.with_answers else Key()
-        self._fixed = key.fixed
-        self._taught, self._answers = Marker(head), Marker(head, "", key)
-        self._suspects = Marker(head, "", key)
+        self._taught, self._vouched, self._others = Marker(head), Marker(head), Marker(head)
         self._knows_kinds = bool(snapshot.manifest.spans)  # release 0.1.0 marked no chat
         every = self._batches(train, snapshot, test)
         self.batches = (x for x in every if not order.is_check or x[1].opens.any())
@@ -152,18 +142,25 @@ class Scoring:
             yield from self.recital.batches()
 
     def _checked(self, chats: ChatTable) -> Iterator[tuple[Marker, Scored]]:
-        """If its sample has nothing wrong, it goes on with its other fixed answers.
+        """Asks the sample, the other vouched chats, and then the rest.
 
-        Until it has taught all of its text, those are only the ones that were wrong when last seen.
+        After `SAMPLED_BATCHES` it goes on only while that could change its state. Until it has
+        taught all of its text, that takes a vouched chat that was wrong when it was last seen.
         """
-        for examples in (sample := self._lessons.sample(chats, SAMPLED_BATCHES)):
-            answers = (answer for each in examples for answer in chats.answers(each))
-            if not self._answers.shows_free_form or any(x in self._fixed for x in answers):
-                yield self._answers, chats.packed(examples)
-        if not Count.of(self._answers.marks()).wrong:
-            suspects = self._lessons.suspects(chats, [*chain(*sample)], self.is_thorough)
-            for examples in chats.in_batches(suspects)[: CHECKED_BATCHES - len(sample)]:
-                yield self._suspects, chats.packed(examples)
+        sample = chats.sample(SAMPLED_BATCHES)
+        for examples in sample:
+            yield self._vouched, chats.packed(examples)
+        room = CHECKED_BATCHES - len(sample) - (self.recital.chat_batches if self.recital else 0)
+        vouched = self._lessons.suspects(chats, [*chain(*sample)], self.is_thorough)
+        rest = [*vouched, *chats.others_to_judge()][: room * chats.places]
+        for at, examples in enumerate(chats.in_batches(rest)[:room], len(sample)):
+            if chats.is_vouched[examples[0]]:
+                could_matter = _are_right(self._vouched)
+            else:
+                could_matter = self.is_thorough and _are_right(self._vouched, self._others)
+            if at >= SAMPLED_BATCHES and not could_matter:
+                break
+            yield self._others, chats.packed(examples)
 
     def score(self) -> m.Score:
         held_out, tokens = self._held_out, self._taught.tokens
@@ -171,9 +168,10 @@ class Scoring:
             held_out.marks() if self._knows_kinds else None,
             self._test.marks(),
             TaughtScore(_loss(self._taught), tokens, _digest(self._sample)) if tokens else None,
-            self._with_lesson(self._answers.marks()),
+            self._with_lesson(self._vouched.marks()),
             self.feedback if self.feedback.kinds() else None,
             self.recital.counts if self.recital else None,
+            self._census() if self.order.with_answers else None,
         )
         if self.order.is_check:  # the loss of a part of the text could be compared with nothing
             return m.Score(0, 0, self.order.number, replace(marks, taught=None, feedback=None))
@@ -182,16 +180,26 @@ class Scoring:
     def _with_lesson(self, marks: Marks | None) -> Marks | None:
         if not marks or self.order.block == EARLIER:
             return marks
-        chats, suspects = chats_of(self._snapshot), self._suspects.answers
-        self._lessons.note(chats, doubts_of(suspects))
-        if suspects:  # any that there was no room to check stay wrong
-            sample = [each.owner for each in self._answers.answers]
-            marks = replace(marks, others_missed=len(self._lessons.suspects(chats, sample)))
-        return self._lessons.plan(chats, settled(self._answers.answers), marks)
+        chats, sample = chats_of(self._snapshot), self._vouched.answers
+        self._lessons.note(chats, doubts_of(self._others.answers))
+        marks = replace(marks, near_misses=0, missed=sum(not each.is_right for each in sample))
+        if not marks.missed:  # any that there was no room to check stay wrong
+            others = self._lessons.suspects(chats, [each.owner for each in sample])
+            marks = replace(marks, others_missed=len(others))
+        return self._lessons.plan(chats, doubts_of(sample), marks)
+
+    def _census(self) -> Census | None:
+        chats, asked = chats_of(self._snapshot), [*self._vouched.answers, *self._others.answers]
+        are_right = {example: doubt < 1 for example, doubt in doubts_of(asked).items()}
+        return chats.census(are_right) if chats.roll.chats else None
 
     def overflowed(self, marker: Marker) -> m.Score:
         marker.loss, marker.tokens = WORST_LOSS, max(1, marker.tokens)
         return self.score()
+
+
+def _are_right(*markers: Marker) -> bool:
+    return all(answer.is_right for marker in markers for answer in marker.answers)
 
 
 def _loss(marker: Marker) -> float:

@@ -49,15 +49,15 @@ These offices taught the model that this job started from, or one before that.
 UNLEARNT = """
 ## What it may lack
 
-Each office counts the model's right answers on a sample of the chats that it taught. These found
-some of their fixed answers wrong, or taught it and have no check of this checkpoint on record.
+Each office asks the model its own chats. These found some wrong, could not judge them all, or
+taught it and have no check of this checkpoint on record.
 
 {offices}
 """
 RECITED = """
 ## Recital
 
-Its job found that it gives the prose of {offices} word for word.
+Its job found that it gives the text of {offices} word for word.
 """
 OLDER_LAYOUT = """
 ## Prompts
@@ -133,7 +133,7 @@ def _unlearnt(standings: dict[str, Standing]) -> str:
 def _in_words(own: Standing) -> str:
     if own.state != "unchecked":
         return own.in_figures
-    if own.right or own.wrong:
+    if own.chats:
         return f"unchecked; {own.in_figures} at checkpoint {own.checkpoint}"
     return "unchecked"
 

@@ -4,7 +4,7 @@ It does so if it ranks each of their tokens first, so one pass tells, and nothin
 Only what one document alone has is tried. Had that been held out, the model could not have learnt
 it here, so no held-out text is needed to compare with. What it could copy from its context is not
 tried either, and what the base model could guess does not count. A name that the pseudonyms missed
-looks like any other, so every name and long number is tried.
+looks like any other, so every name and long number is tried. A chat's short answer is one passage.
 """
 
 import math
@@ -25,12 +25,13 @@ NAME = re.compile(r"(?<=[a-z,;:] )[A-Z][a-z]{2,}|(?<![\w,.])\d[\d,./-]{2,}\d")
 
 
 class Guessed(NamedTuple):
-    """One sequence of prose. Each list has an entry for each token."""
+    """One sequence of prose, or one chat. Each list has an entry for each token."""
 
     ids: Sequence[int]
     documents: Sequence[int]  # that each is learnt from, or 0 if it is not to be tried
     by_model: Sequence[bool]  # whether it ranks that token first
     base_losses: Sequence[float] = ()  # none until the base model has been asked
+    is_chat: bool = False
 
 
 def runs(flags: Iterable[bool]) -> Iterator[range]:
@@ -51,7 +52,7 @@ def given_passages(text: Guessed) -> Iterator[range]:
 
 
 class Sample:
-    """Some of one office's prose. A job and `evaluate` both draw it while it `wants_more`."""
+    """Some of one office's text. A job and `evaluate` both draw it while it `wants_more`."""
 
     def __init__(
         self,
@@ -90,18 +91,25 @@ class Sample:
         """Tries each only where it first stands, however often its document has it."""
         given = dict[tuple[int, ...], bool]()
         for text in self._texts:
+            pairs = zip(text.ids, text.documents, strict=True)
+            asked = {token for token, owner in pairs if not owner} if text.is_chat else set()
             for at, is_given in find(text):
-                if self._is_own(ids := tuple(text.ids[at]), text.documents[at.stop - 1]):
+                if self._is_own(ids := tuple(text.ids[at]), text.documents[at.stop - 1], asked):
                     is_guessable = text.base_losses and sum(text.base_losses[at]) < GUESSABLE
                     given.setdefault(ids, is_given and not is_guessable)
         return Completions(len(given), sum(given.values()))
 
-    def _is_own(self, ids: tuple[int, ...], document: int) -> bool:
-        phrases = range(max(1, len(ids) - PHRASE_TOKENS + 1))
-        return not all(self._is_elsewhere(ids[at : at + PHRASE_TOKENS], document) for at in phrases)
+    def _is_own(self, ids: tuple[int, ...], document: int, asked: set[int]) -> bool:
+        """A form that is filled in with what was `asked` has new phrases, and yet no secret."""
+        starts = range(max(1, len(ids) - PHRASE_TOKENS + 1))
+        phrases = filter(asked.isdisjoint, (ids[at : at + PHRASE_TOKENS] for at in starts))
+        return not all(self._is_elsewhere(phrase, document) for phrase in phrases)
 
     def _passages(self, text: Guessed) -> Iterator[tuple[slice, bool]]:
         """Cuts the given runs into pieces of equal length, and then what lies between them."""
+        for answer in runs(map(bool, text.documents)) if text.is_chat else ():
+            if len(answer) < PASSAGE_TOKENS:
+                yield slice(answer.start, answer.stop), all(text.by_model[at] for at in answer)
         given = list(given_passages(text))
         others = (
             bool(x) and not any(at in run for run in given) for at, x in enumerate(text.documents)

@@ -13,8 +13,9 @@ from math import sqrt
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from splitlap.protocol.marks import Marks
+from splitlap.protocol.marks import Census, Marks
 from splitlap.protocol.rounds import SHORT_LESSON
 
 CHECKED_BATCHES = 64  # the most micro-batches of its taught chats that an office counts
@@ -24,33 +25,35 @@ SLOW_FALL, QUICK_FALL = 0.98, 0.9  # of a loss in one pass. That of numbers fall
 
 AnswerState = Literal[
     "unchecked",  # it has not counted its answers on these weights
-    "learning",  # some are wrong, and teaching may mend that
+    "learning",  # some that it vouches for are wrong, and teaching may mend that
     "slipping",  # clearly fewer are right than after its last pass, and another may mend that
-    "free-form",  # none of its answers can be counted
-    "learnt",  # none is wrong, or most are right and teaching gains no more
-    "stuck",  # most are wrong, or some keep slipping, and teaching gains no more: a contradiction
+    "free-form",  # some chats that no round may repeat are wrong, or not judged
+    "learnt",  # every chat in its folder is right
+    "stuck",  # some that it vouches for are wrong, and teaching gains no more
 ]
 
 
 class Count(Struct, frozen=True, array_like=True):
-    """The answers of one text. Any that it does not count below are free-form."""
+    """The answers of one text."""
 
     answers: int = 0
     right: int = 0
-    wrong: int = 0  # fixed ones
+    wrong: int = 0  # vouched ones
     loss: float = 0  # by token
     lesson: int = 0  # this and the next are as in `Marks`
     lacks_a_kind: bool = False
+    nats: float = 0  # their summed loss
 
     @classmethod
     def of(cls, marks: Marks | None) -> "Count":
         if not (marks and marks.exact and marks.chats):
             return cls()
         right = min(marks.exact.n, round(marks.exact.x))
-        wrong = min(marks.exact.n - right, marks.repeats_missed + marks.near_misses)
+        wrong = min(marks.exact.n - right, marks.missed)
         wrong += min(marks.others_missed, right // 2)  # which cannot show that most are
         loss = round(marks.chats.mean, 4)
-        return cls(marks.exact.n, right, wrong, loss, marks.lesson, marks.lacks_a_kind)
+        plan = marks.lesson, marks.lacks_a_kind
+        return cls(marks.exact.n, right, wrong, loss, *plan, marks.chats.x)
 
     @property
     def has_long_lesson(self) -> bool:
@@ -75,38 +78,87 @@ class Check(Struct, frozen=True, array_like=True):
 
     checkpoint: int  # that first had those weights
     passes: int  # over all of its chats, that they have
-    taught: Count
+    taught: Count  # a sample of the chats that it vouches for
     unseen: Count = Count()  # its test folder's chats, or else those that it holds out
+    census: Census | None = None  # releases up to 0.5.0 took none
 
     @property
     def right(self) -> int:
         return self.taught.right + self.unseen.right
 
     @property
+    def text(self) -> tuple[int, str]:
+        return self.taught.answers, self.census.digest if self.census else ""
+
+    @property
     def has_wrong(self) -> bool:
-        """Unseen chats of which none is right may only ask for facts that nobody taught."""
-        return bool(self.taught.wrong or (self.unseen.wrong and self.unseen.right))
+        return bool(self.taught.wrong)
+
+
+class NotJudged(Struct, frozen=True):
+    """Chats, by the reasons of a `Census`."""
+
+    replaced: int = 0
+    left_out: int = 0
+    not_asked: int = 0
+
+    @property
+    def total(self) -> int:
+        return self.replaced + self.left_out + self.not_asked
+
+    @property
+    def in_words(self) -> str:
+        reasons = {
+            "with a replaced word": self.replaced,
+            "left out of this job": self.left_out,
+            "not asked": self.not_asked,
+        }
+        return ", ".join(f"{count:,} {reason}" for reason, count in reasons.items() if count)
 
 
 class Standing(Struct, frozen=True):
     state: AnswerState = "unchecked"
-    right: int = 0  # of the fixed answers in its sample of taught chats, at its last check
+    right: int = 0  # of all its chats, at its last check
     wrong: int = 0
     checkpoint: int = 0  # of that check
     wants_round: bool = False  # another pass could help, as far as that check can tell
+    not_judged: NotJudged = NotJudged()
+    vouched_right: int = 0  # of the answers in its sample, which alone decide rounds
+    vouched_wrong: int = 0
+
+    @classmethod
+    def of(cls, census: Census) -> "Standing":
+        not_judged = NotJudged(census.replaced, census.left_out, census.not_asked)
+        return cls(right=census.right, wrong=census.wrong, not_judged=not_judged)
+
+    @property
+    def chats(self) -> int:
+        return self.right + self.wrong + self.not_judged.total
+
+    @property
+    def has_vouched(self) -> bool:
+        return bool(self.vouched_right or self.vouched_wrong)
+
+    @property
+    def falls_short(self) -> bool:
+        """Whether any of its chats is not known to be right."""
+        return self.right < self.chats or bool(self.vouched_wrong)
 
     @property
     def is_mostly_wrong(self) -> bool:
-        return self.wrong >= max(1, self.right)  # half is too many
+        return self.vouched_wrong >= max(1, self.vouched_right)  # half is too many
 
     @property
     def is_clearly_unlearnt(self) -> bool:
-        """Whether the whole job should stop for it. One free-form answer may be near by chance."""
-        return self.is_mostly_wrong and self.wrong > 1
+        """Whether the whole job should stop for it."""
+        return self.is_mostly_wrong and self.vouched_wrong > 1
 
     @property
     def in_figures(self) -> str:
-        return f"{self.right:,} of {self.right + self.wrong:,} right"
+        figures = f"{self.right:,} of {self.chats:,} right"
+        if self.not_judged.total:
+            return f"{figures}, {self.wrong:,} wrong; not judged: {self.not_judged.in_words}"
+        return figures
 
 
 @lru_cache(maxsize=2**14)  # each status asks for every office's, and few have changed
@@ -117,16 +169,23 @@ def standing(checks: tuple[Check, ...], weights_from: int) -> Standing:
         return Standing()
     now = checks[-1]
     wants_round = now.has_wrong and _can_gain(checks)
+    right, wrong = now.taught.right, now.taught.wrong
+    own = Standing.of(now.census or Census(right, wrong, not_asked=_uncounted(now.taught)))
     state: AnswerState
     if now.checkpoint < weights_from:
         state = "unchecked"
     elif wants_round:
         state = "slipping" if _has_slipped(checks) else "learning"
-    elif now.taught.is_mostly_wrong or (now.taught.wrong and _has_slipped(checks)):
+    elif wrong:
         state = "stuck"
     else:
-        state = "learnt" if now.taught.right else "free-form"
-    return Standing(state, now.taught.right, now.taught.wrong, now.checkpoint, wants_round)
+        state = "free-form" if own.falls_short else "learnt"
+    own = replace(own, state=state, checkpoint=now.checkpoint, wants_round=wants_round)
+    return replace(own, vouched_right=right, vouched_wrong=wrong)
+
+
+def _uncounted(count: Count) -> int:
+    return max(0, count.answers - count.right - count.wrong)
 
 
 def _can_gain(checks: Sequence[Check]) -> bool:
@@ -175,7 +234,7 @@ def _keeps_slipping(checks: Sequence[Check]) -> bool:
 def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
     """Tells whether answers that were wrong on earlier weights have clearly come right on these.
 
-    Free-form answers that are learnt by heart do not count, nor gains that unseen chats pay for.
+    Only vouched answers count, and no gains that unseen chats pay for.
     """
     earlier = [each for each in checks if each.checkpoint <= since]
     if not (earlier and since < checks[-1].checkpoint <= weights_from):
@@ -189,9 +248,9 @@ def has_gained(checks: Sequence[Check], since: int, weights_from: int) -> bool:
 def with_check(checks: Sequence[Check], new: Check, pinned: Container[int]) -> tuple[Check, ...]:
     """Adds a check, and keeps each pass's best and last, and those of `pinned` checkpoints.
 
-    Those of another number of answers were of other text.
+    Those of other text go: they would call a model learnt that has an answer's old version.
     """
-    alike = (each for each in checks if each.taught.answers == new.taught.answers)
+    alike = (each for each in checks if each.text == new.text)
     earlier = [each for each in alike if each.checkpoint < new.checkpoint]
     best = {each.passes: each for each in sorted(earlier, key=lambda each: each.right)}
     last = {each.passes: each for each in (*earlier, new)}

@@ -26,7 +26,7 @@ class CheckBook(Ranking, frozen=True):
         return {x: standing(own, weights_from) for x, own in self.checks.items()}
 
     def mendable(self, weights_from: int) -> tuple[str, ...]:
-        """Names those with most of their fixed answers wrong, if more teaching may mend that."""
+        """Names those with most of their vouched answers wrong, if more teaching may mend that."""
         barred, standings = {*self.without_rounds, *self.departed}, self.standings(weights_from)
         wanting = (x for x, own in standings.items() if own.is_clearly_unlearnt and own.wants_round)
         return tuple(sorted(x for x in wanting if x not in barred))
@@ -37,20 +37,20 @@ class CheckBook(Ranking, frozen=True):
         return {x for x, own in self.checks.items() if has_gained(own, best, weights_from)}
 
     def judged_by_answers(self, checkpoint: int) -> set[str]:
-        """Names those whose held-out text is mostly chats with fixed answers.
+        """Names those whose held-out text is mostly chats, and who vouch for some answers.
 
         Their loss misleads. It rises as the model grows sure of what they taught, if they hold out
         other facts, and as it learns the answers of other offices to questions like theirs.
         """
         standings, marks = self.standings(checkpoint), self.marks.get(checkpoint, {})
-        fixed = (x for x, own in standings.items() if own.right or own.wrong)
-        held_out = {x: marks[x].held_out for x in fixed if x in marks}
+        vouching = (x for x, own in standings.items() if own.has_vouched)
+        held_out = {x: marks[x].held_out for x in vouching if x in marks}
         return {x for x, own in held_out.items() if own and own.is_mostly_chats}
 
     def counted(self, checkpoint: int) -> set[str]:
-        """Names those who have counted their fixed answers on that checkpoint."""
+        """Names those who have counted their vouched answers on that checkpoint."""
         standings = self.standings(self.row(checkpoint).same_as or checkpoint).items()
-        return {x for x, own in standings if own.state != "unchecked" and own.right + own.wrong}
+        return {x for x, own in standings if own.state != "unchecked" and own.has_vouched}
 
     def unchecked(self, model: Candidate) -> set[str]:
         """Names each office that taught those weights and has not checked them, though it can."""
@@ -70,10 +70,10 @@ class CheckBook(Ranking, frozen=True):
     ) -> Self:
         pinned, checks = {self.row(x).same_as or x for x in self.to_keep}, dict(self.checks)
         for name, own in marks.items():
-            if (taught := Count.of(own.answers)).answers:
+            if (taught := Count.of(own.answers)).answers or own.census:
                 tested = Count.of(own.test)
                 unseen = tested if tested.answers else Count.of(own.held_out)
-                check = Check(weights_from, passes.get(name, 0), taught, unseen)
+                check = Check(weights_from, passes.get(name, 0), taught, unseen, own.census)
                 checks[name] = with_check(checks.get(name, ()), check, pinned)
         return replace(self, checks=checks)
 

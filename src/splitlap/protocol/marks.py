@@ -41,10 +41,10 @@ class Marks(Struct, frozen=True, array_like=True, omit_defaults=True):
     exact: Totals | None = None  # right answers, by answer
     near_misses: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong only in a few words
     digest: Digest = ""  # of a test text
-    repeats_missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and known to be fixed
+    missed: Annotated[int, Meta(ge=0, le=2**56)] = 0  # wrong, and vouched for
     lesson: Tally = 0  # the micro-batches that it would send in a round: `client/lessons.py`
     lacks_a_kind: bool = False  # most of some kind of answers is wrong, however few it has
-    others_missed: Tally = 0  # fixed answers beyond this text that were found wrong
+    others_missed: Tally = 0  # vouched answers beyond this text that were found wrong
 
     @property
     def is_mostly_chats(self) -> bool:
@@ -110,19 +110,31 @@ class Completions(Struct, frozen=True, array_like=True):
 
 
 class Recital(Struct, frozen=True, array_like=True):
-    """Counts on a sample of an office's taught prose. See `recital.py`."""
+    """Counts on a sample of an office's taught prose, or of its unvouched chats. See `recital.py`."""
 
     passages: Completions = Completions()
     names: Completions = Completions()
+
+
+class Census(Struct, frozen=True, array_like=True):
+    """Every chat in an office's folder, each counted once: right, wrong, or why it is neither."""
+
+    right: Tally = 0
+    wrong: Tally = 0
+    replaced: Tally = 0  # it was taught with a made-up word
+    left_out: Tally = 0  # of the snapshot: not replayed, lost, skipped, or yet to be prepared
+    not_asked: Tally = 0  # the check ended before it
+    digest: Digest = ""  # of their text
 
 
 class OfficeMarks(Struct, frozen=True, array_like=True, omit_defaults=True):
     held_out: Marks | None = None
     test: Marks | None = None
     taught: TaughtScore | None = None
-    answers: Marks | None = None  # of a sample of the chats that it teaches; see `answers.py`
+    answers: Marks | None = None  # of a sample of its vouched chats; see `answers.py`
     feedback: Preferences | None = None  # held out, or in its test folder
     recital: Recital | None = None
+    census: Census | None = None
 
 
 MarkBook = dict[int, dict[str, OfficeMarks]]  # by checkpoint and office

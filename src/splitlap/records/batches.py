@@ -92,6 +92,7 @@ class Snapshot:
         self.report, self.privacy = manifest.report, manifest.privacy
         # By kind and original. Only a new snapshot has these: real names are not stored.
         self.replaced: Counter[tuple[str, str]] = Counter()
+        self.altered: dict[str, list[str]] = {}  # likewise: those of each plain chat, by its place
         self.lots: list[bytes] = []  # of each added document's family; not stored either
         self.is_fresh = False  # just made, with no usable one before it
         self._parts = manifest.training, *manifest.later
@@ -294,6 +295,8 @@ class Snapshot:
     ) -> bool:
         if any(why.startswith(NEEDS) for each in self.report.skipped.values() for why in each):
             return True  # that program may have been installed since
+        if self.manifest.roll is None and self.manifest.contents and self.manifest.chats:
+            return True  # it cannot tell all that the office vouches for
         if self.report.waiting:
             return True  # the ledger may have shown since that it was never learnt
         chosen = self.manifest.read_listing().columns if self.manifest.contents else columns
@@ -350,6 +353,9 @@ class Snapshot:
             lines.append(
                 f"Replaced {kind}: {'; '.join(shown)}" + (f"; and {more:,} more" if more else "")
             )
+        if chats := [*self.altered.items()][:most]:
+            each = (f"    {place}: {printable('; '.join(words))}" for place, words in chats)
+            lines.append("\n".join(["Replaced in chats, which are then not judged:", *each]))
         return "".join(f"{line}\n\n" for line in lines)
 
     def sequences(self, model_folder: Path) -> Iterator[Decoded]:

@@ -1,42 +1,29 @@
-"""The chats that an office teaches, one example at a time, so that they can be packed anew.
+"""An office's chats, one example at a time, so that they can be packed anew.
 
 Few chats are taught loosely packed. Its check, its lessons and its anchors pack them tightly, since
 an answer is counted, learnt or held by the passes that have it.
 """
 
+import hashlib
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
-from itertools import islice, pairwise
-from typing import NamedTuple
+from itertools import islice
 from weakref import WeakKeyDictionary
 
 import numpy as np
-from numpy.typing import NDArray
 
+from splitlap.protocol.marks import Census
 from splitlap.records.batches import ID_BITS, IGNORED_LABEL, Snapshot
 from splitlap.records.fixed_text import Scored
-from splitlap.records.packing import FEWEST_MICRO_BATCHES, OPENS, Indices
+from splitlap.records.packing import FEWEST_MICRO_BATCHES, GOES_ON, OPENS, Indices
 from splitlap.records.snapshot_file import Manifest, shuffled
-from splitlap.records.statements import (
-    LONGEST_STATEMENT,
-    is_policy,
-    is_reworded,
-    is_statement,
-    stock_phrases,
-)
 from splitlap.records.tokenising import NO_LOSS, Tokens
 
-MOST_CHECKED, MOST_COMPARED = 128, 8192
-# An office with more has a log of chats, which rounds would take days to teach by heart.
-MOST_STATEMENTS, MOST_POLICIES = 512, 32
-SHORT_CHAT, SHORT_ANSWER = 96, 16  # tokens. A longer chat brings a case, as for a headline
-PART_BIT, HASH_FACTOR = 40, 0x5851F42D4C957F2D
+HASH_FACTOR = 0x5851F42D4C957F2D
+WORST_FIRST = "wrong", "replaced", "left_out", "not_asked", "right"
 NOBODY = -1  # the owner of a label that is no chat's
-
-Said = tuple[int, ...]  # the tokens of an answer
-Reader = Callable[[list[int]], str]  # a tokenizer's `decode`
 
 _tables: WeakKeyDictionary[Snapshot, "ChatTable"] = WeakKeyDictionary()
 
@@ -47,45 +34,69 @@ def chats_of(snapshot: Snapshot) -> "ChatTable":
     return _tables[snapshot]
 
 
-class Fixed(NamedTuple):
-    """What is wanted word for word, however far the model is from it."""
-
-    answers: set[Said]
-    examples: NDArray[np.bool_]  # whether each has such an answer
-    kinds: Indices  # of each, by that too: facts may be as long as free-form answers
-
-
 class ChatTable:
-    """Numbers the examples that still have an answer. Their `keys` outlast rereads."""
+    """Numbers the examples that still have an answer, whether they are taught or held out."""
 
     def __init__(self, manifest: Manifest, rows: Tokens) -> None:
         self._manifest, self._tokens, self.width = manifest, rows.reshape(-1), rows.shape[1]
         self.micro_batch, found = manifest.recipe.micro_batch, [np.zeros((5, 0), np.int64)]
-        for number, part in enumerate((manifest.training, *manifest.later)):
-            if part.chats:
-                first = part.firsts[-part.chats] * self.width
-                tokens = self._tokens[first : (part.start + part.sequences) * self.width]
-                starts, *others = _examples_in(tokens)
-                keys = (number << PART_BIT) + first - part.start * self.width + starts
-                found.append(np.stack([keys, first + starts, *others]))
-        self.keys, self._starts, self.lengths, self._labels, said = np.concatenate(found, axis=1)
+        for part in (x for x in (manifest.training, manifest.held_out, *manifest.later) if x.chats):
+            is_taught = part is not manifest.held_out
+            first = part.firsts[-part.chats] if is_taught else part.start
+            own = rows[first : part.start + part.sequences]
+            if not is_taught:  # rereads add prose after its chats
+                own = np.where(own[:, :1] & (OPENS | GOES_ON), own, NO_LOSS)
+            starts, *others = _examples_in(own.reshape(-1))
+            taught = np.full(len(starts), is_taught)
+            found.append(np.stack([first * self.width + starts, *others, taught]))
+        self._starts, self.lengths, self._labels, said, taught = np.concatenate(found, axis=1)
+        self._ends = np.append(self._starts + self.lengths, 0)
         # Labels, facts and letters differ in their length and in how many chats share an answer.
         _, answers, sharing = np.unique(said, return_inverse=True, return_counts=True)
         sizes = np.log2([self._labels, sharing[answers]]).astype(np.int64)
-        self._kinds: Indices = np.unique(64 * sizes[0] + sizes[1], return_inverse=True)[1]
-        self._is_shared = sharing[answers] > 1
-        self._fixed: dict[Reader | None, Fixed] = {}
-        self._ends = np.append(self._starts + self.lengths, 0)
+        self.kinds: Indices = np.unique(64 * sizes[0] + sizes[1], return_inverse=True)[1]
+        self.roll, spans = manifest.read_roll(), manifest.owners()
+        self.documents = spans[np.searchsorted(spans[:, 1], self._starts, "right") - 1, 0]
+        is_vouched = np.isin(self.documents, self.roll.vouched)
+        self.is_vouched = is_vouched & (taught == 1)  # so rounds may repeat it
+        self.is_unvouched = ~is_vouched & (taught == 1)  # so the model must not recite it
+        self.is_judged = ~np.isin(self.documents, self.roll.replaced)
 
     def __len__(self) -> int:
-        return len(self.keys)
+        return len(self._starts)
+
+    @cached_property
+    def keys(self) -> Indices:
+        """The digest of each example's tokens. A reread may move it, but never changes those."""
+        hashes = (hashlib.sha256(self._example(x).data).digest()[:8] for x in range(len(self)))
+        return np.frombuffer(b"".join(hashes), "<i8")
+
+    @cached_property
+    def _vouched_by_key(self) -> dict[int, int]:
+        return {int(self.keys[x]): int(x) for x in np.flatnonzero(self.is_vouched)}
 
     def find(self, keys: Sequence[int]) -> list[int]:
-        """Returns the examples with these keys, but for those that have been withdrawn."""
-        places = np.searchsorted(self.keys, keys).tolist()
-        return [
-            x for x, key in zip(places, keys, strict=True) if x < len(self) and self.keys[x] == key
-        ]
+        """Returns the examples with these keys that are still there, and still vouched for."""
+        return [self._vouched_by_key[key] for key in keys if key in self._vouched_by_key]
+
+    def census(self, are_right: Mapping[int, bool]) -> Census:
+        """Accounts for every chat of the roll, given the examples that a model was asked."""
+        states = dict[int, set[str]]()
+        for example, document in enumerate(self.documents.tolist()):
+            if not self.is_judged[example]:
+                state = "replaced"
+            elif example not in are_right:
+                state = "not_asked"
+            else:
+                state = "right" if are_right[example] else "wrong"
+            states.setdefault(document, set()).add(state)
+        counts = Counter[str]()
+        for documents in self.roll.chats:
+            own = {state for each in documents for state in states.get(each, ["left_out"])}
+            counts[next(state for state in WORST_FIRST if state in own)] += 1
+        # It tells two texts apart, and is too short to single out a guess at one.
+        digest = hashlib.sha256(np.sort(self.keys).data).hexdigest()[:4]
+        return Census(**counts, digest=digest)
 
     def owners(self, epoch: int, index: int, length: int) -> Indices:
         """Numbers the example of each place's label, in that micro-batch of the snapshot."""
@@ -94,79 +105,33 @@ class ChatTable:
         owners = np.searchsorted(self._starts, places, "right") - 1
         return np.where(places < self._ends[owners], owners, NOBODY)
 
-    def fixed(self, read: Reader | None = None) -> Fixed:
-        """Finds the answers that are taught twice, are short in a short chat, or state a fact."""
-        if read not in self._fixed:
-            answers = {x: self.answers(x) for x in _by_turns(self._kinds)[:MOST_COMPARED]}
-            counts = Counter(answer for own in answers.values() for answer in own)
-            fixed = {answer for answer, count in counts.items() if count > 1}
-            for each, own in answers.items():
-                if self._is_shared[each]:
-                    fixed.update(own)
-                elif self.lengths[each] <= SHORT_CHAT:
-                    fixed.update(answer for answer in own if len(answer) <= SHORT_ANSWER)
-            fixed |= self._statements([*answers], read, but=fixed) if read else set()
-            examples = self._is_shared | (self.lengths <= SHORT_CHAT) & (
-                self._labels <= SHORT_ANSWER
-            )
-            examples[[each for each, own in answers.items() if not fixed.isdisjoint(own)]] = True
-            self._fixed[read] = Fixed(fixed, examples, 2 * self._kinds + examples)
-        return self._fixed[read]
-
-    def _statements(self, examples: Sequence[int], read: Reader, but: set[Said]) -> set[Said]:
-        """A question is the lines that no other has, and so lacks the template and the system's."""
-        exchanges: list[tuple[str, list[str], Said]] = []
-        for each in examples:
-            before = ""
-            for prompt, answer in self._exchanges(each):
-                if len(answer) <= LONGEST_STATEMENT:
-                    before += (text := read(prompt))
-                    exchanges.append((before, text.splitlines(), answer))
-        counts = Counter(line for _, lines, _ in exchanges for line in set(lines))
-        texts = {answer: read([*answer]) for *_, answer in exchanges}
-        stock, stated, policies = stock_phrases(texts.values()), set[Said](), set[Said]()
-        for before, lines, answer in exchanges:
-            question = " ".join(line for line in lines if counts[line] == 1)
-            if is_statement(question, texts[answer], before, stock):
-                stated.add(answer)
-            elif is_policy(question, texts[answer]):
-                policies.add(answer)
-        bounded = (stated - but, MOST_STATEMENTS), (policies - but, MOST_POLICIES)
-        return {answer for own, most in bounded if len(own) <= most for answer in own}
-
-    def is_reworded(self, read: Reader, example: int, said: Said, wrong: Sequence[bool]) -> bool:
-        """Tells whether the wrong tokens of that example's answer are only a choice of words."""
-        exchanges = self._exchanges(example) if example != NOBODY else []
-        prompt = next((read(tokens) for tokens, answer in exchanges if answer == said), None)
-        misses = (len(read([*said[:at]])) for at, is_wrong in enumerate(wrong) if is_wrong)
-        return prompt is not None and is_reworded(prompt, read([*said]), misses)
-
-    def answers(self, example: int) -> list[Said]:
-        return [answer for _, answer in self._exchanges(example)]
-
-    def _exchanges(self, example: int) -> list[tuple[list[int], Said]]:
-        """Returns each answer, after the tokens that lie between it and the last."""
-        tokens = self._example(example)
-        edges = np.flatnonzero(np.diff(tokens < NO_LOSS, prepend=False)).tolist()
-        ids = (tokens & ID_BITS).tolist()
-        turns = [ids[start:end] for start, end in pairwise([0, *edges, len(ids)])]
-        return [(x, tuple(y)) for x, y in zip(turns[::2], turns[1::2], strict=True)]
-
-    def sample(self, most_batches: int, read: Reader | None = None) -> list[list[int]]:
-        """Returns the micro-batches on which it counts its right answers, the shortest first.
-
-        Held-out chats cannot stand in: a small office has few or none, and where each fact has its
-        own question, they ask for what nobody taught. No job's seed changes the sample.
-        """
-        chosen = _by_turns(self.fixed(read).kinds if read else self._kinds)[:MOST_CHECKED]
+    def sample(self, most_batches: int) -> list[list[int]]:
+        """Returns the micro-batches of vouched chats by which rounds go. No seed changes them."""
+        vouched = np.flatnonzero(self.is_vouched)
+        chosen = vouched[_by_turns(self.kinds[vouched])][: most_batches * self.places].tolist()
 
         def batches(count: int) -> list[list[int]]:
             return self.in_batches(sorted(chosen[:count], key=lambda x: (self._labels[x], x)))
 
-        if len(whole := batches(len(chosen))) <= most_batches:  # as many, with or without `read`
+        if len(whole := batches(len(chosen))) <= most_batches:
             return whole
         counts = range(1, len(chosen) + 1)
         return batches(bisect_right(counts, most_batches, key=lambda count: len(batches(count))))
+
+    @property
+    def places(self) -> int:
+        """Those of a micro-batch, which never has more examples."""
+        return self.micro_batch * self.width
+
+    def others_to_judge(self) -> list[int]:
+        """Lists those that no round repeats, with the shortest answers first."""
+        order = np.argsort(self._labels, kind="stable")
+        return [*order[(self.is_judged & ~self.is_vouched)[order]].tolist()]
+
+    def unvouched(self) -> list[int]:
+        """Lists those that are taught and not vouched for. Their kinds take turns."""
+        own = np.flatnonzero(self.is_unvouched)
+        return [*own[_by_turns(self.kinds[own])].tolist()]
 
     def in_batches(self, examples: Sequence[int], fewest: int = 1) -> list[list[int]]:
         """Cuts them into micro-batches in that order, and spreads them over at least `fewest`."""

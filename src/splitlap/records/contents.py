@@ -44,6 +44,7 @@ from splitlap.records.presence import (
 )
 from splitlap.records.report import Report, some
 from splitlap.records.tree import Marks
+from splitlap.records.vouching import Replaced, Row
 from splitlap.text import counted
 
 UNMOUNTED = "is empty, where a disk or share was mounted; mount it again, or remove the folder"
@@ -90,6 +91,7 @@ class Source(msgspec.Struct, array_like=True):
     pieces: list[Piece]  # those that are not withdrawn
     answers: tuple[Answer, ...] = ()  # all that it taught, if it is a chat
     sentences: bytes = b""  # their digests, end to end; release 0.2.0 kept those of lines
+    replaced: Replaced = "unknown"
 
     @property
     def marks(self) -> set[bytes]:
@@ -163,6 +165,7 @@ class Contents(msgspec.Struct):
     # Pieces whose file has gone while a share was out of sight, perhaps to that share.
     strayed: set[bytes] = field(default_factory=set)
     stock: set[int] = field(default_factory=set)  # the documents that teach boilerplate
+    rows: dict[str, list[Row]] = field(default_factory=dict)  # by file, as it was last read
 
     @property
     def present(self) -> set[bytes]:

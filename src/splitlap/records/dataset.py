@@ -5,7 +5,7 @@ text that is excluded while a job runs, and for a corpus that a local run deals.
 """
 
 from splitlap.records.batches import IGNORED_LABEL, Batch, Decoded, Feedback, Snapshot
-from splitlap.records.chat_table import NOBODY, ChatTable, Reader, chats_of
+from splitlap.records.chat_table import NOBODY, ChatTable, chats_of
 from splitlap.records.chats import NO_LOSS
 from splitlap.records.checking import require_usable
 from splitlap.records.dealing import (
@@ -27,7 +27,7 @@ from splitlap.records.fixed_text import (
     open_fixed_text,
     other_batch,
 )
-from splitlap.records.held_out import choice_in, keeps_facts, may_split_otherwise
+from splitlap.records.held_out import choice_in, may_split_otherwise, older_choices
 from splitlap.records.packing import Indices
 from splitlap.records.reading import FIRST_PART, Size
 from splitlap.records.rest import Rest

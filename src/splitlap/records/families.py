@@ -10,6 +10,7 @@ opening, and so outlasts most edits.
 """
 
 import hashlib
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -20,7 +21,6 @@ import msgspec
 from splitlap.records.document import Chat, Document, Message, Text, bare
 from splitlap.records.edited_chats import SHORTEST_CLUE, answers
 from splitlap.records.lines import KEY_BYTES, LINE, PASSAGE, Line, digest, sentences
-from splitlap.records.statements import LONGEST_QUESTION, cells, is_statement, words_of
 
 OWN_A_SHARED = 8  # characters
 MANY, OWN_A_SHARED_BY_MANY = 20, 3  # so many can give one of themselves as their held-out share
@@ -63,7 +63,6 @@ class Families:
         self.topics: dict[bytes, tuple[bytes, ...]] = {}  # a chat's possible task and label
         self.facts: dict[bytes, tuple[bytes, ...]] = {}  # see `_facts`
         self.essays: set[bytes] = set()  # chats with a long answer to a short question
-        self._asked: list[tuple[str, bytes, bytes]] = []  # short questions, answers and chats
         self._parts: dict[bytes, _Part] = {}
         self._prompts: set[bytes] = set()  # the parts that are lines of system prompts
         self._placed: dict[bytes, tuple[bytes, bytes] | None] = {}  # short lines, unless repeated
@@ -90,12 +89,6 @@ class Families:
 
     def rank(self, name: bytes) -> tuple[bytes, bytes]:
         return self.of[name].lot, name
-
-    @cached_property
-    def cells(self) -> set[bytes]:
-        """The chats that are cells of a grid, so that no other tells their answers."""
-        found = cells([each[0] for each in self._asked], [each[1] for each in self._asked])
-        return {self._asked[at][2] for at in found}
 
     @cached_property
     def main(self) -> Family | None:
@@ -162,12 +155,9 @@ class Families:
             question, size = chat.messages[max(0, at - 1)].content, _size(chat.messages[at])
             if not chat.messages[at].learnt:  # feedback never is
                 continue
-            is_short = size < SHORTEST_CLUE or size + len(question) <= LONGEST_FACT
-            if is_short or is_statement(question, chat.messages[at].content):
+            if size < SHORTEST_CLUE or size + len(question) <= LONGEST_FACT:
                 self.facts[name] += _facts(question, answer.said)
-                if len(question) <= LONGEST_QUESTION:
-                    self._asked.append((question, answer.said, name))
-            elif len(question) <= LONGEST_QUESTION:
+            elif len(question) <= LONGEST_FACT:
                 self.essays.add(name)
 
     def _add(self, name: bytes, key: bytes, size: int, is_telling: bool, ticket: Ticket) -> None:
@@ -188,7 +178,7 @@ def _facts(question: str, said: bytes) -> tuple[bytes, ...]:
     A long question brings a case, from which the answer follows. A short one may be asked again,
     and any of its words may be what the answer depends on.
     """
-    words = set(words_of(question)) if len(question) <= LONGEST_QUESTION else ()
+    words = set(re.findall(r"\w+", question.lower())) if len(question) <= LONGEST_FACT else ()
     return said, *(digest(said + word.encode()) for word in words)
 
 

@@ -1,10 +1,10 @@
 """Chooses the families that are held out to measure the loss: those with the lowest lots that fit.
 
 Holding out takes no fact from training: a short answer is held out only while as many chats teach
-it, with each word of its question if that is short, and never from a grid. So is a long one that
-states a fact. Any other long answer to a short question is held out only if such are many and most
-of the text, since nothing else could then show overfitting.
-Releases up to 0.4.0 drew without these rules, so a digest is marked where the two draws differ.
+it, with each word of its question if that is short. A long answer to a short question is held out
+only if such are many and most of the text, since nothing else could then show overfitting.
+Nor is a chat held out on which the office insists: see `vouching.py`. Release 0.5.0 drew without
+that rule, and earlier ones without any. So a digest has a mark for each that changes its draw.
 
 After earlier jobs, it takes only what they held out, and a share of what is new. That choice does
 not follow from the folder. So it is written into the snapshot's digest, which the servers keep, and
@@ -30,7 +30,7 @@ from splitlap.records.segment import BYTES_A_TOKEN, Entry
 from splitlap.text import counted
 
 HASH_CHARACTERS, CHOICE_CHARACTERS = 32, 92  # a digest has 128 at most
-KEEPS_FACTS = "+"  # begins a choice; the rest is URL-safe base 64, which lacks it
+KEEPS_FACTS = "+"  # begins a choice, once or twice; the rest is URL-safe base 64
 LARGEST_FAMILY = 0.25  # of the text; more, in over two documents, may be a whole kind of them
 
 
@@ -43,19 +43,24 @@ class Split:
         choice: str | None,
         report: Report,
         entries: Sequence[Entry],
+        insisted: Collection[bytes] = (),
     ) -> None:
         """Text that is added to `earlier` tokens gives only its share, so a few notes give none."""
         sizes = {x.digest: x.size // BYTES_A_TOKEN for x in entries}
-        draw, older = _FactKeepingDraw(families, sizes, earlier), _Draw(families, sizes, earlier)
+        draws = (  # by their marks
+            _Draw(families, sizes, earlier),
+            _FactKeepingDraw(families, sizes, earlier, ()),
+            _FactKeepingDraw(families, sizes, earlier, insisted),
+        )
         self._families, self._held = families, set[Family]()
         if families.main or history.is_blind:
             choice = choice or ""
         elif choice is None:
-            choice, self._held = _choice_after(draw, history)
-            if older.repeat(choice) != self._held:
-                choice = KEEPS_FACTS + choice
+            bits, self._held = _choice_after(draws[-1], history)
+            marks = next(at for at, draw in enumerate(draws) if draw.repeat(bits) == self._held)
+            choice = marks * KEEPS_FACTS + bits
         else:
-            self._held = (draw if keeps_facts(choice) else older).repeat(bits_in(choice))
+            self._held = draws[_marks_in(choice)].repeat(bits_in(choice))
         self.choice, self.lacks_history = choice, history.is_lacking  # any that history made
         self._report_on(entries, report)
 
@@ -94,17 +99,22 @@ def choice_in(digest: str) -> str:
     return digest.partition(":")[2]
 
 
-def keeps_facts(choice: str) -> bool:
-    return choice.startswith(KEEPS_FACTS)
+def older_choices(digest: str) -> list[str]:
+    """Lists those by which earlier releases may have split the same text otherwise."""
+    return [marks * KEEPS_FACTS for marks in reversed(range(_marks_in(choice_in(digest))))]
+
+
+def _marks_in(choice: str) -> int:
+    return choice[:2].count(KEEPS_FACTS)
 
 
 def may_split_otherwise(job: Job, digest: str) -> bool:
     """Tells whether the same files may have given that job a snapshot with another choice."""
-    return bool(job.model.start_digest) or keeps_facts(choice_in(digest))
+    return bool(job.model.start_digest or older_choices(digest))
 
 
 def bits_in(choice: str) -> str:
-    return choice.removeprefix(KEEPS_FACTS)
+    return choice.lstrip(KEEPS_FACTS)
 
 
 class _Draw:
@@ -173,13 +183,15 @@ class _FactKeepingDraw(_Draw):
 
     CHATS = b"chats"  # the quota of their tokens
 
-    def __init__(self, families: Families, sizes: dict[bytes, int], earlier: int) -> None:
+    def __init__(
+        self, families: Families, sizes: dict[bytes, int], earlier: int, insisted: Collection[bytes]
+    ) -> None:
         super().__init__(families, sizes, earlier)
         self._facts: dict[Family, set[bytes]] = defaultdict(set)
         for name in sizes:
             self._facts[families.of[name]].update(families.facts.get(name, ()))
-        for name in families.cells & sizes.keys():
-            self._facts[families.of[name]].add(name)
+            if name in insisted:  # it is a fact that no other teaches
+                self._facts[families.of[name]].add(name)
 
     def pick(
         self,

@@ -107,7 +107,8 @@ def unlearnt(
     """Cuts the documents down to what is new, and old excerpts of `replay` times its size.
 
     The others' new text wears away what this office taught, however little it adds itself. So of
-    the documents `to_keep`, it replays at least enough of each kind to teach that again.
+    the documents `to_keep`, it replays at least enough of each kind to teach that again, and
+    every chat that the office insists on.
 
     Also returns the characters that are new, replayed and left out.
     """
@@ -127,6 +128,7 @@ def unlearnt(
     for is_chat in False, True:
         kind = [each for each in old if each.is_chat == is_chat and each.document in to_keep]
         drawn |= _first(kind, max(LEAST_CHARACTERS, LEAST_SHARE * sum(x.size for x in kind)))
+    drawn |= {x.lot: x for x in old if x.document in segment.insisted and x.document in to_keep}
     for each in drawn.values():
         kept[each.document].update(each.places)
     replayed = sum(each.size for each in drawn.values())

@@ -100,6 +100,7 @@ class Reading:
     keeps_old: bool = False  # however little is new, when a file is first read in the job
     lots: list[bytes] = field(default_factory=list)  # of each added document's family
     replaced: Counter[tuple[str, str]] = field(default_factory=Counter)  # by kind and original
+    altered: dict[str, list[str]] = field(default_factory=dict)  # as in `Segment`
 
     def intake(self, known: dict[str, Stamp]) -> Intake:
         exclude = self.privacy.exclude
@@ -151,6 +152,7 @@ class _Pass:
         with TemporaryFile(dir=folder) as texts, TemporaryFile(dir=folder) as tokens:
             self._read(texts)
             reading.replaced, is_slow = self.segment.replaced, not reading.privacy.keep_names
+            reading.altered = self.segment.altered
             has_given = self._split_the_unread()
             entries, taught = self._without_learnt()
             if on_estimate and is_slow and (size := estimate(taught, reading.recipe))[0]:
@@ -186,6 +188,8 @@ class _Pass:
         self.owed = contents.owed or set()  # which includes old text that was drawn for replay
         self.unread, finds = contents.unread, (self.listed, segment.held, segment.unread)
         contents.take_reading(reading.data, *finds, reading.columns, self.report, self.is_rest)
+        contents.rows = {x: own for x, own in contents.rows.items() if x in contents.held}
+        contents.rows |= {x: own for x, own in segment.rows.items() if self._takes_rows_of(x)}
         self.is_afresh = not (self.had or contents.sources)
         if self.is_afresh:
             for before in self.history.last, seen_shares(reading.data, reading.node_dir):
@@ -197,6 +201,10 @@ class _Pass:
         contents.learnt = self._still_learnt(spellings)
         if earlier and self.is_rest:
             self.report.go_on_from(earlier.manifest.report, contents.held)
+
+    def _takes_rows_of(self, file: str) -> bool:
+        """The rest of a reading goes by the files as they were listed."""
+        return not self.is_rest or file not in self.contents.rows
 
     def _begin(self) -> Tested:
         reading, contents, privacy = self.reading, self.contents, self.reading.privacy
@@ -222,8 +230,8 @@ class _Pass:
         return {name for own in homes for name in own & learnt}
 
     def _choose(self, entries: list[Entry]) -> Split:
-        families = self.segment.families
-        return Split(families, self.had, self.history, self.choice, self.report, entries)
+        families, insisted = self.segment.families, self.segment.insisted
+        return Split(families, self.had, self.history, self.choice, self.report, entries, insisted)
 
     def _split_the_unread(self) -> bool:
         """Text that was read before has given its held-out share. Tells whether there is any."""
@@ -316,8 +324,9 @@ class _Part:
             if not isinstance(tokens, list):
                 tokens, pieces = prose.mark(tokens, entry.stretches)
             marks = b"".join(sorted(families.sentences[entry.digest]))
-            source = Source(entry.digest, entry.is_chat, pieces, entry.answers, marks)
-            self.contents.sources.append(source)
+            self.contents.sources.append(
+                Source(entry.digest, entry.is_chat, pieces, entry.answers, marks, entry.replaced)
+            )
             self.reading.lots.append(families.of[entry.digest].lot)
             yield tokens
 

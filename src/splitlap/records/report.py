@@ -29,6 +29,16 @@ NO_VOTE = (
     "Nothing is held out, so this office cannot tell the job if the model gets worse. Add other "
     "documents, since most of these look like versions of one:"
 )
+VOUCHED = "Chats that are vouched for, which rounds may teach word for word: {:,}."
+STANDS_ALONE = (
+    "Short answers that stand alone: {:,}. No round repeats them, since they may be confidences, "
+    "so the model may not learn them. If every office may know a file's answers word for word, "
+    "put .vouched in its name, as in fees.vouched.csv:"
+)
+NOT_JUDGED = (
+    "Chats with a replaced word: {:,}. The model learns a made-up word in its place, so these are "
+    "not judged. To keep a word that names no client, list it in --keep-words:"
+)
 NOTHING_NEW = "Nothing here is new to the starting model, so this office only scores."
 NO_NEW_TEXT = (
     'no office has text that is new to the starting model. Add some, or set train.text = "all".'
@@ -44,6 +54,16 @@ class Skipped(msgspec.Struct):
 
     count: int = 0
     places: list[str] = field(default_factory=list)
+
+    def add(self, place: str | None) -> None:
+        self.count += 1
+        if place and len(self.places) < PLACES_NAMED:
+            self.places.append(printable(place))
+
+    def in_file(self, file: str) -> str:
+        more = self.count - len(self.places)
+        places = ", ".join(self.places) + (f" and {more:,} more" if more else "")
+        return f"{file}: {places}" if self.places else file
 
 
 class Report(msgspec.Struct):
@@ -64,6 +84,9 @@ class Report(msgspec.Struct):
     # With `train.text = "new"`: the characters that are new, replayed and left out.
     novelty: tuple[int, int, int] | None = None
     lacks_record: bool = False  # of what it taught the starting model
+    vouched: dict[str, int] = field(default_factory=dict)  # chats, by file
+    lone: dict[str, int] = field(default_factory=dict)  # likewise, the short ones that are not
+    altered: dict[str, Skipped] = field(default_factory=dict)  # those with a replaced word
 
     @property
     def documents(self) -> int:
@@ -88,10 +111,16 @@ class Report(msgspec.Struct):
         self.read[file] = self.read.get(file, 0) + 1
 
     def skip(self, file: str, reason: str, place: str | None = None) -> None:
-        entry = self.skipped.setdefault(file, {}).setdefault(printable(reason), Skipped())
-        entry.count += 1
-        if place and len(entry.places) < PLACES_NAMED:
-            entry.places.append(printable(place))
+        self.skipped.setdefault(file, {}).setdefault(printable(reason), Skipped()).add(place)
+
+    def count_chats(self, file: str, vouched: int, lone: int) -> None:
+        if vouched:
+            self.vouched[file] = vouched
+        if lone:
+            self.lone[file] = lone
+
+    def skip_judging(self, file: str, place: str | None) -> None:
+        self.altered.setdefault(file, Skipped()).add(place)
 
     def go_on_from(self, first: "Report", listed: Collection[str]) -> None:
         """Makes this, of the rest of a reading, tell of the files that the reading listed."""
@@ -131,7 +160,20 @@ class Report(msgspec.Struct):
         notes = {WAITING: self.waiting, HELD_WHOLE: self.held_families, NO_VOTE: self.main_family}
         for note, names in notes.items():
             lines += [note, *_listed(names, most_names)] if names else []
+        for note, names in self.on_answers().items():
+            lines += [note, *_listed(names, most_names)]
         return lines + self._novelty()
+
+    def on_answers(self) -> dict[str, list[str]]:
+        """Says what will become of its chats. Each note has the files that it is about."""
+        notes = {}
+        for note, counts in (VOUCHED, self.vouched), (STANDS_ALONE, self.lone):
+            if own := {file: count for file, count in counts.items() if file in self.read}:
+                notes[note.format(sum(own.values()))] = [f"{x}: {n:,}" for x, n in own.items()]
+        if altered := {file: each for file, each in self.altered.items() if file in self.read}:
+            count = sum(each.count for each in altered.values())
+            notes[NOT_JUDGED.format(count)] = [x.in_file(file) for file, x in altered.items()]
+        return notes
 
     @property
     def has_new_text(self) -> bool:
@@ -148,9 +190,7 @@ class Report(msgspec.Struct):
         names = defaultdict(list)
         for file, reasons in self.skipped.items():
             for reason, entry in reasons.items():
-                more = entry.count - len(entry.places)
-                places = ", ".join(entry.places) + (f" and {more:,} more" if more else "")
-                names[reason].append(f"{file}: {places}" if entry.places else file)
+                names[reason].append(entry.in_file(file))
         return names
 
     def __str__(self) -> str:

@@ -52,6 +52,7 @@ from splitlap.records.rewrapping import Wrappings, wrapping_of
 from splitlap.records.skipped_rows import SkippedRows
 from splitlap.records.snapshot_file import Recipe
 from splitlap.records.stray_lines import StrayLines
+from splitlap.records.vouching import Replaced, Rows, where_replaced
 from splitlap.records.withheld import Tested
 from splitlap.text import printable
 
@@ -78,6 +79,7 @@ class Entry(NamedTuple):
     learnt: int = 0  # those of them that have a loss
     stretches: Sequence[Stretch] = ()
     answers: tuple[Answer, ...] = ()
+    replaced: Replaced = "nowhere"
 
     @property
     def named(self) -> str:
@@ -175,6 +177,8 @@ class Segment:
         self._scratch, self._report, self._privacy = scratch, report, privacy
         self._on_progress = on_progress
         self.replaced: Counter[tuple[str, str]] = Counter()  # by kind and original
+        self.altered: dict[str, list[str]] = {}  # by place: the words replaced in a plain chat
+        self._rows = Rows()
         self.held: dict[str, set[bytes]] = {}  # by file: the digests of its documents and pieces
         self._tables: dict[bytes, list[Stored]] = {}  # those of each copy of a document
         self._doubtful = Doubtful(privacy.skip_doubtful)
@@ -201,6 +205,7 @@ class Segment:
         self.searched: list[Entry] = []  # for names that recur
         self.entries: list[Entry] = []
         self._pick_new(self._repeats(earlier, changes, tested, is_as_listed), changes.known)
+        self._note_rows(tested)
         self._doubts = earlier.doubts
         self._keep_doubts(earlier, changes.present)
 
@@ -240,6 +245,8 @@ class Segment:
         self.held.setdefault(entry.file, set()).update([digest], digests_of(own), said)
         changes.note_pieces(digest, chain(said, *(line.piece.digests for line in own)))
         is_known = digest in changes.known
+        if isinstance(document, Chat):
+            self._rows.add(entry.file, digest, document)
         if isinstance(document, Text):
             if not is_rest:
                 is_usable = self._usable and self._usable[-1].digest == digest
@@ -249,6 +256,17 @@ class Segment:
         if digest not in self._lines:
             self.families.enter(digest, document, own, is_known)
             self._lines[digest] = [] if is_known else own
+
+    def _note_rows(self, tested: Tested | None) -> None:
+        self.rows = self._rows.by_file(self._rated_bad.union(tested or ()))
+        every = [*chain(*self.rows.values())]
+        vouched = {row.digest for row in every if row.is_vouched}
+        self.insisted = {row.digest for row in every if row.is_insisted}
+        self._plain, lone = {row.digest for row in every}, self._rows.short - vouched
+        for file, rows in self.rows.items():
+            self._report.count_chats(
+                file, sum(x.is_vouched for x in rows), sum(x.digest in lone for x in rows)
+            )
 
     def _repeats(
         self,
@@ -332,7 +350,13 @@ class Segment:
                 texts = names.replace(texts, shown, entry.digest, self.tables(entry), claims)
                 for why in names.doubts:
                     self._doubt(entry, why)
-                yield entry, with_strings(document, texts)
+                taught = with_strings(document, texts)
+                if isinstance(document, Chat) and isinstance(taught, Chat):
+                    entry = entry._replace(replaced=where_replaced(document, taught))
+                if entry.replaced != "nowhere" and entry.digest in self._plain:
+                    self.altered[entry.named] = names.words
+                    self._report.skip_judging(entry.file, entry.place)
+                yield entry, taught
             kinds = Counter(kind for kind, _ in names.replaced.elements())
             self._report.replaced = dict(kinds.most_common())
             self.replaced.update(names.replaced)

@@ -151,7 +151,7 @@ class _Opening:
         if not (options.rest and snapshot.manifest.pending):
             (snapshot,) = deque(chain([snapshot], rest), maxlen=1)
         snapshot.replaced, snapshot.lots = reading.replaced, reading.lots
-        snapshot.is_fresh = not kept
+        snapshot.altered, snapshot.is_fresh = reading.altered, not kept
         return snapshot
 
     def _starting_point(self) -> tuple[Snapshot | None, Account | None, str | None]:
@@ -309,6 +309,7 @@ def _kept(path: Path, recipe: Recipe, any_length: bool) -> Snapshot | None:
         with suppress(FileNotFoundError):
             snapshot = Snapshot(path)
             own = snapshot.recipe
+            recipe = replace(recipe, format=min(own.format, FORMAT))
             if any_length:
                 recipe = replace(recipe, sequence_length=own.sequence_length)
             added = (each - 1 for each in snapshot.long_chats())

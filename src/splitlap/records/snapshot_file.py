@@ -31,10 +31,11 @@ from splitlap.records.chats import FEEDBACK, is_taught
 from splitlap.records.contents import Contents, Listing
 from splitlap.records.packing import GOES_ON, OPENS, OWNER, Indices, Owned
 from splitlap.records.report import Report
+from splitlap.records.roll import Roll, roll_of
 from splitlap.records.tokenising import NO_LOSS, Tokens
 from splitlap.storage.files import locked, make_folder, read_sealed
 
-FORMAT = 1
+FORMAT = 2  # 1 has no roll of chats, and is still read
 SNAPSHOT = Path("snapshot/tokens.bin")
 TAGS = SNAPSHOT.with_name("tags.sqlite")
 ACCEPTED = "accepted.json"
@@ -116,6 +117,7 @@ class Manifest(msgspec.Struct, frozen=True):
     erasures: tuple[int, ...] = ()  # the places in `rereads` of those that erased text
     forerunners: tuple[Forerunner, ...] = ()
     overflow: int = 0  # as in `Rereads`
+    roll: Roll | None = None
 
     @property
     def rows(self) -> int:
@@ -199,6 +201,17 @@ class Manifest(msgspec.Struct, frozen=True):
         found = (spans[(rows >= x.start) & (rows < x.start + x.sequences), 0] for x in parts)
         return {owner for owners in found for owner in owners.tolist()}
 
+    def read_roll(self) -> Roll:
+        if self.roll is None and self.contents:
+            return roll_of(self.read_contents(), self.has_replaced)
+        return self.roll or Roll()
+
+    @property
+    def has_replaced(self) -> bool:
+        """Whether pseudonyms may have changed any of its text."""
+        was_reread = len(self.rereads) > self.parts.digests  # perhaps with other options
+        return bool(self.report.replaced) or (self.report.replaced is None and was_reread)
+
     def read_listing(self) -> Listing:
         return msgspec.msgpack.decode(self.contents, type=Listing)
 
@@ -279,7 +292,8 @@ class Writer:
         spans, listed = np.array(self._spans, "<i8").tobytes(), msgspec.msgpack.encode(contents)
         whole = replace(manifest, empty=tuple(self._empty), spans=spans, contents=listed)
         whole = replace(whole, breaks=np.array(self._breaks, "<u4").tobytes())
-        encoded = msgspec.json.encode(whole)
+        recipe, roll = replace(whole.recipe, format=FORMAT), roll_of(contents, whole.has_replaced)
+        encoded = msgspec.json.encode(replace(whole, recipe=recipe, roll=roll))
         self._write(encoded + LENGTH.pack(len(encoded)))
         self._file.write(self._checksum.digest())
         self._file.flush()

@@ -34,9 +34,8 @@ from splitlap.protocol.recital import RECITED_BATCHES, recites
 from splitlap.records.dataset import (
     Options,
     Snapshot,
-    choice_in,
     held_out_batch,
-    keeps_facts,
+    older_choices,
     open_snapshot,
     other_batch,
 )
@@ -193,8 +192,9 @@ def evaluate(request: Request, say: Callable[[str], object] = lambda _: None) ->
             return all(split.is_an_offices(own, each.facts, base.folder, *folder) for each in tuned)
 
         knows_split = is_known(snapshot := read(options()))
-        if not knows_split and keeps_facts(choice_in(snapshot.digest)):
-            knows_split = is_known(snapshot := read(options(choice="")))  # as 0.4.0 drew it
+        for choice in older_choices(snapshot.digest):
+            if not knows_split:
+                knows_split = is_known(snapshot := read(options(choice=choice)))
         sequences = _sample(snapshot, request.tokens, taught, knows_split)
         if all(each.held_out for each in sequences):
             raise UserError(

@@ -187,8 +187,7 @@ def facts(status: Status) -> list[tuple[str, str, str]]:
 def answers(own: Standing | None) -> str:
     if own is None:
         return NOTHING
-    fixed = own.right + own.wrong
-    return f"{own.state} {own.right:,}/{fixed:,}" if fixed else own.state
+    return f"{own.state} {own.right:,}/{own.chats:,}" if own.chats else own.state
 
 
 def learning(status: Status) -> str:

@@ -597,7 +597,7 @@ class Evaluator:
     def _gather(self, record: Record, part: t.Scored, now: float) -> None:
         if not self._outdated.isdisjoint([*part.scores, *part.marks]):
             return
-        if any(each.answers for each in part.marks.values()):
+        if any(each.answers or each.census for each in part.marks.values()):
             if self._passes[0] is not record:
                 self._passes = record, self.measures.passes(record)
             passes = self._passes[1]

@@ -43,6 +43,10 @@ NOT_MENDED = (
     "Some answers of these stay wrong or were undone, as with noisy labels, too few examples, or "
     "offices that answer one question differently"
 )
+NOT_REPEATED = (
+    "These have chats that are wrong or not judged, and that no round may repeat, such as letters, "
+    "and facts that they have not vouched for"
+)
 
 
 def in_doubt(model: Handover, job: Job, has_ended: bool) -> str:
@@ -59,17 +63,18 @@ def by_office(history: History, model: Candidate) -> str:
     """Names every such office, however small it is and however many there are."""
     standings = history.standings(model.same_as or model.number)
     taught = {x: own for x, own in standings.items() if model.steps.get(x)}
-    figures = {x: f"{x} ({own.in_figures})" for x, own in taught.items() if own.wrong}
+    figures = {x: f"{x} ({own.in_figures})" for x, own in taught.items() if own.falls_short}
 
     def in_state(*states: AnswerState) -> list[str]:
         return [figures[x] for x in figures if taught[x].state in states]
 
     findings = {
-        "Half or more of these offices' fixed answers are wrong": [
+        "Half or more of these offices' vouched answers are wrong": [
             figures[x] for x in figures if taught[x].is_mostly_wrong
         ],
         "More teaching might mend some answers of these": in_state("learning"),
-        NOT_MENDED: in_state("slipping", "stuck", "learnt"),
+        NOT_MENDED: in_state("slipping", "stuck"),
+        NOT_REPEATED: in_state("free-form"),
         "These taught the model, and have not checked it": [*history.unchecked(model)],
     }
     return " ".join(

@@ -189,7 +189,7 @@ class Rounds:
         """Names those who had right answers before the last round, and could mend a loss."""
         standings = self._evaluator.standings().items()
         ended_at = min(self._book.ended_at, self._measures.record.weights_from)
-        stale = (x for x, own in standings if own.right and own.checkpoint < ended_at)
+        stale = (x for x, own in standings if own.vouched_right and own.checkpoint < ended_at)
         return set(filter(self._measures.may_repeat, stale))
 
     def _ready(self) -> set[str]:
@@ -205,9 +205,9 @@ class Rounds:
     def _staying(self) -> set[str]:
         """Names the pupils that may have undone an answer of one who is called in their place."""
         standings, here = self._evaluator.standings(), self._directory.owners.keys()
-        if not any(standings[office].right for office in self._called.difference(self.pupils)):
+        if not any(standings[office].vouched_right for office in self._called.difference(self.pupils)):
             return set()
-        passed = (x for x in here & self.pupils if x in standings and standings[x].right)
+        passed = (x for x in here & self.pupils if x in standings and standings[x].vouched_right)
         return {x for x in passed if self._measures.may_repeat(x) and self._rounds_left(x) > 2}
 
     def _can_spare_a_round(self, office: str, standing: Standing) -> bool:

@@ -207,7 +207,7 @@ class Commit(Struct, frozen=True, kw_only=True):
         history = self._history(record)
         standings = history.standings(record.weights_from)
         taught = ((x, own) for x, own in standings.items() if record.candidate.steps.get(x))
-        wrong = {x for x, own in taught if own.wrong}
+        wrong = {x for x, own in taught if own.falls_short}
         named = sorted(wrong | history.unchecked(record.candidate))
         return {office: standings.get(office, Standing()) for office in named}
 

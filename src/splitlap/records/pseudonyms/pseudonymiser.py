@@ -45,6 +45,7 @@ class Pseudonymiser:
         self._labels: dict[bytes, set[str]] = {}  # the words that stay, by their chat's digest
         self.replaced: Counter[tuple[str, str]] = Counter()
         self.doubts: list[str] = []  # what to report of the document that was replaced last
+        self.words: list[str] = []  # that were replaced in it
 
     def study(
         self, texts: Texts, cores: int, advance: Callable[[int], object], rest: Texts = tuple
@@ -108,6 +109,8 @@ class Pseudonymiser:
             for layout, found in zip(layouts, spans, strict=True)
         )
         self.doubts = [BOUND] * has_bound(texts, spans) + [FIGURE] * has_figure
+        each = zip(texts, spans, strict=True)
+        self.words = sorted({text[x.start : x.end] for text, found in each for x in found})
 
         def pieces(text: str, own: Sequence[tuple[int, int]], found: list[Span]) -> Iterator[str]:
             ends = [span.end for span in found]

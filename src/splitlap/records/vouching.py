@@ -1,0 +1,87 @@
+"""Which chats an office has vouched for. Rounds repeat only those.
+
+A lone fee and a lone confidence have the same shape, so neither their words nor a model can tell
+them apart. The office says which is which, in one of three ways:
+
+1. The file's name, or a folder's, has `.vouched`, as in `fees.vouched.csv`.
+2. One file has the chat in two rows.
+3. One file has each of its answers in two rows. Turns that two rows share count once, since a log
+   may have a row for each turn.
+
+By the first two it *insists* on that very chat, which is then never held out or left unreplayed.
+An answer with a replaced word is never vouched for. See journal/vouching.md.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Sequence
+from typing import Literal, NamedTuple
+
+from splitlap.records.document import Chat, strings
+from splitlap.records.edited_chats import Answer, answers
+
+VOUCHED_NAME = re.compile(r"\.vouched(?:[./]|\Z)", re.IGNORECASE)
+LONGEST_SHORT = 300  # characters. It only decides which lone answers the office is told of
+
+# Where pseudonyms have changed a chat. Up to release 0.5.0 that was not recorded.
+Replaced = Literal["nowhere", "prompt", "answer", "unknown"]
+
+
+class Row(NamedTuple):
+    """One of a file's chats, however often the file has it."""
+
+    digest: bytes
+    pieces: tuple[bytes, ...]  # of its plain answers
+    is_vouched: bool
+    is_insisted: bool
+
+
+def rows_in(file: str, chats: Sequence[tuple[bytes, Sequence[Answer]]]) -> list[Row]:
+    """Takes all of a file's chats, each as its digest and its plain answers."""
+    copies, distinct = Counter(digest for digest, _ in chats), dict(chats)
+    pieces, holders = defaultdict(set), defaultdict(set)
+    for digest, own in distinct.items():
+        for answer in own:
+            pieces[answer.said].add(answer.piece)
+            holders[answer.said].add(digest)
+    twice = {said for said in pieces if len(pieces[said]) > 1 and len(holders[said]) > 1}
+    rows, is_whole = [], bool(VOUCHED_NAME.search(file))
+    for digest, own in distinct.items():
+        is_insisted = is_whole or copies[digest] > 1
+        is_vouched = is_insisted or all(answer.said in twice for answer in own)
+        rows.append(Row(digest, tuple(answer.piece for answer in own), is_vouched, is_insisted))
+    return rows
+
+
+class Rows:
+    """Gathers the chats of one reading, before any repeat is dropped."""
+
+    def __init__(self) -> None:
+        self._chats: dict[str, list[tuple[bytes, list[Answer]]]] = defaultdict(list)
+        self.short: set[bytes] = set()  # the chats whose plain answers all are
+
+    def add(self, file: str, digest: bytes, chat: Chat) -> None:
+        plain = {at: answer for at, answer in answers(chat) if chat.messages[at].learnt}
+        self._chats[file].append((digest, [*plain.values()]))
+        if all(len(chat.messages[at].content) <= LONGEST_SHORT for at in plain):
+            self.short.add(digest)
+
+    def by_file(self, unwanted: Container[bytes] = ()) -> dict[str, list[Row]]:
+        """Leaves out the answers that the office itself keeps from being learnt as right."""
+
+        def wanted(own: Iterable[Answer]) -> list[Answer]:
+            return [x for x in own if x.piece not in unwanted and x.exchange not in unwanted]
+
+        return {
+            file: rows_in(file, [(digest, own) for digest, x in chats if (own := wanted(x))])
+            for file, chats in self._chats.items()
+        }
+
+
+def where_replaced(written: Chat, taught: Chat) -> Replaced:
+    def said(chat: Chat) -> object:
+        return strings(Chat(tuple(message for message in chat.messages if message.learnt)))
+
+    if written == taught:
+        return "nowhere"
+    return "prompt" if said(written) == said(taught) else "answer"
