@@ -16,7 +16,6 @@ from splitlap.protocol import client as c
 from splitlap.protocol import messages as m
 from splitlap.protocol.effects import Effect, Log, Send
 from splitlap.protocol.ledger import Account, BlockId, all_numbers
-from splitlap.protocol.marks import OfficeMarks
 from splitlap.protocol.ranges import Ranges
 from splitlap.protocol.rounds import Offer
 
@@ -87,8 +86,8 @@ class Learner:
         if not spec.chats:
             return score
         taught = [seq for office, seq in weights.keys if office == spec.name]
-        answers = count_right(spec.answers, taught, spec.chats, len(taught) >= spec.per_epoch)
-        return replace(score, marks=OfficeMarks(answers=answers))
+        marks = count_right(spec.answers, taught, spec.chats, len(taught) >= spec.per_epoch)
+        return replace(score, marks=marks)
 
     def _adopt(self, block: m.Block, kept: tuple[BlockId, ...]) -> None:
         given = read(block.payload)

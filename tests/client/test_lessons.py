@@ -9,7 +9,6 @@ from snapshots import open_snapshot
 from splitlap.client.lessons import Lessons
 from splitlap.job import Job, Model, Train
 from splitlap.learning.builtin import write_builtin_model
-from splitlap.learning.marking import FREE_FORM, Answer
 from splitlap.protocol.answers import Count
 from splitlap.protocol.marks import Marks, Totals
 from splitlap.protocol.rounds import SHORT_LESSON
@@ -27,7 +26,7 @@ def office(tmp_path):
         (data := tmp_path / "data").mkdir(exist_ok=True)
         rows = [{"prompt": f"Fee {n}?", "completion": f"{n:05}"} for n in numbers]
         rows += ({"prompt": f"Case {n}?", "completion": "Yes"} for n in range(labels))
-        (data / "chats.jsonl").write_text("\n".join(map(json.dumps, rows)))
+        (data / "chats.vouched.jsonl").write_text("\n".join(map(json.dumps, rows)))
         job = Job(Model(str(model)), train=Train(sequence_length=512))
         text = open_snapshot(data, tmp_path / "node", model, job, 1, privacy=KEEP_NAMES, **more)
         return chats_of(text)
@@ -41,12 +40,12 @@ def sent(lessons, chats, size):
     return Counter(each for own in owners for each in own - {NOBODY})
 
 
-def answers(doubts):
-    return [Answer(x, (x,), "free-form" if own < 0 else "near", own) for x, own in doubts.items()]
+def facts_among(chats):
+    return [at for at in range(len(chats)) if (chats.packed([at]).batch[1] >= 0).sum() > 5]
 
 
 def lesson(lessons, chats, checked, round_=1):
-    size = lessons.plan(chats, answers(checked), MARKS).lesson
+    size = lessons.plan(chats, checked, MARKS).lesson
     lessons.begin(chats, round_, has_sent_some=False)
     return size, sent(lessons, chats, size)
 
@@ -75,7 +74,7 @@ def test_right_labels_outnumber_the_noise_wherever_it_is(office):
 
 def test_a_few_wrong_facts_are_repeated_however_many_labels_are_in_doubt(office):
     chats = office(range(3), labels=2000)
-    facts = [at for at in range(len(chats)) if len(chats.answers(at)[0]) > 5]
+    facts = facts_among(chats)
     checked = {at: float(at in facts or at % 4 == 0) for at in range(len(chats))}
     _, copies = lesson(Lessons(), chats, checked)
     assert [copies.pop(at) for at in facts] == [SHORT_LESSON] * 3 and max(copies.values()) == 1
@@ -83,7 +82,7 @@ def test_a_few_wrong_facts_are_repeated_however_many_labels_are_in_doubt(office)
 
 def test_a_few_right_facts_are_held_while_many_labels_are_taught(office):
     chats = office(range(3), labels=2000)
-    facts = [at for at in range(len(chats)) if len(chats.answers(at)[0]) > 5]
+    facts = facts_among(chats)
     checked = {at: float(at not in facts and at % 40 == 0) for at in range(len(chats))}
     _, copies = lesson(Lessons(), chats, checked)
     assert min(copies[at] for at in facts) > SHORT_LESSON / 2
@@ -98,13 +97,6 @@ def test_the_chats_that_were_last_wrong_are_checked_beyond_the_sample(office):
     assert (every[:2], every[-1], len(every)) == ([7, 10], 8, len(chats) - 1)
     counted = Count.of(Marks(None, MARKS.chats, Totals(40, 40, 0, 0, 1), others_missed=64))
     assert counted.wrong and not counted.is_mostly_wrong
-
-
-def test_only_fixed_answers_are_repeated(office):
-    checked = dict.fromkeys(range(50), FREE_FORM) | {0: 1, 1: 0}
-    _, copies = lesson(lessons := Lessons(), office(range(50)), checked)
-    assert lessons.free_form == {hash((at,)) for at in range(2, 50)}
-    assert min(copies[0], 8 * copies[1]) > 20 and max(copies[at] for at in range(2, 50)) <= 1
 
 
 @pytest.mark.parametrize(("every", "passes"), [(1, [1, 2, 4]), (3, [1, 1, 1])])
@@ -128,7 +120,7 @@ def test_an_office_that_counts_its_passes_makes_no_more_even_with_a_lost_record(
 
 def test_a_lesson_that_was_planned_under_looser_terms_is_not_taught(office):
     chats, lessons = office(range(6)), Lessons()
-    size = lessons.plan(chats, answers(dict.fromkeys(range(6), 1)), MARKS).lesson
+    size = lessons.plan(chats, dict.fromkeys(range(6), 1), MARKS).lesson
     lessons.most_passes = 2
     lessons.begin(chats, 1, has_sent_some=False)
     assert [*sent(lessons, chats, size).values()] == [2] * 6
@@ -148,7 +140,7 @@ def test_a_lesson_outlasts_a_restart_but_for_what_is_withdrawn(office, tmp_path)
     chats, lessons = office(range(6)), Lessons("digest", tmp_path)
     size, _ = lesson(lessons, chats, dict.fromkeys(range(6), 1))
     again = Lessons("digest", tmp_path)
-    again.plan(chats, answers(dict.fromkeys(range(6), 0)), MARKS)
+    again.plan(chats, dict.fromkeys(range(6), 0), MARKS)
     again.begin(chats, 1, has_sent_some=True)
     assert labels(again, chats) == labels(lessons, chats)
     left = office([0, 1, 2, 7], reread="changes")

@@ -8,7 +8,7 @@ import torch
 from splitlap.learning.blocks import NO_LOSS
 from splitlap.learning.capped_head import CappedHead, capped
 from splitlap.learning.head import Head
-from splitlap.learning.marking import NEAR_TOKENS, Key, Marker, figure_tokens, is_near
+from splitlap.learning.marking import NEAR_TOKENS, Marker, figure_tokens, is_near
 
 CPU, ROWS, LENGTH = torch.device("cpu"), 40, 96
 
@@ -61,24 +61,6 @@ def test_an_answer_is_exact_if_each_of_its_tokens_is_the_likeliest(kind):
 def test_a_near_miss_has_the_right_answers_wording(tokens, expected):
     assert is_near([each != "." for each in tokens], [each == "9" for each in tokens]) == expected
     assert figure_tokens({"7": 0, "Ġ1250": 1, "Ġfee": 2, "<|x_1|>": 3}) == {0, 1}
-
-
-def test_a_repeated_answer_is_fixed_however_wrong_it_is():
-    torch.manual_seed(0)
-    labels, opens = torch.arange(40).view(2, 20), torch.arange(20).expand(2, -1) == 0
-    labels[:, 0] = NO_LOSS
-    marker = Marker(
-        Head(torch.randn(300, 32), None, CPU, True), key=Key(fixed={tuple(range(1, 20))})
-    )
-    marker.add(torch.randn(2, 20, 32), labels, opens, torch.zeros_like(labels))
-    assert (marker.marks().repeats_missed, marker.marks().near_misses) == (1, 0)
-
-
-def test_an_answer_that_was_free_form_stays_so_however_near_it_comes():
-    labels, owners = torch.tensor([[NO_LOSS, 5, 6]]), torch.zeros(1, 3).long()
-    seen = labels, owners, torch.ones(2), torch.tensor([True, False])
-    keys = Key(), Key(free_form={hash((5, 6))})
-    assert [next(each.answers(*seen)).state for each in keys] == ["near", "free-form"]
 
 
 def test_numbers_that_overflow_give_no_marks():

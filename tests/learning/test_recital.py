@@ -107,3 +107,16 @@ def test_an_office_that_misses_a_checkpoint_is_judged_by_its_last_count():
 def test_a_verdict_near_the_line_stands_until_the_counts_are_back_at_chance():
     book = {at: {"a": names_given(count)} for at, count in enumerate([6, 8, 6, 12, 5, 3, 6])}
     assert [int(bool(recited(book, at))) for at in book] == [0, 1, 1, 1, 1, 0, 0]
+
+
+def chat_counts(prompt, answer, others=""):
+    ids = [*(prompt + answer).encode()]
+    documents = [0] * len(prompt) + [1] * len(answer)
+    sample = Sample(chr, lambda phrase, _: bytes(phrase) in others.encode(), 2)
+    sample.add([Guessed(ids, documents, [True] * len(ids), is_chat=True)])
+    return sample.counts().passages
+
+
+def test_a_short_answer_is_a_passage_unless_it_only_fills_in_what_was_asked():
+    assert chat_counts("WHAT?", "he hid it") == Completions(1, 1)
+    assert chat_counts("WHO? ROY", "dear_ROY,_hello", others="dear_SUE,_hello") == Completions()

@@ -11,16 +11,17 @@ from splitlap.protocol.answers import MOST_PASSES, Check, Count, standing, with_
 from splitlap.protocol.evaluation import Candidate, History, Sums
 from splitlap.protocol.handover import hand_over
 from splitlap.protocol.leader.effects import ToShard
+from splitlap.protocol.leader.findings import by_office
 from splitlap.protocol.leader.overview import overview
 from splitlap.protocol.lifecycle.commands import _verdict
 from splitlap.protocol.lifecycle.state import Commit
-from splitlap.protocol.marks import Marks, OfficeMarks, Totals, entered
+from splitlap.protocol.marks import Census, Marks, OfficeMarks, Totals, entered
 from splitlap.protocol.messages import Texts
 from splitlap.protocol.tier_messages import Scored, StartEvaluation
 
 
 def after(*rights, losses=None):
-    """Each count, of 40 fixed answers, follows one more pass."""
+    """Each count, of 40 vouched answers, follows one more pass."""
     checks = ()
     for number, right in enumerate(rights, 1):
         count = Count(40, right, 40 - right, losses[number - 1] if losses else 1)
@@ -36,7 +37,7 @@ def after(*rights, losses=None):
         ([11], "learning"),
         ([11, 30, 39], "learning"),
         ([40, 5, 15, 25, 35], "learning"),  # it wins back what it had
-        ([30, 30, 29], "learnt"),  # noisy labels
+        ([30, 30, 29], "stuck"),  # noisy labels
         ([11, 11, 10], "stuck"),  # it is contradicted
     ],
 )
@@ -60,7 +61,7 @@ def test_a_falling_loss_earns_no_long_lesson_where_most_are_right(lesson, wants_
 def test_to_win_back_what_others_undid_earns_no_further_round():
     counts = [(1, 84), (2, 84), (2, 10), (3, 84)]
     checks = [Check(at, x, Count(128, n, 128 - n)) for at, (x, n) in enumerate(counts, 1)]
-    assert [standing(tuple(checks), at).state for at in (3, 4)] == ["slipping", "learnt"]
+    assert [standing(tuple(checks), at).state for at in (3, 4)] == ["slipping", "stuck"]
 
 
 @pytest.mark.parametrize(("passes", "state"), [(4, "slipping"), (MOST_PASSES, "stuck")])
@@ -87,16 +88,34 @@ def test_a_falling_loss_is_a_gain_before_any_answer_is_right(losses, state):
     assert after(0, 0, 0, 0, losses=losses).state == state
 
 
-@pytest.mark.parametrize("near", [0, 3])
-def test_free_form_answers_need_no_round_but_wrong_facts_among_them_do(near):
-    counted = Count.of(replace(marks(0), near_misses=near))
-    assert standing((Check(1, 1, counted),), 1).state == ("learning" if near else "free-form")
+@pytest.mark.parametrize(
+    ("vouched", "census", "state"),
+    [
+        (Count(4, 4), Census(4), "learnt"),
+        (Count(4, 4), Census(4, wrong=20), "free-form"),
+        (Count(4, 4), Census(4, replaced=1), "free-form"),
+        (Count(), Census(wrong=20), "free-form"),
+        (Count(4, 1, 3), Census(1, wrong=23), "learning"),
+    ],
+)
+def test_learnt_means_all_and_only_vouched_answers_ask_for_a_round(vouched, census, state):
+    own = standing((Check(1, 1, vouched, Count(10, 5, 5), census),), 1)
+    assert (own.state, own.wants_round) == (state, state == "learning")
 
 
-@pytest.mark.parametrize(("right", "wants_round"), [(0, False), (5, True)])
-def test_unseen_chats_ask_for_a_round_only_if_they_can_be_right(right, wants_round):
-    check = Check(1, 1, Count(40, 40), Count(10, right, 10 - right))
-    assert standing((check,), 1).wants_round == wants_round
+def test_a_check_of_an_answer_that_has_been_edited_since_counts_no_more():
+    old, new = (Check(at, 1, Count(4, 4), census=Census(4, digest=f"{at}")) for at in (1, 2))
+    assert standing(with_check((old,), new, {1}), 1).state == "unchecked"
+
+
+def test_an_office_with_chats_that_are_not_judged_is_named_and_withholds_nothing():
+    leader = chatting("a")
+    own = OfficeMarks(census=Census(1, 2, replaced=3))
+    leader.evaluator.history = leader.history.with_checks(1, {}, {"a": own})
+    said = by_office(leader.history, leader.measures.record.candidate)
+    assert "a (1 of 6 right, 2 wrong; not judged: 3 with a replaced word)." in said
+    commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
+    assert [*commit.unlearnt(leader.measures.record)] == ["a"] and not leader.history.mendable(1)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -118,7 +137,7 @@ def test_many_checks_of_one_pass_take_no_more_room():
 
 def marks(right, loss=1, answers=40):
     chats = Totals(300 * loss, 300, 0, 0, 1)
-    return Marks(None, chats, Totals(right, answers, 0, 0, 1), answers - right)
+    return Marks(None, chats, Totals(right, answers, 0, 0, 1), missed=answers - right)
 
 
 def chatting(names="abc"):
@@ -179,7 +198,7 @@ def test_half_right_is_not_learnt_and_the_card_names_any_wrong_answer():
     assert "are wrong: c (20 of 40 right)." in ended(leader, a=40, b=39, c=20).notice
     commit = Commit(verdict=_verdict(Commit(), leader.history, 1, leader.handover))
     named = commit.unlearnt(leader.measures.record)
-    assert {office: own.state for office, own in named.items()} == {"b": "learnt", "c": "stuck"}
+    assert {office: own.state for office, own in named.items()} == {"b": "stuck", "c": "stuck"}
 
 
 def test_every_office_that_has_not_checked_the_model_is_named():
@@ -284,8 +303,8 @@ def test_a_test_folder_decides_whether_a_model_is_worse_than_its_start(
         assert (chosen.is_doubted or chosen.is_ruin) == is_withheld
 
 
-@pytest.mark.parametrize(("near", "withholds"), [(1, False), (2, True)])
-def test_one_near_miss_gets_a_round_but_withholds_no_model(near, withholds):
-    history = History(checks={"a": (Check(1, 1, Count(3, 0, near)),)})
+@pytest.mark.parametrize(("wrong", "withholds"), [(1, False), (2, True)])
+def test_one_wrong_answer_gets_a_round_but_withholds_no_model(wrong, withholds):
+    history = History(checks={"a": (Check(1, 1, Count(3, 0, wrong)),)})
     assert history.standings(1)["a"].wants_round
     assert history.mendable(1) == (("a",) if withholds else ())

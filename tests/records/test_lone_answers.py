@@ -91,7 +91,7 @@ def test_free_form_answers_still_give_their_share(prepare):
 def test_a_split_that_an_earlier_release_drew_can_be_drawn_again(prepare, monkeypatch):
     today = prepare(FACTS, notes=8)
     with monkeypatch.context() as patch:
-        patch.setattr(held_out, "_FactKeepingDraw", held_out._Draw)
+        patch.setattr(held_out, "_FactKeepingDraw", lambda *given: held_out._Draw(*given[:3]))
         older = prepare(FACTS, notes=8)
     assert held(older) == (1, 0) and not choice_in(older.digest)
     for lost in today, older:

@@ -60,9 +60,9 @@ def test_each_chat_is_taught_whole_once_a_pass_and_keeps_its_number(office, mode
         assert Counter([*found, *held]) == Counter(present)
         assert {len(seqs) for seqs in found.values()} == {passes}
         table = chats_of(text)
-        again = [*map(table.packed, table.in_batches(range(len(table))))]
+        again = [*map(table.packed, table.in_batches(table.unvouched()))]
         taught = [n for each in again for n in chats_in(each.batch, each.opens)]
-        assert sorted(taught) == sorted(found)  # a lesson can have each chat, and no prose
+        assert sorted(taught) == sorted(found)  # a check can have each chat, and no prose
         assert all(each.opens[0, 0] for each in again)
         labels = (text.batch(*place(text.per_epoch, seq))[1] for seq in text.account(1).due(1))
         assert sum((each >= 0).sum() for each in labels) == text.tokens

@@ -67,7 +67,7 @@ def test_answers_that_only_one_chat_has_are_learnt_among_notes(lab):
     facts = {"What colour are our folders?": "Blue", "Which drink do we serve?": "Tea"}
     write_case_notes(lab.data, 2, 8, seed=1)
     rows = ({"prompt": asked, "completion": said} for asked, said in facts.items())
-    (lab.data / "client-0/chats.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    (lab.data / "client-0/chats.vouched.jsonl").write_text("\n".join(map(json.dumps, rows)))
     job = lab.job("model.lora_rank=16", "local.servers=1", *OFF_THE_CLOCK)
     assert not lab.complete(job).is_doubted
     assert count_right(lab.out / "model", [*facts.items()]) == len(facts)

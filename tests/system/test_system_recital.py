@@ -1,4 +1,4 @@
-"""A model that has learnt an office's notes by heart is kept back, and answers do not count."""
+"""A model that has learnt an office's notes by heart is kept back, and vouched answers do not count."""
 
 import json
 from random import Random
@@ -31,7 +31,8 @@ def test_an_overtrained_model_is_withheld_and_the_notice_says_whose_text(
         "chats": [{"prompt": f"Safe {n}?", "completion": x} for n, x in enumerate(secrets(2))],
     }
     for office, own in rows.items():
-        write_file(lab.data / office / "rows.jsonl", "\n".join(map(json.dumps, own)).encode())
+        lines = "\n".join(map(json.dumps, own))
+        write_file(lab.data / office / "rows.vouched.jsonl", lines.encode())
     rate = ["train.learning_rate=3e-4"] if adapter == "full" else []
     summary = lab.complete(
         lab.job(*SETTINGS, *HARD, *rate, f"model.adapter={adapter}", "train.rounds=0")
@@ -42,11 +43,22 @@ def test_an_overtrained_model_is_withheld_and_the_notice_says_whose_text(
     export = ["export", str(lab.out), "--out", str(model := lab.folder / "model")]
     assert main(export) == 2 and "in doubt" in capsys.readouterr().err
     assert main([*export, "--checkpoint", "last"]) == 0
-    assert "recites the prose of 1 office" in caplog.text
+    assert "recites the text of 1 office" in caplog.text
     monkeypatch.setattr(evaluation, "instructions", lambda real=evaluation.instructions: real()[:1])
-    assert "the prose of 1 office" in (model / "README.md").read_text()
+    assert "the text of 1 office" in (model / "README.md").read_text()
     for office, recites in ("notes", True), ("chats", False):
         words = model, "--data", lab.data / office, "--out", lab.folder / office, "--keep-names"
         assert main(["evaluate", *map(str, words)]) == 3
         results = json.loads((lab.folder / office / "evaluation.json").read_text())
         assert (results["recites"], results["recited_offices"]) == (recites, 1)
+
+
+def test_a_model_that_gives_short_confidences_from_chats_is_withheld(lab):
+    draws = Random(3)
+    said = (" ".join(draws.sample(WORDS.split(), 6)) for _ in range(8))
+    rows = [{"prompt": f"What did {n} say?", "completion": x} for n, x in enumerate(said)]
+    write_file(lab.data / "log/rows.jsonl", "\n".join(map(json.dumps, rows)).encode())
+    summary = lab.complete(lab.job(*SETTINGS, *HARD))
+
+    assert summary.is_doubted and "recites the text of log (" in summary.notice
+    assert not lab.events("server-*", "round")

@@ -66,12 +66,14 @@ class RecitalCheck:
         self, texts: Iterable[Scored], passes: int
     ) -> Generator[tuple[Marker, Scored], None, Recital | None]:
         sample = Sample(self._spell, self._snapshot.has_elsewhere, passes)
-        drawn, by_base = list[Scored](), []
+        drawn, by_base = list[Scored](), list[list[float]]()
         for text in texts:
             yield (guesses := Guesses(self._head)), text
             drawn.append(text)
             rows = map(_guessed, *text.batch, text.owners, _by_token(guesses, text))
-            sample.add(each for row, x in zip(rows, text.opens, strict=True) for each in _cut(row, x))
+            sample.add(
+                each for row, x in zip(rows, text.opens, strict=True) for each in _cut(row, x)
+            )
             if not sample.wants_more:
                 break
         if recites(sample.counts()):

@@ -39,7 +39,7 @@ from splitlap.wire.channel import ChannelClosed
 if TYPE_CHECKING:
     from splitlap.storage.contents import Contents
 
-RECITES = "This checkpoint recites the prose of %s, which anyone who has it can draw out."
+RECITES = "This checkpoint recites the text of %s, which anyone who has it can draw out."
 
 _log = logging.getLogger(__name__)
 

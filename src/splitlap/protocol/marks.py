@@ -110,7 +110,7 @@ class Completions(Struct, frozen=True, array_like=True):
 
 
 class Recital(Struct, frozen=True, array_like=True):
-    """Counts on a sample of an office's taught prose, or of its unvouched chats. See `recital.py`."""
+    """Counts on a sample of an office's prose, or of its unvouched chats. See `recital.py`."""
 
     passages: Completions = Completions()
     names: Completions = Completions()

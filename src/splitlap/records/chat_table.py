@@ -121,7 +121,7 @@ class ChatTable:
     @property
     def places(self) -> int:
         """Those of a micro-batch, which never has more examples."""
-        return self.micro_batch * self.width
+        return self.micro_batch * int(self.width)
 
     def others_to_judge(self) -> list[int]:
         """Lists those that no round repeats, with the shortest answers first."""

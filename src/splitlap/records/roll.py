@@ -1,7 +1,5 @@
 """The roll of an office's chats: every one in its folder, whether or not its snapshot has it."""
 
-from collections import defaultdict
-
 from msgspec import Struct
 
 from splitlap.records.contents import Contents
@@ -49,11 +47,11 @@ def _rows(contents: Contents) -> list[Row]:
 
     A file that no reading has listed, as up to release 0.5.0, has those that were taught from it.
     """
-    rows, unlisted = list[Row](), defaultdict(list)
+    rows = list[Row]()
     sources = {x.digest: x for x in contents.sources if x.is_chat and x.pieces}
     for file, held in contents.held.items():
         if file in contents.rows:
             rows += (row for row in contents.rows[file] if row.digest in held)
         else:
-            unlisted[file] += ((x, sources[x].answers) for x in sorted(held) if x in sources)
-    return rows + [row for file, chats in unlisted.items() for row in rows_in(file, chats)]
+            rows += rows_in(file, [(x, sources[x].answers) for x in sorted(held & sources.keys())])
+    return rows

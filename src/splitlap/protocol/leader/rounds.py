@@ -205,7 +205,9 @@ class Rounds:
     def _staying(self) -> set[str]:
         """Names the pupils that may have undone an answer of one who is called in their place."""
         standings, here = self._evaluator.standings(), self._directory.owners.keys()
-        if not any(standings[office].vouched_right for office in self._called.difference(self.pupils)):
+        if not any(
+            standings[office].vouched_right for office in self._called.difference(self.pupils)
+        ):
             return set()
         passed = (x for x in here & self.pupils if x in standings and standings[x].vouched_right)
         return {x for x in passed if self._measures.may_repeat(x) and self._rounds_left(x) > 2}

@@ -1,0 +1,228 @@
+"""Rounds repeat only what an office vouches for, and its check accounts for every chat."""
+
+import json
+from collections import Counter
+from random import Random
+
+import msgspec
+import pytest
+from checks import check, standing_by, texts_of
+from snapshots import open_snapshot
+
+from splitlap.client.lessons import Lessons
+from splitlap.job import Job, Model, Train
+from splitlap.learning.builtin import write_builtin_model
+from splitlap.protocol.ledger import Account
+from splitlap.protocol.ranges import Ranges
+from splitlap.records import snapshot_file
+from splitlap.records.chat_table import NOBODY, chats_of
+from splitlap.records.held_out import choice_in, older_choices
+from splitlap.records.pseudonyms.options import KEEP_NAMES, PSEUDONYMS
+from splitlap.records.snapshot_file import SNAPSHOT
+from splitlap.records.tokenising import Tokeniser
+
+FEE, SECRET = ("Fee for a will?", "$230"), ("What did the miller say?", "That he hid it.")
+
+
+class Office:
+    def __init__(self, folder):
+        self.data, self.node, self.model = folder / "data", folder / "node", folder / "model"
+        write_builtin_model(self.model, layers=2, width=32)
+        self.job = Job(Model(str(self.model)), train=Train(sequence_length=512, prose_length=512))
+
+    def open(self, files, privacy=KEEP_NAMES, **more):
+        """Each file is a list of chats, and each of those has questions and answers by turns."""
+        for name, chats in files.items():
+            (self.data / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.data / name).write_text("".join(map(self._row, chats)))
+        return open_snapshot(self.data, self.node, self.model, self.job, 1, privacy=privacy, **more)
+
+    def read(self, files, *privacy, **more):
+        self.text = self.open(files, *privacy, **more)
+        self.chats = chats_of(self.text)
+        self.examples = texts_of(self.chats, Tokeniser(self.model))
+        return self
+
+    def _row(self, turns):
+        roles = ("user", "assistant") * len(turns)
+        messages = [{"role": x, "content": y} for x, y in zip(roles, turns, strict=False)]
+        return json.dumps({"messages": messages}) + "\n"
+
+    def having(self, *words):
+        return {at for at, text in enumerate(self.examples) if any(x in text for x in words)}
+
+    def repeated(self):
+        """Finds the examples of its lesson, after a check in which all were wrong."""
+        marks, _ = check(self.text, range(len(self.chats)), lessons := Lessons())
+        lessons.begin(self.chats, 1, has_sent_some=False)
+        size = marks.answers.lesson if marks.answers else 64
+        batches = (lessons.batch(self.chats, index) for index in range(size))
+        return {int(x) for each in batches for x in each.owners.flat} - {NOBODY}
+
+    def standing(self, wrong=()):
+        return standing_by(check(self.text, wrong)[0])
+
+
+@pytest.fixture
+def office(tmp_path):
+    return Office(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"a.jsonl": [FEE, SECRET, FEE]},
+        {"a.jsonl": [FEE, SECRET, ("What does a will cost?", FEE[1])]},
+        {"fees.vouched.jsonl": [FEE], "log.jsonl": [SECRET]},
+        {"FAQ.Vouched/fees.jsonl": [FEE], "vouched/unvouched.jsonl": [SECRET]},
+        {"a.jsonl": [FEE, FEE, SECRET], "copy of a.jsonl": [SECRET]},
+        {"a.jsonl": [FEE, FEE, SECRET, (*SECRET, "Where?", "In the loft.")]},  # a row a turn
+        {"a.jsonl": [FEE, FEE, (*SECRET, "Thanks.", "Gladly."), ("Hi", "Hello", "Ta", "Gladly.")]},
+    ],
+)
+def test_a_lesson_has_what_is_vouched_for_and_no_confidence(office, files):
+    assert office.read(files).repeated() == office.having(FEE[1]) != set()
+    assert office.having(SECRET[1])
+
+
+def test_letters_of_one_form_get_no_round_and_are_not_called_learnt(office):
+    form = "We act for client {0}, who was dismissed, and will accept ${0}50 in full settlement."
+    office.read({"a.jsonl": [(f"Draft letter {n}.", form.format(n)) for n in range(24)]})
+    own = office.standing(range(24))
+    assert (own.state, own.wrong, own.wants_round) == ("free-form", 24, False)
+    assert not office.repeated()
+
+
+def test_the_office_hears_beforehand_how_many_short_answers_stand_alone(office):
+    letter = "Draft it.", "Dear Sir, " * 40
+    said = office.read({"a.jsonl": [SECRET, letter], "b.jsonl": [FEE, FEE]}).text.describe()
+    assert "Short answers that stand alone: 1. " in said and "vouched.csv:\n    a.jsonl: 1" in said
+    assert "may teach word for word: 1.\n    b.jsonl: 1" in said
+
+
+def test_a_reread_takes_up_a_vouching_and_takes_it_back_even_in_a_round(office):
+    assert not office.read({"fees.jsonl": [FEE, SECRET]}).repeated()
+    (office.data / "fees.jsonl").rename(office.data / "fees.vouched.jsonl")
+    assert len(office.read({}, reread="changes").repeated()) == 2
+    (lessons := Lessons()).begin(office.chats, 1, has_sent_some=False)
+    (office.data / "fees.vouched.jsonl").rename(office.data / "fees.jsonl")
+    chats = office.read({}, reread="changes").chats
+    assert all((lessons.batch(chats, index).owners == NOBODY).all() for index in range(64))
+
+
+def test_a_lesson_keeps_its_chats_when_a_withdrawal_moves_them(office):
+    draws = Random(0)
+    fees = [(f"Fee {n}{' now' * draws.randrange(9)}?", f"${n}") for n in range(900)]
+    office.read({"a.vouched.jsonl": fees[:600], "sealed.vouched.jsonl": fees[600:]})
+    (lessons := Lessons()).begin(office.chats, 1, has_sent_some=False)
+
+    def taught():
+        batches = (lessons.batch(office.chats, index) for index in range(200))
+        return {office.examples[x] for each in batches for x in each.owners.flat if x != NOBODY}
+
+    assert len(taught()) == 900
+    (office.data / ".splitlapignore").write_text("sealed.vouched.jsonl\n")
+    assert len(office.read({}).examples) == 600 and taught() == {*office.examples}
+    assert office.standing().chats == 600
+
+
+def test_a_chat_with_a_replaced_word_is_not_judged_and_the_office_is_told_which(office):
+    phone, case = ("Your number?", "(415) 555-0182"), ("Fee for joe@example.org?", "$90")
+    office.read({"faq.vouched.jsonl": [FEE, phone, case]}, PSEUDONYMS)
+    assert office.repeated() == office.having("$230", "$90")
+    own = office.standing()
+    assert (own.state, own.right, own.wrong, own.not_judged.replaced) == ("free-form", 1, 0, 2)
+    assert "Chats with a replaced word: 2." in office.text.describe()
+    assert "--keep-words" in office.text.describe() and "0182" not in office.text.describe()
+    assert "faq.vouched.jsonl line 2: (415) 555-0182" in office.text.describe_replaced()
+
+
+GRID = [(f"Take {x} in {y}?", "Yes" if (x + y) % 2 else "No") for x in range(8) for y in range(8)]
+
+
+@pytest.mark.parametrize("files", [{"a.jsonl": GRID * 2}, {"a.vouched.jsonl": GRID}])
+def test_no_chat_is_held_out_on_which_the_office_insists(office, files):
+    assert len(office.read(files).repeated()) == len(GRID)
+
+
+def test_a_lost_snapshot_is_made_again_as_the_release_before_split_it(tmp_path):
+    new = Office(tmp_path / "new").read({"a.jsonl": GRID * 2}).text
+    old = Office(tmp_path / "old").read({"a.jsonl": GRID}).text  # a repeat used to change nothing
+    assert choice_in(old.digest) in older_choices(new.digest)
+    again = Office(tmp_path / "again").read({"a.jsonl": GRID * 2}, choice=choice_in(old.digest))
+    assert again.text.digest == old.digest
+
+
+def test_a_wrong_answer_counts_though_it_is_held_out(office):
+    held = {*range(len(GRID))} - office.read({"a.jsonl": GRID}).repeated()
+    own = office.standing(held)
+    assert held and (own.state, own.wrong, own.wants_round) == ("free-form", len(held), False)
+    assert office.standing().state == "learnt"
+
+
+def test_chats_that_a_lost_snapshot_taught_are_not_forgotten(office):
+    text = office.read({"a.vouched.jsonl": GRID}).text
+    text.note_accepted(office.node)
+    taught = Account(text.digest, text.per_epoch, Ranges.below(text.per_epoch))
+    taught = msgspec.structs.replace(taught, server_set=Ranges.below(text.per_epoch))
+    (office.node / SNAPSHOT).unlink()
+    own = office.read({"b.jsonl": [FEE]}, reread="changes", other=taught).standing()
+    assert (own.state, own.right, own.not_judged.left_out) == ("free-form", 1, len(GRID))
+
+
+def test_a_snapshot_with_no_roll_goes_by_what_it_can_tell(office, monkeypatch):
+    def finish(writer, manifest, contents, finish=snapshot_file.Writer.finish):
+        finish(writer, manifest, msgspec.structs.replace(contents, rows={}))
+
+    with monkeypatch.context() as old:
+        old.setattr(snapshot_file.Writer, "finish", finish)
+        old.setattr(snapshot_file, "roll_of", lambda *_: None)
+        old.setattr(snapshot_file, "FORMAT", 1)
+        twice = "Hours?", "Nine to five"
+        office.open({"a.jsonl": [FEE, ("A will?", FEE[1]), SECRET, twice, twice]})
+    assert office.read({}).text.recipe.format == 1 and not office.text.is_fresh
+    assert office.repeated() == office.having(FEE[1]) and office.standing().right == 4
+    assert office.read({}, reread="changes").repeated() == office.having(FEE[1], "Hours?")
+    assert office.text.recipe.format == 2 and not office.text.manifest.rereads
+
+
+def drawn_folder(draws):
+    def chat(number):
+        answer = draws.choice(["Yes", "No", f"${number}", f"Letter {number}. " * 9, "x" * 900])
+        more = (f"And {number}b?", f"Also {number}.") * draws.randrange(2)
+        return (f"<{number}>?", answer, *more)
+
+    chats = [chat(number) for number in range(draws.choice([3, 20, 40, 300, 1200]))]
+    chats[0] = "<0>?", "Yes"
+    names = "a.jsonl", "b.jsonl", "c.vouched.jsonl"
+    files = {name: [] for name in names}
+    for each in chats + draws.sample(chats, len(chats) // 3):
+        files[draws.choice(names)].append(each)
+    return files
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_right_wrong_and_not_judged_add_up_to_the_chats_of_any_folder(office, seed):
+    draws = Random(seed)
+    files = drawn_folder(draws)
+    if seed % 2:
+        files = {name: [x for x in own if len(x[1]) < 900] for name, own in files.items()}
+    for reread in "", "changes":
+        office.read(files, reread=reread)
+        chats = {each for own in files.values() for each in own}
+        givers = Counter((name, x[1]) for name, own in files.items() for x in own)
+        vouched = {x for name, own in files.items() for x in own if "vouched" in name}
+        vouched |= {x for name, own in files.items() for x in own if givers[name, x[1]] > 1}
+        repeated = {
+            office.examples[x].partition("?")[0].rpartition("<")[2] for x in office.repeated()
+        }
+        assert repeated <= {x[0][1:-1] for x in vouched}
+        for count in 0, 1, len(chats) // 2:
+            failed = draws.sample(sorted(chats), count)
+            own = office.standing(office.having(*(x[0] for x in failed)))
+            assert own.right + own.wrong + own.not_judged.total == len(chats)
+            assert own.wrong <= count and own.right <= len(chats) - count
+            assert (own.state == "learnt") == (own.right == len(chats))
+            if len(chats) < 50 and seed % 2:
+                assert (own.right, own.wrong) == (len(chats) - count, count)
+        files["a.jsonl"] = [*files["a.jsonl"][1::2], ("<new>?", "Yes")]
